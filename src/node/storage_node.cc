@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/release.h"
-#include "node/trials/sample.h"
 
 namespace kvtarn::node {
 namespace {
@@ -314,86 +313,6 @@ Instant StorageNode::Poll(Instant now) {
   // A frame from a node names it.
   for (const auto& [peer, batch] : outbox().batches()) batch->set_node(config_.name);
   return next;
-}
-
-std::unique_ptr<Reading> StorageNode::OpenRead(Instant now, const wire::Read& request, Wake wake,
-                                               Reader reader) {
-  if (request.trial()) return ReadSample(request);
-  const Key key = FromWire(request.key());
-  if (!sessions_.ServesReads(key)) return RefuseRead(wire::BUSY);
-  if (request.length() == 0 || request.offset() % BlockBytes() != 0) return RefuseRead(wire::NO_REPLICA);
-
-  Replica* replica = table_.Find(key, ReplicaId{request.replica()});
-  if (replica == nullptr && KVTARN_MUTANT("no_replica_check")) replica = table_.FirstAfter(ReplicaId{});
-  // A failed drive's replicas are dropped a step at a time.
-  if (replica != nullptr && replica->tier == wire::SSD && ssd_.store(replica->drive).failed())
-    replica = nullptr;
-  const bool sealed = replica != nullptr && replica->state >= ReplicaState::kSealed;
-  if (request.relay() && !request.local()) counters_.set_relayed_reads(counters_.relayed_reads() + 1);
-  if (!sealed && request.relay()) return relays_.Open(now, request, std::move(wake));
-  if (!sealed || uint64_t{request.offset()} + request.length() > replica->object.piece_bytes()) {
-    KVTARN_REACHED("stale_read_refused");
-    counters_.set_stale_reads(counters_.stale_reads() + 1);
-    return RefuseRead(wire::NO_REPLICA);
-  }
-  if (replica->damaged) return RefuseRead(wire::DAMAGED, replica->unreadable);
-
-  if (!request.background()) {
-    replica->tier == wire::SSD ? counters_.set_ssd_reads(counters_.ssd_reads() + 1)
-                               : counters_.set_memory_reads(counters_.memory_reads() + 1);
-    if (request.offset() == 0) {
-      ssd_.ReadBegins(*replica, now);
-      EvictorOf(*replica).Credit(*replica);
-    }
-    replica->depth = request.depth();
-    EvictorOf(*replica).Used(*replica, now);
-    if (ssd_.Sheds(*replica, request, reader)) return RefuseRead(wire::BEHIND);
-  }
-  if (replica->tier == wire::MEMORY)
-    return ReadMemory(Pin(table_, *replica), request.offset(), request.length());
-  return ssd_.store(replica->drive).Read(*replica, request.offset(), request.length(), wake, reader);
-}
-
-std::unique_ptr<Reservation> StorageNode::BeginWrite(Instant now, const wire::Write& request,
-                                                     ReservationEvents events, bool narrow) {
-  const Object object = FromWire(request.object());
-  if (undecided_at_stop_ || drainer_.draining() || !sessions_.IsOpen(object.key)) return nullptr;
-  const ReplicaId id{request.target().replica()};
-  const auto ticket =
-      narrow ? tickets_.Present(object.key, request.target(), now) : Tickets::Standing::kFresh;
-  if (ticket == Tickets::Standing::kSpent) return nullptr;
-  auto reservation = reservation_queue_.Begin(now, id, object, Urgency::kPut, std::move(events),
-                                              /*held_back=*/ticket == Tickets::Standing::kInDoubt);
-  if (reservation) {
-    reservation->replica().depth = request.depth();
-    reservation_queue_.NoteTicket(request.target().into_room(), now);
-    ssd_.PutArrives();
-    // Even before it is sealed, so that a writer who trickles bytes cannot keep the space of a dead ticket.
-    verdict_poller_.Add(now, id);
-  }
-  return reservation;
-}
-
-wire::WriteAnswer StorageNode::FinishWrite(std::unique_ptr<Reservation> reservation,
-                                           const Checksum& received_sum, const wire::WriteEnd& end) {
-  wire::WriteAnswer answer;
-  if (reservation->state() != Reservation::State::kOpen) {
-    answer.set_status(wire::BUSY);
-  } else if (received_sum != FromWire(end.payload_sum())) {
-    answer.set_status(wire::DAMAGED);
-  } else {
-    Replica& replica = reservation->replica();
-    table_.Seal(replica, received_sum);
-    answer.set_status(wire::OK);
-    // The one that the write began under, since a new one would have cancelled it.
-    answer.set_session(Raw(sessions_.OpenSession(replica.object.key)));
-  }
-  return answer;
-}
-
-void StorageNode::CountPayload(uint64_t bytes_sent, uint64_t bytes_received) {
-  counters_.set_payload_bytes_sent(counters_.payload_bytes_sent() + bytes_sent);
-  counters_.set_payload_bytes_received(counters_.payload_bytes_received() + bytes_received);
 }
 
 void StorageNode::BeginStop(Duration back_within) {

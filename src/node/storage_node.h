@@ -40,7 +40,7 @@ struct NodeConfig {
   uint64_t seed = 0;
 };
 
-class StorageNode final : public Actor {
+class StorageNode final : public Actor, private Store {
  public:
   // One disk for each of its SSDs.
   StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& mover,
@@ -57,29 +57,7 @@ class StorageNode final : public Actor {
            relays_.needs_poll();
   }
 
-  // Never null. A refusal is the status of its first slice.
-  std::unique_ptr<Reading> OpenRead(Instant now, const wire::Read& request, Wake wake, Reader reader = {});
-  // For a read that will be opened later. If it is of a fan-out copy, that is fetched and kept while the
-  // result lives.
-  std::unique_ptr<Reading> Announce(Instant now, const wire::Read& request) {
-    const bool wanted = request.relay() && sessions_.ServesReads(FromWire(request.key()));
-    return wanted ? relays_.Open(now, request, nullptr) : RefuseRead(wire::BUSY);
-  }
-  // Null means BUSY, as does a reservation that ends without having been open. To abandon it, destroy it.
-  // A writer whose token is `narrow` is not trusted to use its ticket once, and in time.
-  std::unique_ptr<Reservation> BeginWrite(Instant now, const wire::Write& request, ReservationEvents events,
-                                          bool narrow = false);
-  // Says whose a write is, and so whose the other replicas of its namespace are (replicas/owners.h).
-  void NoteOwner(const Reservation& write, uint64_t tenant, std::string_view name_space) {
-    table_.owners().Learn(write.replica().object.key.name_space, name_space, tenant);
-  }
-  // Seals the replica if the bytes that arrived, which sum to `received_sum`, are those that were sent.
-  wire::WriteAnswer FinishWrite(std::unique_ptr<Reservation> reservation, const Checksum& received_sum,
-                                const wire::WriteEnd& end);
-  void CountPayload(uint64_t bytes_sent, uint64_t bytes_received);
-  // How long a client's request took, which only the shell knows.
-  void TimeRead(Duration took) { Observe(*counters_.mutable_read_latency(), took); }
-  void TimeWrite(Duration took) { Observe(write_latency_, took); }
+  Store& store() { return *this; }
 
   void NoteLink(const wire::LinkReport& report) { *counters_.mutable_link() = report; }
   void NoteMemoryDirLacks(uint64_t bytes) { counters_.set_memory_dir_lacks_bytes(bytes); }
@@ -102,10 +80,6 @@ class StorageNode final : public Actor {
   void ProbeDrives() { ssd_.Probe(); }
   // Likewise for a fault in the path of payload. Status says which trials have passed.
   void HastenTrial() { trials_.Hasten(); }
-  // For a Write that has a `trial`, once its bytes have arrived.
-  wire::TransferStatus FinishTrial(const wire::Write& request, const Checksum& received_sum) {
-    return trials_.Finish(request.trial(), received_sum);
-  }
   const std::string& name() const { return config_.name; }
   wire::NodeStatus Status(Instant now) const;
   // A session stays open however long its leader is silent. But a silent server is pinged, so this tells.
@@ -116,6 +90,18 @@ class StorageNode final : public Actor {
   ReplicaTable& table() { return table_; }
 
  private:
+  // The store, in serving.cc.
+  std::unique_ptr<Source> OpenRead(Instant now, const wire::Read& request, const Visitor& reader,
+                                   Wake wake) override;
+  std::unique_ptr<Space> BeginWrite(Instant now, const wire::Write& request, const Visitor& writer,
+                                    Wake wake) override;
+  std::optional<uint64_t> BytesOf(const wire::Write& request) const override;
+  void Answer(Instant now, const wire::NodeMessage& request, wire::NodeMessage& answer) override;
+  void CountPayload(uint64_t bytes_sent, uint64_t bytes_received) override;
+  void TimeRead(Duration took) override { Observe(*counters_.mutable_read_latency(), took); }
+  void TimeWrite(Duration took) override { Observe(write_latency_, took); }
+  void CountUse(Instant now, Replica& replica, const wire::Read& request);
+
   bool JoinOrMatchPool(Instant now, const Address& from, const wire::ShardMap& map);
   void Join(Instant now, PoolId pool);
   bool taking_up() const { return pool_ != PoolId{} && !kept_.replicas.empty(); }

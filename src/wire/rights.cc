@@ -131,16 +131,23 @@ bool Rights::Screen(wire::Message& batch) const {
 bool Rights::Allows(const wire::NodeMessage& request, std::string_view node,
                     absl::FunctionRef<std::vector<std::string>()> pool_tokens) const {
   if (unlimited()) return true;
-  if (request.has_receipt()) return true;
-  if (request.read().trial() || request.write().trial() != 0) return false;
-  if (request.has_read()) return MayUse(request.read().key(), Level::kRead);
-  if (!request.has_write()) return request.has_status_request() && scope_.level == Level::kMonitor;
-  const wire::Write& write = request.write();
-  const auto signed_with = [&](const std::string& token) {
-    return SameSecret(write.target().proof(), ProofOf(token, write.object(), write.target()));
+  const auto may_read = [&](const wire::Read& read) {
+    return !read.trial() && MayUse(read.key(), Level::kRead);
   };
-  return MayUse(write.object().key(), Level::kWrite) && write.target().node() == node &&
-         (signed_with(pool_token_) || std::ranges::any_of(pool_tokens(), signed_with));
+  const auto may_write = [&](const wire::Write& write) {
+    const auto signed_with = [&](const std::string& token) {
+      return SameSecret(write.target().proof(), ProofOf(token, write.object(), write.target()));
+    };
+    return write.trial() == 0 && MayUse(write.object().key(), Level::kWrite) &&
+           write.target().node() == node &&
+           (signed_with(pool_token_) || std::ranges::any_of(pool_tokens(), signed_with));
+  };
+  if (request.has_read()) return may_read(request.read());
+  if (request.has_write()) return may_write(request.write());
+  if (request.has_release_node() || request.has_node_status()) return false;
+  if (request.has_status_request() && scope_.level != Level::kMonitor) return false;
+  // The other entries can name only flows that this connection has been allowed to open.
+  return std::ranges::all_of(request.reads(), may_read) && std::ranges::all_of(request.writes(), may_write);
 }
 
 void Rights::SignTickets(wire::Message& batch) const {

@@ -1,5 +1,5 @@
 // A client that overhears tickets and locations, and sends the nodes hostile reads and writes for them. It
-// uses a node's handles as node/shell/connection.cc does, and keeps them for as long as it likes.
+// uses a node's handles as its endpoint does, and keeps them for as long as it likes.
 #pragma once
 
 #include "base/check.h"
@@ -51,9 +51,10 @@ class Intruder {
 
   struct Connection {
     sim::NodeHost* host = nullptr;
-    std::unique_ptr<node::Reading> reading;
+    std::unique_ptr<Store::Source> reading;
     uint64_t unread_bytes = 0;
-    std::unique_ptr<node::Reservation> reservation;
+    std::unique_ptr<Store::Space> reservation;
+    uint64_t offered_bytes = 0;
   };
 
   void Note(const wire::Object& object, const Address& node, uint64_t replica) {
@@ -76,26 +77,28 @@ class Intruder {
     request.set_length(ticket.object().size_bytes());
     request.set_relay(input_.ConsumeBool());
     SpoilRequest(request);
-    connection.reading = connection.host->node().OpenRead(now, request, [] {});
+    connection.reading = connection.host->node().store().OpenRead(now, request, {}, [] {});
     connection.unread_bytes = request.length();
   }
 
   void OpenWrite(Instant now, Connection& connection, wire::Write request) {
     SpoilRequest(request);
-    connection.reservation = connection.host->node().BeginWrite(now, request, {});
+    connection.offered_bytes = connection.host->node().store().BytesOf(request).value_or(0);
+    connection.reservation = connection.host->node().store().BeginWrite(now, request, {}, [] {});
   }
 
   void Read(Instant now, Connection& connection) {
-    const node::Reading::Slice slice = connection.reading->Next(now);
+    const Store::Source::Slice slice =
+        connection.reading->Next(now, input_.ConsumeIntegralInRange<uint64_t>(1, UINT16_MAX));
     const uint64_t bytes = sim::Gather(slice.bytes).size();
     KVTARN_CHECK(bytes <= connection.unread_bytes);
     if (slice.status != wire::OK || (connection.unread_bytes -= bytes) == 0) connection = {};
   }
 
   void Write(Connection& connection) {
-    using State = node::Reservation::State;
+    using State = Store::Space::State;
     if (!connection.reservation || connection.reservation->state() == State::kWaiting) return;
-    const uint64_t size_bytes = connection.reservation->replica().object.piece_bytes();
+    const uint64_t size_bytes = connection.offered_bytes;
     PayloadSummer summer(0, size_bytes);
     if (connection.reservation->state() == State::kOpen) {
       const std::vector<std::byte> payload(size_bytes, std::byte{0x66});
@@ -103,10 +106,10 @@ class Intruder {
       sim::CopyInto(connection.reservation->bytes(), 0, payload);
       summer.Add(payload);
     }
-    wire::WriteEnd end;
+    wire::Sum end;
     ToWire(summer.sum(), end.mutable_payload_sum());
     if (input_.ConsumeBool()) Spoil(end, input_);
-    connection.host->node().FinishWrite(std::move(connection.reservation), summer.sum(), end);
+    std::exchange(connection.reservation, nullptr)->Seal(summer.sum(), FromWire(end.payload_sum()));
   }
 
   sim::World& world_;

@@ -364,3 +364,22 @@ class NodeLine(Line):
         flow = self.offer(**write)
         self.supply(flow, data)
         return self.finish(flow, data)
+
+    def write_each(self, writes: list[dict[str, Any]], data: bytes) -> list[Any]:
+        """Many writes of the same few bytes, which share their frames. Returns their Ends, in no order."""
+        ends: list[Any] = []
+        total, at_once = payload_sum(data), 200
+        while some := writes[len(ends) : len(ends) + at_once]:
+            self.tell(writes=[self.numbered(**write) for write in some])
+            wanted = len(ends) + len(some)
+            while len(ends) < wanted:
+                heard = self.hear()
+                ends += heard.ends
+                if flows := [pull.flow for pull in heard.pulls if pull.until == len(data)]:
+                    self.tell(
+                        data * len(flows),
+                        data=[{"flow": flow, "length": len(data)} for flow in flows],
+                        sums=[{"flow": flow, "payload_sum": total} for flow in flows],
+                    )
+            self.flows.clear()
+        return ends

@@ -7,48 +7,17 @@ namespace {
 
 absl::Status DiskError() { return absl::InternalError("input/output error"); }
 
-}  // namespace
-
-// Reads into one staging buffer, a part at a time.
-class SimDisk::Stream final : public node::DiskRead {
+class Buffer final : public node::DiskBuffer {
  public:
-  Stream(SimDisk& disk, ConstPieces range, std::function<void()> wake)
-      : disk_(disk), state_(std::make_shared<State>(State{std::move(range), std::move(wake)})) {}
-
-  absl::StatusOr<std::span<const std::byte>> Next() override {
-    if (state_->failed) return DiskError();
-    if (std::exchange(state_->ready, false)) return state_->staging;
-    if (!std::exchange(state_->reading, true)) {
-      disk_.Step([&dice = disk_.stage_.scheduler, weak = std::weak_ptr(state_)](Instant, bool fails) {
-        if (const auto state = weak.lock()) state->Fill(dice, fails);
-      });
-    }
-    return std::span<const std::byte>();
-  }
+  explicit Buffer(std::vector<std::byte> bytes) : bytes_(std::move(bytes)) {}
+  std::span<const std::byte> bytes() const override { return bytes_; }
+  void Expose() override {}  // It is never used again.
 
  private:
-  struct State {
-    void Fill(Scheduler& dice, bool fails) {
-      const uint64_t left = SizeOf(unread);
-      staging = Gather(Slice(unread, 0, dice.Chance(0.6) ? left : dice.Between(1, left)));
-      unread = Slice(unread, staging.size(), left);
-      failed = fails;
-      ready = true;
-      reading = false;
-      wake();
-    }
-
-    ConstPieces unread;
-    std::function<void()> wake;
-    std::vector<std::byte> staging;
-    bool reading = false;
-    bool ready = false;
-    bool failed = false;
-  };
-
-  SimDisk& disk_;
-  std::shared_ptr<State> state_;
+  std::vector<std::byte> bytes_;
 };
+
+}  // namespace
 
 void SimDisk::Step(std::function<void(Instant, bool)> step) {
   const bool fails = stage_.scheduler.Chance(sickness_);
@@ -120,10 +89,12 @@ void SimDisk::Erase(ReplicaId replica, Done done) {
   });
 }
 
-std::unique_ptr<node::DiskRead> SimDisk::Read(ReplicaId, node::Extents extents, uint64_t offset,
-                                              uint64_t length, std::function<void()> wake) {
-  return std::make_unique<Stream>(*this, AsConst(Slice(At(extents, offset + length), offset, length)),
-                                  std::move(wake));
+void SimDisk::Read(ReplicaId, const node::Extents& extents, uint64_t offset, uint64_t length,
+                   Fetched fetched) {
+  Step([stretch = AsConst(Slice(At(extents, offset + length), offset, length)), fetched = std::move(fetched)](
+           Instant now, bool fails) {
+    fails ? fetched(now, DiskError()) : fetched(now, std::make_shared<Buffer>(Gather(stretch)));
+  });
 }
 
 void SimDisk::LoseAll() {

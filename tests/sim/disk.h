@@ -22,8 +22,8 @@ class SimDisk final : public node::Disk {
       done(now, fails ? absl::UnavailableError("I/O error") : absl::OkStatus());
     });
   }
-  std::unique_ptr<node::DiskRead> Read(ReplicaId replica, node::Extents extents, uint64_t offset,
-                                       uint64_t length, std::function<void()> wake) override;
+  void Read(ReplicaId replica, const node::Extents& extents, uint64_t offset, uint64_t length,
+            Fetched fetched) override;
 
   // These are for a node that is down. RollBack returns to the last image, whole or only its catalogue.
   void TakeImage() { old_ = now_; }
@@ -50,8 +50,6 @@ class SimDisk final : public node::Disk {
   void Lag(Duration length);
 
  private:
-  class Stream;
-
   struct Contents {
     std::vector<std::byte> bytes;
     std::vector<node::CatalogueEntry> catalogue;

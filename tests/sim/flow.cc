@@ -85,7 +85,7 @@ void Flow::Watch(Instant) {
 void Flow::HangUp() {
   const auto self = shared_from_this();
   served_ = false;
-  reading_.reset();
+  reading_.reset(), hold_.reset();
   reservation_.reset();
   std::erase(node_->serving, self);
   if (node_->powered() && done_) ToAsker(&Flow::Break);
@@ -167,18 +167,19 @@ void Flow::ServeRead(Instant now) {
   const wire::Read& request = transfer_.reads[part_].request;
   if (!reading_) {
     stage_.scheduler.Trace(asker_.name(), " reads replica ", request.replica(), " at ", node_->name());
-    reading_ = node_->node().OpenRead(now, request, [this] {
+    reading_ = node_->node().store().OpenRead(now, request, {}, [this] {
       if (std::exchange(waiting_, false)) Later(10us, &Flow::ServeRead);
     });
   }
   if (unsent_.empty()) {
-    node::Reading::Slice slice = reading_->Next(now);
+    Store::Source::Slice slice = reading_->Next(now, UINT64_MAX);
+    hold_ = std::move(slice.hold);
     status_in_transit_ = slice.status;
     if (slice.status != wire::OK && part_bytes_ > 0) return HangUp();
     if (slice.awaits_source && !std::exchange(reminding_, true)) Remind(now);
     if (slice.status == wire::OK && slice.bytes.empty()) return void(waiting_ = true);
     reminding_ = false;
-    if (part_bytes_ == 0) sum_in_transit_ = slice.payload_sum;
+    if (part_bytes_ == 0) sum_in_transit_ = slice.stored_sum;
     unsent_ = std::move(slice.bytes);
   }
 
@@ -188,12 +189,12 @@ void Flow::ServeRead(Instant now) {
     unsent_ = Slice(unsent_, in_transit_.size(), request.length());
     if (!request.trial()) {
       stage_.ledger.CheckServed(*node_, request, request.offset() + part_bytes_, in_transit_);
-      node_->node().CountPayload(in_transit_.size(), 0);
+      node_->node().store().CountPayload(in_transit_.size(), 0);
     }
     Garble(request.replica());
   }
   const bool whole = status_in_transit_ != wire::OK || part_bytes_ + in_transit_.size() == request.length();
-  if (whole) reading_.reset();
+  if (whole) reading_.reset(), hold_.reset();
   ToAsker(&Flow::ReceiveRead);
   if (whole && part_ + 1 == results_.size()) {
     served_ = false;
@@ -266,14 +267,13 @@ void Flow::ServeWrite(Instant now) {
     node_summer_.emplace(0, size_bytes);
     space_.clear();
     // A cancelled writer takes a moment to stop, and what arrives meanwhile still lands in its space.
-    reservation_ = node_->node().BeginWrite(
+    reservation_ = node_->node().store().BeginWrite(
         now, part.request,
-        {.waited =
-             [this] {
-               if (std::exchange(waiting_, false)) Later(10us, &Flow::ServeWrite);
-             },
-         .cancelled = [this] { Later(stage_.scheduler.Spread(10us, 20ms), &Flow::Close); }},
-        /*narrow=*/NamespaceId{part.request.object().key().name_space()} == kLimitedNamespace);
+        {.party = {.token = NamespaceId{part.request.object().key().name_space()} == kLimitedNamespace}},
+        [this] {
+          if (std::exchange(waiting_, false)) return Later(10us, &Flow::ServeWrite);
+          Later(stage_.scheduler.Spread(10us, 20ms), &Flow::Close);
+        });
   }
   if (reservation_ && space_.empty()) {
     if (reservation_->state() == State::kWaiting) return void(waiting_ = true);
@@ -283,17 +283,18 @@ void Flow::ServeWrite(Instant now) {
     CopyInto(space_, part_bytes_, in_transit_);
     node_summer_->Add(in_transit_);
     reservation_->Advanced(now);
-    node_->node().CountPayload(0, in_transit_.size());
+    node_->node().store().CountPayload(0, in_transit_.size());
   }
   part_bytes_ += in_transit_.size();
   if (part_bytes_ < size_bytes) return ToAsker(&Flow::SendWrite);
 
-  wire::WriteEnd end;
-  ToWire(sum_in_transit_, end.mutable_payload_sum());
-  answers_.emplace_back().set_status(is_trial ? node_->node().FinishTrial(part.request, node_summer_->sum())
-                                              : wire::BUSY);
-  if (reservation_)
-    answers_.back() = node_->node().FinishWrite(std::move(reservation_), node_summer_->sum(), end);
+  if (is_trial) reservation_ = node_->node().store().BeginWrite(now, part.request, {}, {});
+  answers_.emplace_back().set_status(wire::BUSY);
+  if (reservation_) {
+    const wire::End end = std::exchange(reservation_, nullptr)->Seal(node_summer_->sum(), sum_in_transit_);
+    answers_.back().set_status(end.status());
+    answers_.back().set_session(end.session());
+  }
   node_summer_.reset();
   ToAsker(&Flow::ReceiveWriteAnswer);
   if (part_ + 1 == results_.size()) {

@@ -80,9 +80,10 @@ class Flow : public std::enable_shared_from_this<Flow> {
   bool waiting_ = false;
   bool reminding_ = false;  // It is a relay that waits for its source.
   Time active_at_{};
-  std::unique_ptr<node::Reading> reading_;
+  std::unique_ptr<Store::Source> reading_;
+  std::unique_ptr<Store::Hold> hold_;
   ConstPieces unsent_;
-  std::unique_ptr<node::Reservation> reservation_;
+  std::unique_ptr<Store::Space> reservation_;
   Pieces space_;
   std::optional<PayloadSummer> node_summer_;
   std::vector<wire::WriteAnswer> answers_;

@@ -17,57 +17,68 @@ void Subtract(absl::btree_map<uint64_t, uint64_t>& bytes_by_tenant, uint64_t ten
 
 }  // namespace
 
-// It hands out its whole range at once, so that sending it takes one turn on the link like any other.
-class Relays::Relay final : public Reading {
+// It hands out a copy's bytes as they arrive, and pins only those that it has handed out.
+class Relays::Relay final : public Source {
  public:
-  Relay(Relays& relays, Instant now, const wire::Read& read, Wake waker)
-      : request(read),
+  Relay(Relays& relays, Instant now, wire::Read read, Store::Wake waker)
+      : request(std::move(read)),
         opened_at(now),
-        interest(waker ? Interest::kWaiting : Interest::kAnnounced),
-        wake(waker ? std::move(waker) : [] {}),
+        wake(std::move(waker)),
         relays_(relays),
         number_(relays.opened_++) {
     relays_.readers_.emplace(std::pair(id(), number_), this);
-    if (relays_.fetching_.contains(id())) return;
-    relays_.unsupplied_.emplace(number_, this);
-    relays_.needs_poll_ = true;
+    AskForCopy(now);
   }
   ~Relay() override {
     relays_.readers_.erase({id(), number_});
     relays_.unsupplied_.erase(number_);
   }
 
-  Slice Next(Instant /*now*/) override {
+  Slice Next(Instant now, uint64_t most) override {
+    wanted_at_ = now;
+    if (std::exchange(interest, Interest::kWaiting) == Interest::kAnnounced) AskForCopy(now);
     if (failure != wire::OK) return {failure};
-    ReplicaTable& table = relays_.context_.table;
-    Replica* replica = table.Find(FromWire(request.key()), id());
+    Replica* replica = FindCopy();
     const uint64_t end = uint64_t{request.offset()} + request.length();
     if (replica != nullptr && (end > replica->object.piece_bytes() || replica->tier != wire::MEMORY))
       return {wire::NO_REPLICA};
-    if (replica != nullptr && end <= replica->readable_bytes) {
-      pin_.emplace(table, *replica);
-      return {.bytes = AsConst(pin_->bytes(request.offset(), request.length())),
-              .payload_sum = replica->payload_sum,
-              .lendable = true};
-    }
-    const bool coming = relays_.unsupplied_.contains(number_) || relays_.fetching_.contains(id());
-    return coming ? Slice{.awaits_source = true} : Slice{wire::BUSY};
+    if (replica == nullptr || replica->readable_bytes <= next_)
+      return IsComing() ? Slice{.awaits_source = true} : Slice{wire::BUSY};
+    const uint64_t length = std::min({most, end - next_, replica->readable_bytes - next_});
+    return SliceOfMemory(relays_.context_.table, *replica, std::exchange(next_, next_ + length), length);
   }
 
-  void Expose() override { pin_->replica().exposed = true; }
+  // A reader that has stopped pulling must not keep the room from others.
+  void Tick(Instant now) {
+    if (IsComing()) wanted_at_ = now;
+    if (now - wanted_at_ >= relays_.context_.timing.claim_term / 2) interest = Interest::kAnnounced;
+  }
+
   ReplicaId id() const { return ReplicaId{request.replica()}; }
 
   const wire::Read request;
   const Instant opened_at;
-  const Interest interest;
-  const Wake wake;
+  const Store::Wake wake;
+  Interest interest = Interest::kAnnounced;
   Instant patient_since = opened_at;
   wire::TransferStatus failure = wire::OK;
 
  private:
+  Replica* FindCopy() const { return relays_.context_.table.Find(FromWire(request.key()), id()); }
+  bool IsComing() const { return relays_.unsupplied_.contains(number_) || relays_.fetching_.contains(id()); }
+
+  void AskForCopy(Instant now) {
+    failure = wire::OK;
+    patient_since = now;
+    if (FindCopy() != nullptr || relays_.fetching_.contains(id())) return;
+    relays_.unsupplied_.emplace(number_, this);
+    relays_.needs_poll_ = true;
+  }
+
   Relays& relays_;
   const uint64_t number_;
-  std::optional<Pin> pin_;
+  uint64_t next_ = request.offset();
+  Instant wanted_at_ = opened_at;
 };
 
 void Relays::Plan(Instant now, const wire::CopyOrder& order) {
@@ -88,7 +99,7 @@ void Relays::ForgetEarliestPlan() {
   expiries_.erase(expiries_.begin());
 }
 
-std::unique_ptr<Reading> Relays::Open(Instant now, const wire::Read& request, Wake wake) {
+std::unique_ptr<Source> Relays::Open(Instant now, const wire::Read& request, Store::Wake wake) {
   return std::make_unique<Relay>(*this, now, request, std::move(wake));
 }
 
@@ -223,6 +234,7 @@ void Relays::Tick(Instant now, uint64_t link_bytes_per_s) {
   const Timing& timing = context_.timing;
   context_.link_bytes_per_s = link_bytes_per_s;
   absl::erase_if(context_.shunned, [&](const auto& entry) { return entry.second <= now; });
+  for (const auto& [name, reader] : readers_) reader->Tick(now);
   for (auto& [id, copy] : fetching_) {
     copy.fetch->Watch(now);
     if (HasReaders(id)) copy.used = now;
@@ -235,7 +247,8 @@ void Relays::Tick(Instant now, uint64_t link_bytes_per_s) {
   for (Copy& copy : sealed_) {
     Replica* replica = context_.table.Find(copy.id);
     if (replica == nullptr) continue;
-    copy.used = replica->pins > 0 ? now : std::max(copy.used, replica->last_used);
+    const bool in_use = replica->pins > 0 || HasReaders(copy.id, Interest::kWaiting);
+    copy.used = in_use ? now : std::max(copy.used, replica->last_used);
     if (replica->state != ReplicaState::kSealed || now - copy.used < timing.FanOutCopyLife()) continue;
     KVTARN_REACHED("fan_out_copy_dropped");
     context_.table.Drop(*replica);

@@ -15,7 +15,7 @@
 #include <deque>
 
 #include "node/copies/relay_fetch.h"
-#include "node/replicas/reading.h"
+#include "node/replicas/sources.h"
 #include "node/sessions/unlisted.h"
 
 namespace kvtarn::node {
@@ -37,8 +37,9 @@ class Relays {
 
   // For an order whose scope has been accepted.
   void Plan(Instant now, const wire::CopyOrder& order);
-  // For a copy that is not sealed. The read may overtake its plan. Without `wake` it is only announced.
-  std::unique_ptr<Reading> Open(Instant now, const wire::Read& request, Wake wake);
+  // The read may overtake its plan. Until it is pulled it is only *announced*: its copy is fetched if there
+  // is room, and makes way for one that a reader is waiting for.
+  std::unique_ptr<Source> Open(Instant now, const wire::Read& request, Store::Wake wake);
 
   bool needs_poll() const { return needs_poll_; }
   // A node that is draining makes no copy.

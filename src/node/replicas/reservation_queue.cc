@@ -10,11 +10,8 @@ constexpr size_t kLongestLine = 1024;
 
 }  // namespace
 
-Reservation::Reservation(ReservationQueue& reservation_queue, Pin pin, ReservationEvents events, Instant now)
-    : reservation_queue_(reservation_queue),
-      pin_(std::move(pin)),
-      events_(std::move(events)),
-      advanced_(now) {}
+Reservation::Reservation(ReservationQueue& reservation_queue, Pin pin, Store::Wake wake, Instant now)
+    : reservation_queue_(reservation_queue), pin_(std::move(pin)), wake_(std::move(wake)), advanced_(now) {}
 
 Reservation::~Reservation() {
   if (state() != State::kEnded) reservation_queue_.End(*this);
@@ -27,8 +24,7 @@ Reservation::State Reservation::state() const {
 }
 
 std::unique_ptr<Reservation> ReservationQueue::Begin(Instant now, ReplicaId id, const Object& object,
-                                                     Urgency urgency, ReservationEvents events,
-                                                     bool held_back) {
+                                                     Urgency urgency, Store::Wake wake, bool held_back) {
   const uint64_t footprint = table_.space(tier_, drive_).Footprint(object.piece_bytes());
   if (id == ReplicaId{} || !object.HasValidSize()) return nullptr;
   if (line_.size() >= kLongestLine || footprint > table_.space(tier_, drive_).capacity_bytes())
@@ -36,7 +32,7 @@ std::unique_ptr<Reservation> ReservationQueue::Begin(Instant now, ReplicaId id, 
   Replica* replica = table_.Add(id, object, tier_, drive_);
   if (replica == nullptr) return nullptr;
 
-  auto reservation = std::make_unique<Reservation>(*this, Pin(table_, *replica), std::move(events), now);
+  auto reservation = std::make_unique<Reservation>(*this, Pin(table_, *replica), std::move(wake), now);
   reservations_.emplace(id, reservation.get());
   const bool first = line_.empty() || urgency < line_.begin()->first.first;
   reservation->place_in_line_ = {urgency, arrivals_++};
@@ -59,7 +55,7 @@ void ReservationQueue::Grant(Instant now) {
     if (!table_.Reserve(reservation.replica())) return;
     LeaveLine(reservation);
     reservation.Advanced(now);
-    if (reservation.events_.waited) reservation.events_.waited();
+    if (reservation.wake_) reservation.wake_();
   }
 }
 
@@ -104,8 +100,7 @@ void ReservationQueue::Cancel(Replica& replica) {
   const bool had_space = reservation.state() == Reservation::State::kOpen;
   End(reservation);
   if (had_space && KVTARN_MUTANT("late_write_accepted")) return;
-  const auto& event = had_space ? reservation.events_.cancelled : reservation.events_.waited;
-  if (event) event();
+  if (reservation.wake_) reservation.wake_();
 }
 
 std::vector<ReplicaId> ReservationQueue::Unsealed() const {

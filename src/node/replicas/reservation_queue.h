@@ -9,17 +9,12 @@
 
 #include "base/timing.h"
 #include "node/replicas/replica_table.h"
+#include "peer/store.h"
 
 namespace kvtarn::node {
 
 // Who gets space first. The leaders keep few repairs going into any node, so those cannot crowd out the Puts.
 enum class Urgency { kFanOut, kRepair, kPut, kBackground };
-
-// Both are called from inside the logic, so they must not call back into it.
-struct ReservationEvents {
-  std::function<void()> waited;     // The wait for space is over, one way or the other.
-  std::function<void()> cancelled;  // It had space and has lost it: stop writing, then destroy it.
-};
 
 class ReservationQueue;
 
@@ -27,9 +22,9 @@ class ReservationQueue;
 // Destroying it unsealed gives the space back.
 class Reservation {
  public:
-  enum class State { kWaiting, kOpen, kEnded };
+  using State = Store::Space::State;
 
-  Reservation(ReservationQueue& reservation_queue, Pin pin, ReservationEvents events, Instant now);
+  Reservation(ReservationQueue& reservation_queue, Pin pin, Store::Wake wake, Instant now);
   ~Reservation();
 
   State state() const;
@@ -44,7 +39,7 @@ class Reservation {
 
   ReservationQueue& reservation_queue_;
   Pin pin_;
-  ReservationEvents events_;
+  Store::Wake wake_;
   Instant advanced_;
   std::pair<Urgency, uint64_t> place_in_line_;
   bool held_back_ = false;
@@ -56,9 +51,10 @@ class ReservationQueue {
       : table_(table), tier_(tier), drive_(drive), timing_(timing) {}
 
   // Null if the id is taken, the object can never fit, or too much is waiting already. One that is
-  // `held_back` waits outside the line, so that nothing is evicted for it.
+  // `held_back` waits outside the line, so that nothing is evicted for it. `wake`, if there is one, is called
+  // when the queue has changed its state.
   std::unique_ptr<Reservation> Begin(Instant now, ReplicaId id, const Object& object, Urgency urgency,
-                                     ReservationEvents events, bool held_back = false);
+                                     Store::Wake wake, bool held_back = false);
   // Lets a replica that is held back into the line, or else cancels it. Any other is left alone.
   void Decide(Replica& replica, bool admitted);
   // Drops a replica that is waiting or reserved.

@@ -57,11 +57,11 @@ Duration PatienceOf(const wire::Read& request, const LinkQueue& queue) {
   return std::max(patience, time_left - needed - needed / 4);
 }
 
-wire::NodeMessage ReadAnswerFor(const Reading::Slice& slice, bool holds_turn = false) {
+wire::NodeMessage ReadAnswerFor(const Source::Slice& slice, bool holds_turn = false) {
   wire::NodeMessage message;
   wire::ReadAnswer& answer = *message.mutable_read_answer();
   answer.set_status(slice.status);
-  if (slice.status == wire::OK) ToWire(slice.payload_sum, answer.mutable_payload_sum());
+  if (slice.status == wire::OK) ToWire(slice.stored_sum, answer.mutable_payload_sum());
   answer.set_holds_turn(holds_turn);
   answer.set_unreadable(slice.unreadable);
   return message;
@@ -156,9 +156,10 @@ net::Task<bool> Connection::ServeReads(wire::Read first) {
     if (!sound || !next.has_read() || reads.size() == kMostRelayReads || !Allows(next)) co_return false;
     reads.push_back(next.read());
   }
-  std::vector<SharedNode::Held<Reading>> wishes;
+  std::vector<SharedNode::Held<Source>> wishes;
   node_.With([&](StorageNode& node, Instant now) {
-    for (const wire::Read& read : reads) wishes.push_back(node_.Hold(node.Announce(now, read)));
+    for (const wire::Read& read : reads)
+      wishes.push_back(node_.Hold(node.store().OpenRead(now, read, visitor_, [] {})));
   });
   bool sound = true;
   for (size_t i = 0; sound && i < reads.size(); ++i) {
@@ -173,10 +174,11 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
   const Link::Path path = link_.To(same_host_, request.local());
   const uint64_t asked_bytes = request.length();
   if (request.takes_steps()) request.set_length(path.queue.StepOf(asked_bytes));
-  Reading::Slice slice;
-  SharedNode::Held<Reading> reading = node_.With([&](StorageNode& node, Instant now) {
-    auto opened = node.OpenRead(now, request, [this] { signal_.Raise(); }, {party_.tenant, party_.token});
-    slice = opened->Next(now);
+  Source::Slice slice;
+  SharedNode::Held<Source> reading = node_.With([&](StorageNode& node, Instant now) {
+    if (request.background()) request.mutable_job()->set_kind(wire::Job::REPAIR);
+    auto opened = node.store().OpenRead(now, request, visitor_, [this] { signal_.Raise(); });
+    slice = opened->Next(now, UINT64_MAX);
     return node_.Hold(std::move(opened));
   });
 
@@ -190,14 +192,15 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
   // A reader in line for the SSD is told so only after a while. Until then silence makes it try another node.
   Instant remind_at = slice.awaits_source ? began : began + 2 * Timing().node_heartbeat;
   while (slice.status == wire::OK) {
+    auto hold = node_.Hold(std::move(slice.hold));
     if (!slice.bytes.empty() && queued_bytes == 0) {
       // Only now, since a turn that waited for the disk would be lost to the link.
-      const wire::TransferStatus turn = co_await AwaitTurn(request, began, *reading, slice);
+      const wire::TransferStatus turn = co_await AwaitTurn(request, began);
       if (turn == wire::BROKEN) co_return false;
       slice.status = turn;
       if (turn != wire::OK) break;
       if (slice.bytes.empty()) {
-        slice = node_.With([&](StorageNode&, Instant now) { return reading->Next(now); });
+        slice = node_.With([&](StorageNode&, Instant now) { return reading->Next(now, UINT64_MAX); });
         continue;
       }
     }
@@ -206,17 +209,17 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
       wire::NodeMessage answer = ReadAnswerFor(slice, sending_->has_turn());
       if (request.length() < asked_bytes) answer.mutable_read_answer()->set_step_bytes(request.length());
       // A loan lasts until the whole transfer has ended, and a later copy of that may need this one's room.
-      if (slice.lendable && !request.more_follow() && MayLend(request)) {
-        co_return co_await Lend(std::move(reading), std::move(slice), std::move(answer), request, began);
+      if (bytes == request.length() && !request.more_follow() && MayLend(request)) {
+        co_return co_await Lend(std::move(hold), std::move(slice), std::move(answer), request, began);
       }
       Queue(answer);
     }
     if (bytes > 0) {
       if (!batch_) batch_ = node_.Hold(std::make_unique<Batch>());
       batch_->pieces.insert(batch_->pieces.end(), slice.bytes.begin(), slice.bytes.end());
+      batch_->readings.emplace_back(hold.release());
       if (!request.trial()) batch_->payload_bytes += bytes;
       if ((queued_bytes += bytes) == request.length()) {
-        batch_->readings.emplace_back(reading.release());
         if (!request.background()) batch_->reads_began.push_back(began);
         co_return true;
       }
@@ -228,8 +231,6 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
       Queue(reminder);
       remind_at = Now() + Timing().node_heartbeat;
     }
-    if (bytes == 0 && batch_ && !rights_.unlimited())
-      node_.With([&](StorageNode&, Instant) { reading->AwaitReader(); });
     const bool sent = co_await Flush();
     if (!sent || stream_->aborted()) co_return false;
     if (reminds) {
@@ -237,7 +238,7 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
     } else if (bytes == 0) {
       co_await signal_.Wait();
     }
-    slice = node_.With([&](StorageNode&, Instant now) { return reading->Next(now); });
+    slice = node_.With([&](StorageNode&, Instant now) { return reading->Next(now, UINT64_MAX); });
   }
   if (queued_bytes > 0) co_return false;
   if (!had_turn) sending_->EndTurn();  // The reader has not been told of it, and will send no receipt.
@@ -249,8 +250,7 @@ net::Task<bool> Connection::ServeRead(wire::Read request) {
 //
 // Those who have a turn need the SSD's buffers, so those who wait for one must not hold them all. `slice` is
 // emptied if the reading has taken it back.
-net::Task<wire::TransferStatus> Connection::AwaitTurn(const wire::Read& request, Instant began,
-                                                      Reading& reading, Reading::Slice& slice) {
+net::Task<wire::TransferStatus> Connection::AwaitTurn(const wire::Read& request, Instant began) {
   if (sending_->has_turn() || request.length() < kUnscheduledBytes) co_return wire::OK;
   bool sound = co_await Flush();
   const LinkQueue& queue = link_.To(same_host_, request.local()).queue;
@@ -261,9 +261,6 @@ net::Task<wire::TransferStatus> Connection::AwaitTurn(const wire::Read& request,
     if (has_turn) co_return wire::OK;
     const Instant give_up_at = joined + PatienceOf(request, queue);
     if (Now() >= give_up_at || stream_->aborted()) break;
-    if (until == joined && !slice.lendable &&
-        node_.With([&](StorageNode&, Instant) { return reading.SetAside(); }))
-      slice.bytes.clear();
     until = std::min(give_up_at, Now() + Timing().ReminderAfter(Now() - began));
     wire::NodeMessage reminder = ReadAnswerFor({.status = wire::WAIT});
     reminder.mutable_read_answer()->set_link_bytes_per_s(link_.ProvenBytesPerSecond(same_host_));
@@ -284,7 +281,7 @@ bool Connection::MayLend(const wire::Read& request) const {
          (!loans_ || loans_->readings.size() < kMostLoans);
 }
 
-net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Slice slice,
+net::Task<bool> Connection::Lend(SharedNode::Held<Store::Hold> reading, Source::Slice slice,
                                  wire::NodeMessage answer, const wire::Read& request, Instant began) {
   bool sent = co_await Flush();
   if (!sent) co_return false;
@@ -298,8 +295,8 @@ net::Task<bool> Connection::Lend(SharedNode::Held<Reading> reading, Reading::Sli
   net::Lender lender;
   sent = co_await SendPayload(*stream_, std::move(slice.bytes), nullptr, progress, *sending_, &lender);
   node_.With([&](StorageNode& node, Instant now) {
-    if (!request.trial()) node.CountPayload(sent_bytes, 0);
-    if (!request.background()) node.TimeRead(now - began);
+    if (!request.trial()) node.store().CountPayload(sent_bytes, 0);
+    if (!request.background()) node.store().TimeRead(now - began);
   });
   co_return sent;
 }
@@ -343,7 +340,7 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
     if (Now() - reported < kProgressPeriod) return;
     node_.With([&](StorageNode& node, Instant now) {
       room.reservation->Advanced(reported = now);
-      node.CountPayload(0, std::exchange(uncounted_bytes, 0));
+      node.store().CountPayload(0, std::exchange(uncounted_bytes, 0));
     });
   };
   PayloadSummer summer(0, size_bytes);
@@ -359,11 +356,13 @@ net::Task<bool> Connection::ServeWrite(const wire::Write& request) {
 
   wire::NodeMessage answer;
   node_.With([&](StorageNode& node, Instant now) {
-    node.CountPayload(0, uncounted_bytes);
-    if (whole) node.TimeWrite(now - began);
-    std::unique_ptr<Reservation> owned(room.reservation.release());
-    if (whole)
-      *answer.mutable_write_answer() = node.FinishWrite(std::move(owned), summer.sum(), end.write_end());
+    node.store().CountPayload(0, uncounted_bytes);
+    if (whole) node.store().TimeWrite(now - began);
+    std::unique_ptr<Store::Space> owned(room.reservation.release());
+    if (!whole) return;
+    const wire::End sealed = owned->Seal(summer.sum(), FromWire(end.write_end().payload_sum()));
+    answer.mutable_write_answer()->set_status(sealed.status());
+    answer.mutable_write_answer()->set_session(sealed.session());
   });
   if (whole) Queue(answer);
   co_return whole;
@@ -378,8 +377,9 @@ net::Task<bool> Connection::TakeSampleBack(const wire::Write& request) {
   bool whole = co_await ReceivePayload(*stream_, std::move(space), summer, nullptr, pace);
   if (whole) whole = co_await stream_->ReadFrame(end, kMaxNodeFrameBytes);
   if (!whole || !end.has_write_end()) co_return false;
-  const wire::TransferStatus status =
-      node_.With([&](StorageNode& node, Instant) { return node.FinishTrial(request, summer.sum()); });
+  const wire::TransferStatus status = node_.With([&](StorageNode& node, Instant now) {
+    return node.store().BeginWrite(now, request, visitor_, {})->Seal(summer.sum(), {}).status();
+  });
   wire::NodeMessage answer;
   answer.mutable_write_answer()->set_status(status);
   Queue(answer);
@@ -393,11 +393,8 @@ net::Task<bool> Connection::Reserve(const wire::Write& request, Room& room) {
     return room.reservation->state() == Reservation::State::kWaiting;
   };
   bool must_wait = node_.With([&](StorageNode& node, Instant now) {
-    room.reservation = node_.Hold(node.BeginWrite(
-        now, request, {.waited = [this] { signal_.Raise(); }, .cancelled = [this] { Abort(); }},
-        /*narrow=*/!rights_.unlimited()));
-    if (room.reservation && !rights_.unlimited())
-      node.NoteOwner(*room.reservation, rights_.tenant_id(), rights_.name());
+    room.reservation = node_.Hold(node.store().BeginWrite(
+        now, request, visitor_, [this, &room] { room.bytes.empty() ? signal_.Raise() : Abort(); }));
     return waiting();
   });
   while (must_wait) {
@@ -475,8 +472,8 @@ net::Task<bool> Connection::Flush() {
   // The kernel has its own copy by now, so the pins can go.
   node_.With([&](StorageNode& node, Instant now) {
     const std::unique_ptr<Batch> batch(batch_.release());
-    for (const Instant began : batch->reads_began) node.TimeRead(now - began);
-    node.CountPayload(std::min(sent_bytes, batch->payload_bytes), 0);
+    for (const Instant began : batch->reads_began) node.store().TimeRead(now - began);
+    node.store().CountPayload(std::min(sent_bytes, batch->payload_bytes), 0);
   });
   co_return sent;
 }

@@ -46,7 +46,7 @@ class Connection {
     std::deque<std::string> frames;
     ConstPieces pieces;
     uint64_t payload_bytes = 0;  // A trial's sample does not count.
-    std::vector<std::unique_ptr<Reading>> readings;
+    std::vector<std::unique_ptr<Store::Hold>> readings;
     std::vector<Instant> reads_began;  // Of clients' reads that end in this batch.
   };
 
@@ -55,12 +55,12 @@ class Connection {
     ~Loans() {
       for (const auto& reading : readings) reading->Expose();
     }
-    std::vector<std::unique_ptr<Reading>> readings;
+    std::vector<std::unique_ptr<Store::Hold>> readings;
   };
 
   // Where a write's bytes go. There are none if it is refused.
   struct Room {
-    SharedNode::Held<Reservation> reservation;
+    SharedNode::Held<Store::Space> reservation;
     Pieces bytes;
   };
 
@@ -68,10 +68,9 @@ class Connection {
   net::Task<bool> ServeRequest(const wire::NodeMessage& request);
   net::Task<bool> ServeRead(wire::Read request);
   net::Task<bool> ServeReads(wire::Read first);
-  net::Task<bool> Lend(SharedNode::Held<Reading> reading, Reading::Slice slice, wire::NodeMessage answer,
+  net::Task<bool> Lend(SharedNode::Held<Store::Hold> reading, Source::Slice slice, wire::NodeMessage answer,
                        const wire::Read& request, Instant began);
-  net::Task<wire::TransferStatus> AwaitTurn(const wire::Read& request, Instant began, Reading& reading,
-                                            Reading::Slice& slice);
+  net::Task<wire::TransferStatus> AwaitTurn(const wire::Read& request, Instant began);
   net::Task<bool> AwaitTurn(Pace& pace, Instant until, uint64_t bytes, Progress progress);
   net::Task<bool> ServeWrite(const wire::Write& request);
   net::Task<bool> TakeSampleBack(const wire::Write& request);
@@ -92,6 +91,7 @@ class Connection {
   std::shared_ptr<net::Stream> stream_;
   const Rights rights_;
   const LinkQueue::Party party_{.tenant = rights_.tenant_id(), .token = rights_.token_id()};
+  const Visitor visitor_{{party_.tenant, party_.token}, std::string(rights_.name())};
   net::Signal signal_;
   std::atomic<bool> idle_ = false;
   SharedNode::Held<Batch> batch_;  // Null while empty: idle connections are many.

@@ -65,16 +65,19 @@ struct DiskContents {
   std::string notebook = {};  // The last that was stored, or empty.
 };
 
-// A range of a replica as it streams off the disk. It may be dropped at any time.
-class DiskRead {
- public:
-  virtual ~DiskRead() = default;
+// Clients' reads take a replica off the disk in *stretches*, which begin at multiples of this.
+inline uint64_t StretchBytes() { return 2 * BlockBytes(); }
 
-  // The next bytes, valid until the next call, or none yet: then call again once woken. ResourceExhausted
-  // means that too many are reading. Any other error is the disk's.
-  virtual absl::StatusOr<std::span<const std::byte>> Next() = 0;
-  // As for Reading.
-  virtual bool SetAside() { return false; }
+// One stretch in memory. It stays as it is until its last owner lets go.
+class DiskBuffer {
+ public:
+  using Shared = std::shared_ptr<DiskBuffer>;
+
+  virtual ~DiskBuffer() = default;
+  // They begin with the stretch, and may go on beyond it.
+  virtual std::span<const std::byte> bytes() const = 0;
+  // As Store::Hold::Expose.
+  virtual void Expose() = 0;
 };
 
 // Every callback is called once, as an event of the node's actor and never from within the call; on a disk
@@ -84,6 +87,7 @@ class Disk {
   using Opened = std::function<void(Instant now, absl::StatusOr<DiskContents> contents)>;
   // DataLoss means that the bytes did not match the entry's sum, and ResourceExhausted that the disk is full.
   using Done = std::function<void(Instant now, absl::Status status)>;
+  using Fetched = std::function<void(Instant now, const absl::StatusOr<DiskBuffer::Shared>& buffer)>;
 
   virtual ~Disk() = default;
 
@@ -109,10 +113,10 @@ class Disk {
   // One that is free is not read, and gets zeros: a drive mends a bad sector only when it is written.
   virtual void Rewrite(uint64_t offset, bool is_free, Done done) = 0;
 
-  // Unverified. `offset` is a multiple of kSectorBytes. `wake` may be called on any thread, and for nothing,
-  // but not after the read has been dropped. Reads of one replica may share their work at the disk.
-  virtual std::unique_ptr<DiskRead> Read(ReplicaId replica, Extents extents, uint64_t offset, uint64_t length,
-                                         std::function<void()> wake) = 0;
+  // Reads one whole stretch, unverified. Reads of the same one may share their work and their buffer. A
+  // caller that no longer wants the bytes need not keep the extents.
+  virtual void Read(ReplicaId replica, const Extents& extents, uint64_t offset, uint64_t length,
+                    Fetched fetched) = 0;
 };
 
 }  // namespace kvtarn::node

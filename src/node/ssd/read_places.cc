@@ -1,85 +1,118 @@
 #include "node/ssd/read_places.h"
 
 #include <algorithm>
+#include <tuple>
+
+#include "base/check.h"
+#include "base/probe.h"
 
 namespace kvtarn::node {
+namespace {
 
-bool ReadPlaces::Take(Name name, Reader reader, const Wake& wake) {
-  idle_.erase(name);
-  kept_.erase(name);
-  if (holders_.contains(name)) return true;
-  if (out_.contains(name)) reader = {};
-  if (!HasRoomFor(reader)) {
-    lines_[reader].try_emplace(name, wake);
-    return false;
+template <typename Owner>
+void AddTo(absl::btree_map<Owner, int64_t>& counts, const Owner& owner, int64_t change) {
+  if ((counts[owner] += change) == 0) counts.erase(owner);
+}
+
+template <typename Owner>
+int64_t CountOf(const absl::btree_map<Owner, int64_t>& counts, const Owner& owner) {
+  const auto found = counts.find(owner);
+  return found == counts.end() ? 0 : found->second;
+}
+
+}  // namespace
+
+void ReadPlaces::Remove(Name name) {
+  Want(name, std::nullopt);
+  Release(name, reads_.at(name).places);
+  reads_.erase(name);
+}
+
+void ReadPlaces::Want(Name name, std::optional<Need> need) {
+  Read& read = reads_.at(name);
+  if (read.need == need) return;
+  if (read.need) {
+    auto& queues = LineFor(*read.need).queues;
+    const auto queue = queues.find(read.party);
+    queue->second.names.erase(name);
+    if (queue->second.names.empty()) queues.erase(queue);
   }
-  Give(name, reader);
-  return true;
+  read.need = need;
+  if (!need) return;
+  const auto queue = LineFor(*need).queues.try_emplace(read.party, Queue{.last_turn = turns_}).first;
+  queue->second.names.insert(name);
 }
 
-void ReadPlaces::Give(Name name, Reader reader) {
-  const auto out = out_.find(name);
-  holders_.emplace(name, out == out_.end() ? reader : out->second);
-  StepIn(name);
+void ReadPlaces::Release(Name name, size_t places) {
+  Count(name, reads_.at(name), -static_cast<int64_t>(places));
 }
 
-bool ReadPlaces::Keep(Name name) {
-  const auto holder = holders_.find(name);
-  if (holder == holders_.end()) return false;
-  if (holder->second.token == 0) return true;
-  if (kept_.size() < kMostKept) kept_.insert(name);
-  return kept_.contains(name);
-}
-
-void ReadPlaces::StepOut(Name name) {
-  const Reader reader = holders_.extract(name).mapped();
-  out_.emplace(name, reader);
-  ++out_by_token_[reader.token];
-  Admit();
-}
-
-bool ReadPlaces::StepIn(Name name) {
-  const auto out = out_.extract(name);
-  if (out.empty()) return false;
-  if (--out_by_token_[out.mapped().token] == 0) out_by_token_.erase(out.mapped().token);
-  return true;
-}
-
-bool ReadPlaces::Idle(Name name) { return idle_.size() < kMostIdle && idle_.insert(name).second; }
-
-void ReadPlaces::Leave(Name name, Reader reader) {
-  idle_.erase(name);
-  kept_.erase(name);
-  const bool was_out = StepIn(name);
-  const auto line = lines_.find(was_out ? Reader{} : reader);
-  if (line != lines_.end() && line->second.erase(name) > 0 && line->second.empty()) lines_.erase(line);
-  if (holders_.erase(name) > 0 || was_out) Admit();
-}
-
-void ReadPlaces::Admit() {
-  while (true) {
-    auto next = lines_.end();
-    for (auto line = lines_.begin(); line != lines_.end(); ++line) {
-      const bool older = next == lines_.end() || line->second.begin()->first < next->second.begin()->first;
-      if (older && HasRoomFor(line->first)) next = line;
+std::optional<ReadPlaces::Turn> ReadPlaces::Next(Instant now, Need least) {
+  for (const Need need : {Need::kPulled, Need::kAhead, Need::kOpened}) {
+    if (need < least || LineFor(need).queues.empty()) continue;
+    Turn turn{.name = Rotate(LineFor(need))};
+    Read& read = reads_.at(turn.name);
+    if (taken_ == kPlaces) {
+      turn.robbed = FindVictim(now, read.party, need);
+      if (!turn.robbed || KVTARN_MUTANT("ssd_places_kept")) continue;
+      Want(*turn.robbed, std::nullopt);
+      Release(*turn.robbed, 1);
     }
-    if (next == lines_.end()) return;
-    const auto read = next->second.extract(next->second.begin());
-    Give(read.key(), next->first);
-    if (next->second.empty()) lines_.erase(next);
-    read.mapped()();
+    Want(turn.name, std::nullopt);
+    Count(turn.name, read, 1);
+    return turn;
   }
+  return std::nullopt;
 }
 
-bool ReadPlaces::HasRoomFor(Reader reader) const {
-  const auto held = [&](uint64_t Reader::*whose) -> size_t {
-    const auto its = [&](const auto& holder) { return holder.second.*whose == reader.*whose; };
-    return reader.*whose == 0 ? 0 : std::ranges::count_if(holders_, its);
-  };
-  const size_t free = kPlaces - holders_.size();
-  const auto out = out_by_token_.find(reader.token);
-  return held(&Reader::token) + (out == out_by_token_.end() ? 0 : out->second) < free &&
-         held(&Reader::tenant) < 3 * free;
+ReadPlaces::Name ReadPlaces::Rotate(Line& line) {
+  auto first = line.queues.upper_bound({line.last_tenant, UINT64_MAX});
+  if (first == line.queues.end()) first = line.queues.begin();
+  line.last_tenant = first->first.tenant;
+  const auto next =
+      std::min_element(first, line.queues.upper_bound({line.last_tenant, UINT64_MAX}),
+                       [](const auto& a, const auto& b) { return a.second.last_turn < b.second.last_turn; });
+  next->second.last_turn = ++turns_;
+  return *next->second.names.begin();
+}
+
+// The party that is furthest ahead pays, with the stretch that it will want last.
+std::optional<ReadPlaces::Name> ReadPlaces::FindVictim(Instant now, Party taker, Need need) const {
+  std::optional<std::tuple<int64_t, int, Name>> best;
+  for (const Name name : holders_) {
+    const Read& read = reads_.at(name);
+    const Need worth = WorthOf(now, read);
+    const int64_t lead = Lead(read.party, taker);
+    if (worth > need || (worth == need && lead < 2)) continue;
+    const std::tuple rank(lead, -static_cast<int>(worth), name);
+    if (!best || rank > *best) best = rank;
+  }
+  return best ? std::optional(std::get<Name>(*best)) : std::nullopt;
+}
+
+ReadPlaces::Need ReadPlaces::WorthOf(Instant now, const Read& read) const {
+  if (!read.came_at) return Need::kOpened;
+  return read.places == 1 && *read.came_at > now - term_ ? Need::kPulled : Need::kAhead;
+}
+
+int64_t ReadPlaces::Lead(Party one, Party other) const {
+  if (one == other) return 0;
+  if (one.tenant == other.tenant) return CountOf(places_by_party_, one) - CountOf(places_by_party_, other);
+  return CountOf(places_by_tenant_, one.tenant) - CountOf(places_by_tenant_, other.tenant);
+}
+
+void ReadPlaces::Count(Name name, Read& read, int64_t places) {
+  if (places == 0) return;
+  read.places += places;
+  taken_ += places;
+  KVTARN_INVARIANT(read.places <= taken_ && taken_ <= kPlaces);
+  AddTo(places_by_party_, read.party, places);
+  AddTo(places_by_tenant_, read.party.tenant, places);
+  if (read.places == 0) {
+    holders_.erase(name);
+  } else {
+    holders_.insert(name);
+  }
 }
 
 }  // namespace kvtarn::node

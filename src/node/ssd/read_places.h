@@ -1,63 +1,87 @@
-// Which reads may use a drive's buffers.
+// Which read has its next stretch (disk.h) fetched from a drive.
 //
-// A read needs a place before it takes a buffer, and keeps it until it ends. There are no more places than
-// buffers are reserved, so a read that has begun its answer never waits behind those that have not. The rest
-// wait in line, the oldest first, where their readers can be told so.
-//
-// A reader that does not take its bytes keeps its places. So a narrow token gets another only while it
-// holds fewer than are free, and a tenant only while it holds fewer than three times as many. Enough tokens
-// would still hold them all, so only half may wait for narrow tokens' readers. Any further read *steps out*:
-// it waits with a copy of its bytes, which counts against its own token alone.
+// A stretch takes a *place* from when the drive is asked for it until its last byte has been handed out. The
+// places bound the memory that waits for readers. A reader may stop at any time, so no place is its own to
+// keep: when none is free, a read takes one from a read that needs it less, or whose party has more.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include "node/replicas/reading.h"
+#include <array>
+#include <optional>
+
+#include "peer/schedule.h"
 
 namespace kvtarn::node {
 
 class ReadPlaces {
  public:
-  static constexpr size_t kPlaces = 32;
-  // So many may keep their places while they wait for a turn on the link. Those who have a turn need the
-  // rest.
-  static constexpr size_t kMostIdle = 8;
-
-  static constexpr size_t kMostKept = kPlaces / 2;
+  static constexpr size_t kPlaces = 64;
 
   // A later read has a higher one.
   using Name = uint64_t;
 
-  // Whether the read has a place. If not it is in line, and is woken when it has.
-  bool Take(Name name, Reader reader, const Wake& wake);
-  // For a read that has a place, and is about to wait for others. Whether it may keep it, until its next
-  // Take.
-  bool Idle(Name name);
-  // For a read that is about to wait for its reader. Whether it has a place and may keep it, until its next
-  // Take. If not it must let go of its buffers, and step out or leave.
-  bool Keep(Name name);
-  // Its next Take needs only a free place, since its answer has begun.
-  void StepOut(Name name);
-  // Gives up its place, or leaves the line.
-  void Leave(Name name, Reader reader);
-  // Whether a new read would have a place at once.
-  bool HasRoomFor(Reader reader) const;
+  // Why a read wants a stretch. The most urgent is last.
+  enum class Need {
+    kOpened,  // Its reader has pulled nothing yet.
+    kAhead,   // Its reader has begun, and has other bytes to take first.
+    kPulled,  // Its reader waits for these very bytes.
+  };
+
+  struct Turn {
+    Name name;                   // It has one more place, and is no longer in line.
+    std::optional<Name> robbed;  // It has lost the place of its last stretch, and is not in line either.
+  };
+
+  // For `term` after its first stretch has come, a read that has been pulled keeps that from its own party.
+  explicit ReadPlaces(Duration term) : term_(term) {}
+
+  void Add(Name name, Party party) { reads_.emplace(name, Read{.party = party}); }
+  void Remove(Name name);
+  // Puts the read in line for one more place, or with no need takes it out.
+  void Want(Name name, std::optional<Need> need);
+  // Its reader has pulled the read's first stretch, which came at that time, or has yet to: kNever.
+  void Pulled(Name name, Instant came_at) { reads_.at(name).came_at = came_at; }
+  void Release(Name name, size_t places);
+
+  // The most urgent need goes first. Among equal ones tenants take turns, as do each one's tokens, and a
+  // token's oldest read is first. Nothing if no read with at least that need can have a place.
+  std::optional<Turn> Next(Instant now, Need least);
 
  private:
-  void Give(Name name, Reader reader);
-  // Returns whether it had stepped out.
-  bool StepIn(Name name);
-  void Admit();
+  struct Read {
+    Party party;
+    size_t places = 0;
+    std::optional<Need> need = {};
+    std::optional<Instant> came_at = {};
+  };
+  struct Queue {
+    absl::btree_set<Name> names;
+    uint64_t last_turn = 0;
+  };
+  struct Line {
+    absl::btree_map<Party, Queue> queues;  // None is empty.
+    uint64_t last_tenant = 0;
+  };
 
-  absl::btree_map<Name, Reader> holders_;
-  absl::btree_set<Name> idle_;
-  absl::btree_set<Name> kept_;
-  absl::btree_map<Name, Reader> out_;
-  absl::btree_map<uint64_t, size_t> out_by_token_;
-  // None of these is empty, and there is no room for any of their readers. Those who have stepped out
-  // wait with the trusted.
-  absl::btree_map<Reader, absl::btree_map<Name, Wake>> lines_;
+  Line& LineFor(Need need) { return lines_.at(static_cast<size_t>(need)); }
+  Name Rotate(Line& line);
+  std::optional<Name> FindVictim(Instant now, Party taker, Need need) const;
+  // What the read needs its last place for.
+  Need WorthOf(Instant now, const Read& read) const;
+  // How many more places the one has than the other: as tenants, or as tokens if they are of one tenant.
+  int64_t Lead(Party one, Party other) const;
+  void Count(Name name, Read& read, int64_t places);
+
+  Duration term_;
+  absl::btree_map<Name, Read> reads_;
+  std::array<Line, 3> lines_;
+  absl::btree_set<Name> holders_;
+  absl::btree_map<Party, int64_t> places_by_party_;
+  absl::btree_map<uint64_t, int64_t> places_by_tenant_;
+  size_t taken_ = 0;
+  uint64_t turns_ = 0;
 };
 
 }  // namespace kvtarn::node

@@ -12,111 +12,6 @@ constexpr int64_t kNotebookBytesPerSecond = 64 << 10;
 
 }  // namespace
 
-class SsdStore::SsdReading final : public Reading {
- public:
-  SsdReading(SsdStore& store, Replica& replica, uint64_t offset, uint64_t length, const Wake& wake,
-             Reader reader)
-      : store_(store),
-        name_(store.reads_opened_++),
-        reader_(reader),
-        pin_(store.table_, replica),
-        read_(store.disk_.Read(replica.id, replica.extents, offset, length, wake)),
-        offset_(offset),
-        length_(length),
-        bytes_left_(length) {
-    store_.readers_.emplace(name_, wake);
-  }
-  ~SsdReading() override {
-    StopWaiting(waiting_since_);
-    store_.readers_.erase(name_);
-    store_.places_.Leave(name_, reader_);
-  }
-
-  Slice Next(Instant now) override {
-    if (!store_.places_.Take(name_, reader_, store_.readers_.at(name_))) {
-      Await(now, Awaits::kPlace);
-      // A line that moves is waited in, however long it is. While it stands, silence sends the reader
-      // elsewhere.
-      if (now - std::max(waiting_since_, store_.delivered_at_) >= store_.timing_.write_stall)
-        return {wire::BUSY};
-      return {.in_line =
-                  bytes_left_ == length_ && now - store_.delivered_at_ < 2 * store_.timing_.node_heartbeat};
-    }
-    if (read_ == nullptr) {
-      copy_ = std::vector<std::byte>();
-      read_ = store_.disk_.Read(pin_.replica().id, pin_.replica().extents, offset_ + length_ - bytes_left_,
-                                bytes_left_, store_.readers_.at(name_));
-    }
-    const absl::StatusOr<std::span<const std::byte>> bytes = read_->Next();
-    if (bytes.ok() && !bytes->empty()) {
-      StopWaiting(now);
-      store_.read_queue_.Delivered(bytes->size());
-      store_.delivered_at_ = now;
-      bytes_left_ -= last_bytes_ = bytes->size();
-      return {.bytes = {store_.places_.Keep(name_) ? *bytes : StepOut(*bytes)},
-              .payload_sum = pin_.replica().payload_sum};
-    }
-    Await(now, Awaits::kDisk);
-    if (bytes.ok() && now - waiting_since_ < store_.timing_.write_stall) return {};
-    if (absl::IsResourceExhausted(bytes.status())) return {wire::BUSY};
-    // The recheck condemns the replica, or the whole disk, so that the key does not stay unreadable.
-    KVTARN_REACHED("ssd_read_failed");
-    store_.Recheck(pin_.replica().id);
-    if (bytes.ok()) return {wire::BUSY};
-    return {.status = wire::DAMAGED, .unreadable = true};
-  }
-
-  bool SetAside() override {
-    if (read_ != nullptr && (store_.places_.Idle(name_) || !read_->SetAside())) return false;
-    copy_ = std::vector<std::byte>();
-    store_.places_.Leave(name_, reader_);
-    bytes_left_ += std::exchange(last_bytes_, 0);
-    return true;
-  }
-
-  // It must not hold a place meanwhile, or be given one, beyond those that may be kept.
-  void AwaitReader() override {
-    if (awaits_ == Awaits::kDisk) StopWaiting(waiting_since_);
-    if (!store_.places_.Keep(name_)) {
-      read_.reset();
-      store_.places_.Leave(name_, reader_);
-    }
-    store_.readers_.at(name_)();
-  }
-
- private:
-  using Awaits = ReadQueue::Awaits;
-
-  std::span<const std::byte> StepOut(std::span<const std::byte> bytes) {
-    copy_.assign(bytes.begin(), bytes.end());
-    read_.reset();
-    store_.places_.StepOut(name_);
-    return copy_;
-  }
-  void Await(Instant now, Awaits what) {
-    if (awaits_ == what) return;
-    StopWaiting(now);
-    store_.read_queue_.Join(waiting_since_ = now, awaits_.emplace(what), bytes_left_);
-  }
-  void StopWaiting(Instant now) {
-    if (awaits_) store_.read_queue_.Leave(now, *std::exchange(awaits_, std::nullopt), bytes_left_);
-  }
-
-  SsdStore& store_;
-  uint64_t name_;
-  Reader reader_;
-  Pin pin_;
-  std::unique_ptr<DiskRead>
-      read_;  // Null if it has had to let go of its buffers, until it has a place again.
-  std::vector<std::byte> copy_;
-  uint64_t offset_;
-  uint64_t length_;
-  uint64_t bytes_left_;
-  uint64_t last_bytes_ = 0;
-  std::optional<Awaits> awaits_;
-  Instant waiting_since_;
-};
-
 SsdStore::SsdStore(ReplicaTable& table, DriveId drive, Disk& disk, const Timing& timing,
                    Duration scrub_period, Events events)
     : table_(table),
@@ -125,7 +20,7 @@ SsdStore::SsdStore(ReplicaTable& table, DriveId drive, Disk& disk, const Timing&
       timing_(timing),
       events_(std::move(events)),
       health_(timing),
-      read_queue_(timing),
+      reads_(disk, health_, timing, std::bind_front(&SsdStore::Recheck, this)),
       scrubber_(table, drive, scrub_period) {}
 
 void SsdStore::Open(PoolId pool, const std::shared_ptr<const Standings>& standings) {
@@ -216,10 +111,10 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
   }
 }
 
-std::unique_ptr<Reading> SsdStore::Read(Replica& replica, uint64_t offset, uint64_t length, const Wake& wake,
-                                        Reader reader) {
+std::unique_ptr<Source> SsdStore::Read(Instant now, Replica& replica, const wire::Read& request, Party reader,
+                                       Store::Wake wake) {
   scrubber_.NoteOtherWork();
-  return std::make_unique<SsdReading>(*this, replica, offset, length, wake, reader);
+  return reads_.Open(now, Pin(table_, replica), request.offset(), request.length(), reader, std::move(wake));
 }
 
 void SsdStore::Recheck(ReplicaId id) {
@@ -353,7 +248,7 @@ void SsdStore::KeepNotebook(Instant now, const std::shared_ptr<const std::string
 }
 
 void SsdStore::Tick(Instant now) {
-  read_queue_.Tick(now);
+  reads_.Tick(now);
   if (state_ == State::kOpening) {
     const uint64_t progress = disk_.progress();
     if (std::exchange(open_progress_, progress) != progress) health_.Advanced();
@@ -366,7 +261,6 @@ void SsdStore::Tick(Instant now) {
     for (const ReplicaId id : std::exchange(erase_again_, {})) Erase(id);
     if (storing_horizons_ == Storing::kWantedAtTick) storing_horizons_ = Storing::kWanted;
   }
-  for (const auto& [name, wake] : readers_) wake();
 }
 
 void SsdStore::Fail(const absl::Status& why) {

@@ -9,12 +9,11 @@
 #include <optional>
 
 #include "node/eviction/recency.h"
-#include "node/replicas/reading.h"
+#include "node/replicas/sources.h"
 #include "node/ssd/disk.h"
 #include "node/ssd/disk_health.h"
-#include "node/ssd/read_places.h"
-#include "node/ssd/read_queue.h"
 #include "node/ssd/scrubber.h"
+#include "node/ssd/ssd_reads.h"
 
 namespace kvtarn::node {
 
@@ -58,15 +57,15 @@ class SsdStore {
   Duration longest_wait() const { return health_.longest_wait(); }
   uint64_t bytes_scrubbed() const { return scrubber_.bytes_read(); }
   // As ReadQueue::Sheds.
-  bool Sheds(Duration waited, Reader reader) { return read_queue_.Sheds(waited, places_.HasRoomFor(reader)); }
-  const ReadQueue& read_queue() const { return read_queue_; }
+  bool Sheds(Duration waited, Party reader) { return reads_.Sheds(waited, reader); }
+  const ReadQueue& read_queue() const { return reads_.queue(); }
 
   // Copies and verifies between a sealed replica and the reserved space of another, in the other tier. Both
   // stay pinned until the disk has let go of them. Does not seal.
   void Copy(Replica& from, Replica& to, Copied copied);
   // These two are for a sealed replica on the SSD. Neither touches the outbox.
-  std::unique_ptr<Reading> Read(Replica& replica, uint64_t offset, uint64_t length, const Wake& wake,
-                                Reader reader);
+  std::unique_ptr<Source> Read(Instant now, Replica& replica, const wire::Read& request, Party reader,
+                               Store::Wake wake);
   // Ends in Events::checked, unless the queue is full: then its readers will complain again.
   void Recheck(ReplicaId id);
   // Shows that the drive works: reads back `replica`, if there is one, and durably rewrites a sector. It does
@@ -89,7 +88,6 @@ class SsdStore {
   void Tick(Instant now);
 
  private:
-  class SsdReading;
   enum class State { kOpening, kRestoring, kOpen, kFailed };
 
   struct Work {
@@ -132,9 +130,7 @@ class SsdStore {
   Restoring restoring_;
   std::optional<ReplicaId> walked_;  // How far, in a walk over the table to restore the drive or give it up.
   DiskHealth health_;
-  ReadQueue read_queue_;
-  ReadPlaces places_;
-  Instant delivered_at_{};  // When any read last got bytes.
+  SsdReads reads_;
   Scrubber scrubber_;
   absl::btree_map<DiskHealth::Operation, Work> work_;
   std::vector<ReplicaId> erase_again_;
@@ -145,8 +141,6 @@ class SsdStore {
   int probes_ = 0;  // Operations under way.
   bool probe_failed_ = false;
   std::optional<Pin> rewritten_;  // By the probe.
-  absl::btree_map<uint64_t, Wake> readers_;
-  uint64_t reads_opened_ = 0;
   std::string found_notebook_;
   std::shared_ptr<const std::string> stored_notebook_;
   Instant next_notebook_{};  // Never, while one is being stored.

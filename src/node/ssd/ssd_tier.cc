@@ -298,12 +298,13 @@ void SsdTier::ReadBegins(Replica& replica, Instant now) {
   }
 }
 
-bool SsdTier::Sheds(const Replica& replica, const wire::Read& read, Reader reader) {
-  if (replica.tier != wire::SSD || !read.optional()) return false;
+bool SsdTier::Sheds(const Replica& replica, const wire::Read& read, Party reader) {
+  if (replica.tier != wire::SSD || !read.job().optional()) return false;
   // A restore may read a chunk in several ranges at once, which are worth nothing without one another.
   const bool sibling = read.length() < replica.object.piece_bytes() && replica.pins > 0 &&
                        replica.pins < ReadQueue::kLoneReads;
-  return !sibling && store(replica.drive).Sheds(FromMicros(read.waited_us()), reader);
+  const Duration waited = FromMicros(std::min(read.job().waited_us(), ToMicros(timing_.max_lease)));
+  return !sibling && store(replica.drive).Sheds(waited, reader);
 }
 
 Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool writers_wait, bool may_evict) {

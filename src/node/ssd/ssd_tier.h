@@ -82,7 +82,7 @@ class SsdTier {
   // For a client's read. Call before the use is recorded. Does not touch the outbox.
   void ReadBegins(Replica& replica, Instant now);
   // Whether to turn a client's read away (read_queue.h).
-  bool Sheds(const Replica& replica, const wire::Read& read, Reader reader);
+  bool Sheds(const Replica& replica, const wire::Read& read, Party reader);
 
   // Returns when to call again.
   // While `routine_waits` it asks for no promotion, and lets its headroom shrink a little.

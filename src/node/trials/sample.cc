@@ -24,20 +24,33 @@ ConstPieces SamplePieces() {
   return {std::span(kSample->bytes).first(SampleBytes())};
 }
 
-class SampleReading final : public Reading {
+class SampleHold final : public Store::Hold {
  public:
-  Slice Next(Instant) override {
-    return {.bytes = SamplePieces(), .payload_sum = SampleSum(), .lendable = true};
+  void Expose() override {}  // The sample never changes.
+};
+
+class SampleSource final : public Source {
+ public:
+  Slice Next(Instant /*now*/, uint64_t most) override {
+    ConstPieces bytes = kvtarn::Slice(SamplePieces(), next_, most);
+    next_ += SizeOf(bytes);
+    return {.bytes = std::move(bytes),
+            .hold = std::make_unique<SampleHold>(),
+            .stored_sum = SampleSum(),
+            .lendable = true};
   }
+
+ private:
+  uint64_t next_ = 0;
 };
 
 }  // namespace
 
 Checksum SampleSum() { return PayloadSum(SamplePieces()); }
 
-std::unique_ptr<Reading> ReadSample(const wire::Read& request) {
+std::unique_ptr<Source> ReadSample(const wire::Read& request) {
   if (request.offset() != 0 || request.length() != SampleBytes()) return RefuseRead(wire::NO_REPLICA);
-  return std::make_unique<SampleReading>();
+  return std::make_unique<SampleSource>();
 }
 
 }  // namespace kvtarn::node

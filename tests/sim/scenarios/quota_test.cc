@@ -67,12 +67,12 @@ class Quota : public Scenario {
     return *std::ranges::find(world().nodes, target.node(), &NodeHost::name);
   }
   // Begins the write of one replica, and sends no bytes.
-  std::unique_ptr<node::Reservation> Present(const wire::ClaimAnswer& ticket, int target) {
+  std::unique_ptr<Store::Space> Present(const wire::ClaimAnswer& ticket, int target) {
     wire::Write write;
     *write.mutable_object() = ticket.object();
     *write.mutable_target() = ticket.targets(target);
     NodeHost& node = NodeOf(write.target());
-    return node.node().BeginWrite(node.Now(), write, {}, /*narrow=*/true);
+    return node.node().store().BeginWrite(node.Now(), write, {.party = {.token = 1}}, {});
   }
   uint64_t Used() {
     uint64_t bytes = 0;

@@ -146,22 +146,20 @@ class NodeTest : public testing::Test {
 
   void Rule(uint64_t n, wire::Verdict::Outcome outcome) { Deliver(n, VerdictOn(n, outcome)); }
 
-  std::unique_ptr<Reservation> Begin(uint64_t n, uint32_t size_bytes = kQuarter, uint32_t depth = 0) {
+  std::unique_ptr<Store::Space> Begin(uint64_t n, uint32_t size_bytes = kQuarter, uint32_t depth = 0) {
     wire::Write write;
     *write.mutable_object() = ObjectOf(n, size_bytes);
     write.mutable_target()->set_replica(n);
     write.set_depth(depth);
-    auto reservation = node_.BeginWrite(
-        now_, write, {.waited = [this, n] { ++waits_ended_[n]; }, .cancelled = [this, n] { ++cancels_[n]; }});
+    auto reservation = node_.store().BeginWrite(now_, write, {}, [this, n] { ++writers_woken_[n]; });
+    objects_[reservation.get()] = n;
     if (node_.needs_poll()) Poll();
     return reservation;
   }
 
-  wire::TransferStatus Finish(std::unique_ptr<Reservation> reservation) {
-    const Checksum sum = Fill(reservation->bytes(), Raw(reservation->replica().id));
-    wire::WriteEnd end;
-    ToWire(sum, end.mutable_payload_sum());
-    return node_.FinishWrite(std::move(reservation), sum, end).status();
+  wire::TransferStatus Finish(std::unique_ptr<Store::Space> reservation) {
+    const Checksum sum = Fill(reservation->bytes(), objects_.at(reservation.get()));
+    return reservation->Seal(sum, sum).status();
   }
 
   void Put(uint64_t n, uint32_t size_bytes = kQuarter, uint32_t depth = 0) {
@@ -186,8 +184,14 @@ class NodeTest : public testing::Test {
     return read;
   }
 
-  std::unique_ptr<Reading> Open(const wire::Read& read) {
-    return node_.OpenRead(now_, read, [this] { ++wakes_; });
+  std::unique_ptr<Source> Open(const wire::Read& read) {
+    return node_.store().OpenRead(now_, read, {}, [this] { ++wakes_; });
+  }
+
+  virtual void BeforePull() {}
+  Source::Slice Pull(const std::unique_ptr<Source>& source, uint64_t most = UINT64_MAX) {
+    BeforePull();
+    return source->Next(now_, most);
   }
 
   static bool AllAre(const ConstPieces& pieces, uint64_t n) {
@@ -196,7 +200,7 @@ class NodeTest : public testing::Test {
     });
   }
 
-  bool Holds(uint64_t n) { return AllAre(Open(ReadOf(n, 1))->Next(now_).bytes, n); }
+  bool Holds(uint64_t n) { return AllAre(Pull(Open(ReadOf(n, 1))).bytes, n); }
   wire::NodeStats Stats() { return node_.Status(now_).stats(); }
 
   const Timing timing_;
@@ -208,8 +212,8 @@ class NodeTest : public testing::Test {
   uint64_t epoch_ = 1;
   uint64_t sessions_[2] = {};
   wire::Message sent_;
-  std::map<uint64_t, int> waits_ended_;
-  std::map<uint64_t, int> cancels_;
+  std::map<const Store::Space*, uint64_t> objects_;
+  std::map<uint64_t, int> writers_woken_;
   int wakes_ = 0;
 };
 

@@ -28,12 +28,13 @@ class RelayTest : public NodeTest {
     Deliver(n, message);
   }
 
-  std::unique_ptr<Reading> Ask(uint64_t n, uint64_t bytes = kQuarter, bool local = false) {
+  std::unique_ptr<Source> Ask(uint64_t n, uint64_t bytes = kQuarter, bool local = false) {
     wire::Read read = ReadOf(n);
     read.set_relay(true);
     read.set_length(bytes);
     read.set_local(local);
-    std::unique_ptr<Reading> reading = Open(read);
+    std::unique_ptr<Source> reading = Open(read);
+    EXPECT_TRUE(Pull(reading).awaits_source);
     Poll();
     return reading;
   }
@@ -66,8 +67,8 @@ TEST_F(RelayTest, FetchesOnlyWhatIsReadAndOnceForAllItsReaders) {
   EXPECT_EQ(Latest().transfer.node, "parent");
   EXPECT_TRUE(Latest().transfer.due) << "it takes its turns among the restores";
   End(wire::OK, 1, kQuarter);
-  EXPECT_EQ(SizeOf(early->Next(now_).bytes), kQuarter);
-  EXPECT_EQ(SizeOf(late->Next(now_).bytes), kQuarter);
+  EXPECT_EQ(SizeOf(Pull(early).bytes), kQuarter);
+  EXPECT_EQ(SizeOf(Pull(late).bytes), kQuarter);
 }
 
 TEST_F(RelayTest, PassesOnWholeBlocksAsTheyArriveAndTheLastOnlyOnceItIsVerified) {
@@ -75,16 +76,17 @@ TEST_F(RelayTest, PassesOnWholeBlocksAsTheyArriveAndTheLastOnlyOnceItIsVerified)
   const auto first_block = Ask(1, kBlock);
   const auto all = Ask(1);
   Part().on_bytes(kBlock - 1, {});
-  EXPECT_TRUE(first_block->Next(now_).awaits_source);
+  EXPECT_TRUE(Pull(first_block).awaits_source);
   wakes_ = 0;
   Part().on_bytes(kQuarter, {});
   EXPECT_GT(wakes_, 0);
-  EXPECT_EQ(SizeOf(first_block->Next(now_).bytes), kBlock);
-  EXPECT_TRUE(all->Next(now_).awaits_source);
+  EXPECT_EQ(SizeOf(Pull(first_block).bytes), kBlock);
+  EXPECT_EQ(SizeOf(Pull(all).bytes), kQuarter - kBlock);
+  EXPECT_TRUE(Pull(all).awaits_source);
 
   Latest().done(now_, {{.status = wire::OK, .bytes = kQuarter, .sum = {1, 1}, .stored_sum = {2, 2}}});
   Poll();
-  EXPECT_EQ(all->Next(now_).status, wire::BUSY);
+  EXPECT_EQ(Pull(all).status, wire::BUSY);
 }
 
 TEST_F(RelayTest, WaitsForAParentForAsLongAsThatSaysThatItWaits) {
@@ -93,7 +95,7 @@ TEST_F(RelayTest, WaitsForAParentForAsLongAsThatSaysThatItWaits) {
   for (uint32_t i = 1; i < 80; ++i) {
     Latest().reminders = {.count = i, .waiting = true};
     Pass(timing_.node_heartbeat);
-    ASSERT_TRUE(reading->Next(now_).awaits_source);
+    ASSERT_TRUE(Pull(reading).awaits_source);
   }
   EXPECT_FALSE(Latest().cancelled);
 }
@@ -107,9 +109,9 @@ TEST_F(RelayTest, ASilentParentIsReplacedByItsOwnAndNotWaitedForAgain) {
   End(wire::BROKEN, 1, kBlock);
   EXPECT_EQ(Latest().transfer.node, "grandparent");
   EXPECT_EQ(Part().request.offset(), kBlock);
-  EXPECT_TRUE(reading->Next(now_).awaits_source);
+  EXPECT_TRUE(Pull(reading).awaits_source);
   End(wire::OK, 1, kQuarter - kBlock);
-  EXPECT_EQ(SizeOf(reading->Next(now_).bytes), kQuarter);
+  EXPECT_EQ(SizeOf(Pull(reading).bytes), kQuarter);
 
   const auto next = Ask(2);
   EXPECT_EQ(Latest().transfer.node, "grandparent");
@@ -121,8 +123,8 @@ TEST_F(RelayTest, DoesNotTryAHolderThatHasFailedItsParent) {
   wakes_ = 0;
   End(wire::NO_REPLICA);
   EXPECT_GT(wakes_, 0);
-  EXPECT_EQ(reading->Next(now_).status, wire::NO_REPLICA);
-  EXPECT_EQ(Ask(1)->Next(now_).status, wire::NO_REPLICA);
+  EXPECT_EQ(Pull(reading).status, wire::NO_REPLICA);
+  EXPECT_EQ(Pull(Ask(1)).status, wire::NO_REPLICA);
   EXPECT_EQ(mover_.started.size(), 1);
   EXPECT_EQ(Stats().stale_reads(), 0);
 }
@@ -134,7 +136,7 @@ TEST_F(RelayTest, ComplainsOfADamagedHolder) {
   End(wire::BUSY);
   ASSERT_EQ(Latest().transfer.node, "holder");
   End(wire::DAMAGED);
-  EXPECT_EQ(reading->Next(now_).status, wire::NO_REPLICA);
+  EXPECT_EQ(Pull(reading).status, wire::NO_REPLICA);
   EXPECT_EQ(TakeSent().complaints_size(), 1);
 }
 
@@ -152,7 +154,7 @@ TEST_F(RelayTest, ACopyStaysWhileItIsReadAndThenGoesUnasked) {
 }
 
 TEST_F(RelayTest, APromptLargerThanTheRoomPassesThroughHalfTheMemory) {
-  std::vector<std::unique_ptr<Reading>> readings;
+  std::vector<std::unique_ptr<Source>> readings;
   for (uint64_t n = 1; n <= 8; ++n) {
     Plan(n);
     readings.push_back(Ask(n, kQuarter, /*local=*/true));
@@ -163,7 +165,7 @@ TEST_F(RelayTest, APromptLargerThanTheRoomPassesThroughHalfTheMemory) {
     EXPECT_LE(Stats().memory_used_bytes(), kMemoryBytes / 2);
     Pass(timing_.claim_term * 5 / 4);
     End(wire::OK, n, kQuarter);
-    EXPECT_EQ(SizeOf(readings[n - 1]->Next(now_).bytes), kQuarter);
+    EXPECT_EQ(SizeOf(Pull(readings[n - 1]).bytes), kQuarter);
     readings[n - 1].reset();
     Poll();
   }
@@ -172,13 +174,13 @@ TEST_F(RelayTest, APromptLargerThanTheRoomPassesThroughHalfTheMemory) {
 }
 
 TEST_F(RelayTest, NeitherRoomNorAPlanIsAwaitedForEver) {
-  std::vector<std::unique_ptr<Reading>> readings;
+  std::vector<std::unique_ptr<Source>> readings;
   for (uint64_t n = 1; n <= 3; ++n) Plan(n);
   for (uint64_t n = 1; n <= 4; ++n) readings.push_back(Ask(n));
   EXPECT_EQ(Stats().memory_used_bytes(), kMemoryBytes / 2);
   Pass(timing_.claim_term + timing_.resend);
-  EXPECT_EQ(readings[2]->Next(now_).status, wire::BUSY);
-  EXPECT_EQ(readings[3]->Next(now_).status, wire::BUSY);
+  EXPECT_EQ(Pull(readings[2]).status, wire::BUSY);
+  EXPECT_EQ(Pull(readings[3]).status, wire::BUSY);
 }
 
 TEST_F(RelayTest, AFetchThatNobodyWaitsForAnyMoreIsGivenUp) {
@@ -190,12 +192,12 @@ TEST_F(RelayTest, AFetchThatNobodyWaitsForAnyMoreIsGivenUp) {
   EXPECT_EQ(Stats().memory_used_bytes(), 0);
   const auto later = Ask(1);
   EXPECT_EQ(Latest().transfer.node, "parent");
-  EXPECT_TRUE(later->Next(now_).awaits_source);
+  EXPECT_TRUE(Pull(later).awaits_source);
 }
 
 TEST_F(RelayTest, FetchesThatWaitForOtherRelaysLeaveConnectionsForThoseThatOthersWaitFor) {
   constexpr uint64_t kMany = Relays::kFetchesPerLevel + 10;
-  std::vector<std::unique_ptr<Reading>> readings;
+  std::vector<std::unique_ptr<Source>> readings;
   for (uint64_t n = 1; n <= kMany + 1; ++n) {
     Plan(n, [&](wire::CopyOrder& order) {
       order.mutable_object()->set_size_bytes(10);
@@ -220,7 +222,7 @@ TEST_F(RelayTest, APlanLastsForItsTermFromItsLatestOrder) {
 }
 
 TEST_F(RelayTest, AHolderThatTricklesIsLeftAndReportedOnlyIfThereIsParity) {
-  std::vector<std::unique_ptr<Reading>> readings;
+  std::vector<std::unique_ptr<Source>> readings;
   for (const uint32_t pieces : {1, 2}) {
     Plan(pieces, [&](wire::CopyOrder& order) {
       order.mutable_object()->set_data_pieces(pieces);
@@ -232,7 +234,7 @@ TEST_F(RelayTest, AHolderThatTricklesIsLeftAndReportedOnlyIfThereIsParity) {
     EXPECT_EQ(Latest().cancelled, pieces > 1);
   }
   End(wire::BROKEN);
-  EXPECT_EQ(readings.back()->Next(now_).status, wire::NO_REPLICA);
+  EXPECT_EQ(Pull(readings.back()).status, wire::NO_REPLICA);
   EXPECT_EQ(TakeSent().slow_nodes_size(), 1);
 }
 

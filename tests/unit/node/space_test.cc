@@ -9,7 +9,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::UnorderedElementsAre;
-using State = Reservation::State;
+using State = Store::Space::State;
 using wire::Verdict;
 
 TEST_F(NodeTest, AWriteIsReadableOnceSealedAndReservedUntilPublished) {
@@ -28,7 +28,7 @@ TEST_F(NodeTest, AWriteIsReadableOnceSealedAndReservedUntilPublished) {
 TEST_F(NodeTest, BadWritesTakeNoSpace) {
   EXPECT_EQ(Begin(1, 0), nullptr);
   EXPECT_EQ(Begin(1, kMemoryBytes + 1), nullptr);
-  EXPECT_EQ(node_.FinishWrite(Begin(1), {1, 2}, {}).status(), wire::DAMAGED);
+  EXPECT_EQ(Begin(1)->Seal({1, 2}, {}).status(), wire::DAMAGED);
   Begin(2).reset();
   EXPECT_EQ(Stats().memory_used_bytes(), 0);
   EXPECT_EQ(Stats().replicas(), 0);
@@ -41,14 +41,14 @@ TEST_F(NodeTest, ServesOnlyTheNamedReplicaOfTheNamedKey) {
   other_replica.set_replica(3);
   unaligned.set_offset(1);
   for (const auto& read : {other_key, other_replica, unaligned, ReadOf(1, kQuarter + 1), ReadOf(1, 0)}) {
-    EXPECT_EQ(Open(read)->Next(now_).status, wire::NO_REPLICA) << read.ShortDebugString();
+    EXPECT_EQ(Pull(Open(read)).status, wire::NO_REPLICA) << read.ShortDebugString();
   }
 }
 
 TEST_F(NodeTest, AReadersBytesOutliveTheReplica) {
   Put(1, kMemoryBytes);
   auto reading = Open(ReadOf(1, kMemoryBytes));
-  const ConstPieces bytes = reading->Next(now_).bytes;
+  const ConstPieces bytes = Pull(reading).bytes;
   Rule(1, Verdict::FREE);
   EXPECT_FALSE(Holds(1));
 
@@ -66,9 +66,9 @@ TEST_F(NodeTest, AStalledWriterIsStoppedBeforeItsSpaceIsReused) {
   Pass(timing_.write_stall - 100ms);
   stalled->Advanced(now_);
   Pass(timing_.write_stall - 100ms);
-  EXPECT_EQ(cancels_[1], 0);
+  EXPECT_EQ(writers_woken_[1], 0);
   Pass(200ms);
-  EXPECT_EQ(cancels_[1], 1);
+  EXPECT_EQ(writers_woken_[1], 1);
 
   auto next = Begin(2);
   EXPECT_EQ(next->state(), State::kWaiting);
@@ -103,7 +103,7 @@ TEST_F(NodeTest, AWriteThatFindsNoRoomHasTheColdestProposedAtOnce) {
   EXPECT_EQ(write->state(), State::kWaiting);
   Rule(3, Verdict::FREE);
   EXPECT_EQ(write->state(), State::kOpen);
-  EXPECT_EQ(waits_ended_[5], 1);
+  EXPECT_EQ(writers_woken_[5], 1);
   EXPECT_THAT(TakeProposals(), IsEmpty());
 }
 
@@ -136,7 +136,7 @@ TEST_F(NodeTest, ASilentLeaderIsPassedOverButNotEmptied) {
   const auto proposed = TakeProposals();
   EXPECT_THAT(std::set(proposed.begin(), proposed.end()), ElementsAre(1, 2));
   EXPECT_EQ(write->state(), State::kEnded);
-  EXPECT_EQ(waits_ended_[5], 1);
+  EXPECT_EQ(writers_woken_[5], 1);
   for (uint64_t n = 1; n <= 4; ++n) EXPECT_TRUE(Holds(n));
 }
 
@@ -171,7 +171,7 @@ TEST_F(NodeTest, ARecheckFindsDamageAndReportsItUntilItIsFreed) {
   memory_[kQuarter - 1] ^= std::byte{4};
   Rule(1, Verdict::RECHECK);
   EXPECT_EQ(TakeSent().replica_reports(0).state(), wire::ReplicaReport::DAMAGED);
-  EXPECT_EQ(Open(ReadOf(1))->Next(now_).status, wire::DAMAGED);
+  EXPECT_EQ(Pull(Open(ReadOf(1))).status, wire::DAMAGED);
   Pass(2 * timing_.verdict_wait);
   EXPECT_EQ(TakeSent().replica_reports(0).state(), wire::ReplicaReport::DAMAGED);
 

@@ -4,7 +4,7 @@
 namespace kvtarn::node {
 namespace {
 
-using State = Reservation::State;
+using State = Store::Space::State;
 
 class TicketTest : public NodeTest {
  protected:
@@ -13,12 +13,12 @@ class TicketTest : public NodeTest {
     return TakeSent().heartbeat().stamp();
   }
 
-  std::unique_ptr<Reservation> Present(uint64_t n, uint64_t stamp) {
+  std::unique_ptr<Store::Space> Present(uint64_t n, uint64_t stamp) {
     wire::Write write;
     *write.mutable_object() = ObjectOf(n, kQuarter);
     write.mutable_target()->set_replica(n);
     write.mutable_target()->set_stamp(stamp);
-    auto reservation = node_.BeginWrite(now_, write, {}, /*narrow=*/true);
+    auto reservation = node_.store().BeginWrite(now_, write, {.party = {.tenant = 1, .token = 1}}, {});
     if (node_.needs_poll()) Poll();
     return reservation;
   }

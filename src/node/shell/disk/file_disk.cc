@@ -4,15 +4,12 @@
 
 #include "base/log.h"
 #include "base/status.h"
-#include "node/ssd/read_places.h"
 
 namespace kvtarn::node {
 namespace {
 
 // 56 MiB of buffers in all. Those that serve clients hold a 40 MB chunk, for its next reader.
 constexpr size_t kServingBuffers = 96;
-constexpr size_t kReservedBuffers = ReadPlaces::kPlaces;
-constexpr size_t kBuffersPerThread = 4;
 constexpr int kThreads = 4;
 
 // The notebook is in two entries, far apart so that no bad page takes both.
@@ -57,7 +54,7 @@ FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Post post)
     : folder_(std::move(folder)),
       wanted_bytes_(wanted_bytes),
       post_(std::move(post)),
-      serving_buffers_(std::make_shared<Staging>(kServingBuffers, kReservedBuffers)) {
+      serving_buffers_(std::make_shared<Staging>(kServingBuffers)) {
   for (int i = 0; i < kThreads; ++i)
     threads_.emplace_back([this](const std::stop_token& stop) { Work(stop); });
 }
@@ -165,10 +162,13 @@ void FileDisk::Rewrite(uint64_t offset, bool is_free, Done done) {
   });
 }
 
-std::unique_ptr<DiskRead> FileDisk::Read(ReplicaId replica, Extents extents, uint64_t offset, uint64_t length,
-                                         std::function<void()> wake) {
-  return std::make_unique<ReadAhead>(*segments_, *serving_buffers_, *serving_buffers_, replica,
-                                     std::move(extents), offset, length, std::move(wake));
+void FileDisk::Read(ReplicaId replica, const Extents& extents, uint64_t offset, uint64_t length,
+                    Fetched fetched) {
+  const Staging::Buffer buffer =
+      FetchStretch(*segments_, *serving_buffers_, *serving_buffers_, {replica, offset}, extents, length);
+  buffer->WhenFilled(OnActor([buffer, fetched = std::move(fetched)](Instant now, const absl::Status& status) {
+    status.ok() ? fetched(now, buffer) : fetched(now, status);
+  }));
 }
 
 void FileDisk::Enqueue(Job job) {
@@ -178,7 +178,7 @@ void FileDisk::Enqueue(Job job) {
 }
 
 void FileDisk::Work(const std::stop_token& stop) {
-  const auto buffers = std::make_shared<Staging>(kBuffersPerThread, 0);
+  const auto buffers = std::make_shared<Staging>(kBuffersInFlight);
   while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);
     if (!enqueued_.wait(lock, stop, [this] { return !jobs_.empty(); })) return;

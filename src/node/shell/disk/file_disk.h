@@ -31,8 +31,8 @@ class FileDisk final : public Disk {
   void Load(CatalogueEntry entry, Pieces into, Done done) override;
   void Erase(ReplicaId replica, Done done) override;
   void Rewrite(uint64_t offset, bool is_free, Done done) override;
-  std::unique_ptr<DiskRead> Read(ReplicaId replica, Extents extents, uint64_t offset, uint64_t length,
-                                 std::function<void()> wake) override;
+  void Read(ReplicaId replica, const Extents& extents, uint64_t offset, uint64_t length,
+            Fetched fetched) override;
 
  private:
   using Job = std::function<void(Staging& buffers)>;

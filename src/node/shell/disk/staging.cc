@@ -1,73 +1,60 @@
 #include "node/shell/disk/staging.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
-#include <cstdlib>
 
 #include "base/check.h"
+#include "base/probe.h"
 
 namespace kvtarn::node {
 namespace {
 
-constexpr size_t kMostWaiting = 1024;
 constexpr Duration kLabelLife = 1s;
-
-// On huge pages a buffer is one segment of a request to the disk, not 128.
-std::byte* AllocateHugePages(size_t bytes) {
-  constexpr size_t kHugePage = 2 << 20;
-  const size_t rounded = (bytes + kHugePage - 1) / kHugePage * kHugePage;
-  void* memory = std::aligned_alloc(kHugePage, rounded);
-  KVTARN_CHECK(memory != nullptr);
-  madvise(memory, rounded, MADV_HUGEPAGE);
-  return static_cast<std::byte*>(memory);
-}
 
 }  // namespace
 
-void Staging::Slot::Filled(absl::Status result) {
+void Staging::Slot::Filled(const absl::Status& result) {
   std::unique_lock lock(mutex_);
-  result_ = std::move(result);
-  const std::vector<std::function<void()>> waiters = std::exchange(waiters_, {});
+  result_ = result;
+  const auto waiters = std::exchange(waiters_, {});
   lock.unlock();
-  for (const auto& wake : waiters) wake();
+  for (const auto& then : waiters) then(result);
 }
 
-std::optional<absl::Status> Staging::Slot::Result(std::function<void()> wake) {
+void Staging::Slot::WhenFilled(std::function<void(const absl::Status&)> then) {
+  std::unique_lock lock(mutex_);
+  if (!result_) return waiters_.push_back(std::move(then));
+  const absl::Status result = *result_;
+  lock.unlock();
+  then(result);
+}
+
+std::optional<absl::Status> Staging::Slot::Result() {
   std::lock_guard lock(mutex_);
-  if (!result_ && wake) waiters_.push_back(std::move(wake));
   return result_;
 }
 
-Staging::Staging(size_t buffers, size_t reserve)
-    : reserve_(reserve), memory_(AllocateHugePages(buffers * kBufferBytes), std::free), slots_(buffers) {
-  for (size_t i = 0; i < buffers; ++i) {
-    slots_[i].data_ = memory_.get() + i * kBufferBytes;
-    slots_[i].free_at_ = free_.insert(free_.end(), &slots_[i]);
-  }
-}
-
-bool Staging::Request(const std::shared_ptr<Receiver>& receiver) {
-  std::unique_lock lock(mutex_);
-  if (free_.empty()) {
-    if (waiting_.size() >= kMostWaiting) return false;
-    waiting_.push_back(receiver);
-    return true;
-  }
-  Buffer buffer = LendBlank();
-  lock.unlock();
-  (*receiver)(std::move(buffer));
-  return true;
-}
-
-Staging::Buffer Staging::TakeSpare() {
+Staging::Buffer Staging::Take() {
   std::lock_guard lock(mutex_);
-  return free_.size() > reserve_ ? LendBlank() : nullptr;
+  if (free_.empty() || (free_.front()->label_ && slots_.size() - bare_.size() < kept_buffers_)) {
+    if (bare_.empty()) Grow();
+    bare_.back()->free_at_ = free_.insert(free_.begin(), bare_.back());
+    bare_.pop_back();
+  }
+  Slot& slot = *free_.front();
+  Unlabel(slot);
+  slot.result_.reset();  // Nobody else has it.
+  return Lend(slot);
 }
 
-bool Staging::HasSpare() {
-  std::lock_guard lock(mutex_);
-  return free_.size() > reserve_;
+// On an arena's huge pages a buffer is one segment of a request to the disk, not 128.
+void Staging::Grow() {
+  auto arena = Arena::Map(kept_buffers_ * kBufferBytes);
+  KVTARN_CHECK(arena.ok());
+  const std::span<std::byte> bytes = arenas_.emplace_back(*std::move(arena))->bytes();
+  for (size_t i = kept_buffers_; i > 0; --i) {
+    bare_.push_back(&slots_.emplace_back());
+    bare_.back()->data_ = &bytes[(i - 1) * kBufferBytes];
+  }
 }
 
 void Staging::SetLabel(const Buffer& buffer, const Label& label, Instant now) {
@@ -124,22 +111,16 @@ Staging::Buffer Staging::Lend(Slot& slot) {
   return buffer;
 }
 
-Staging::Buffer Staging::LendBlank() {
-  Slot& slot = *free_.front();
-  Unlabel(slot);
-  slot.result_.reset();  // Nobody else has it.
-  return Lend(slot);
-}
-
 void Staging::GiveBack(Slot& slot) {
-  std::unique_lock lock(mutex_);
-  slot.free_at_ = free_.insert(slot.label_ ? free_.end() : free_.begin(), &slot);
-  std::shared_ptr<Receiver> receiver;
-  for (; !receiver && !waiting_.empty(); waiting_.pop_front()) receiver = waiting_.front().lock();
-  if (!receiver) return;
-  Buffer lent = LendBlank();
-  lock.unlock();
-  (*receiver)(std::move(lent));
+  std::lock_guard lock(mutex_);
+  const bool exposed = slot.exposed_.exchange(false) && !KVTARN_MUTANT("lent_buffer_reused");
+  if (exposed || free_.size() == kept_buffers_) {
+    Unlabel(slot);
+    Arena::ReplacePages({slot.data_, kBufferBytes});
+    bare_.push_back(&slot);
+  } else {
+    slot.free_at_ = free_.insert(slot.label_ ? free_.end() : free_.begin(), &slot);
+  }
 }
 
 }  // namespace kvtarn::node

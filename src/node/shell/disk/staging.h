@@ -1,5 +1,5 @@
-// A fixed set of aligned buffers, through which every byte to or from the SSD passes. It bounds the memory
-// that the tier uses, and the depth of the disk's queue.
+// The aligned buffers through which every byte to or from the SSD passes. Their users bound how many are in
+// use (ssd/ssd_reads.h). Of the others, only a fixed number keep their memory.
 //
 // It is also how many readers of one chunk share one disk read. A buffer that is read into gets a label,
 // which says what part of which replica it holds. Whoever wants the same part finds that buffer, whether the
@@ -11,6 +11,7 @@
 
 #include <absl/status/status.h>
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <list>
@@ -22,36 +23,42 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "node/shell/memory/arena.h"
+#include "node/ssd/disk.h"
 
 namespace kvtarn::node {
 
 // Thread-safe.
 class Staging : public std::enable_shared_from_this<Staging> {
  public:
-  static constexpr uint64_t kBufferBytes = 512 * 1024;
+  static constexpr uint64_t kBufferBytes = 2 * kBlockBytes;  // One stretch.
   // A replica, and an offset in it that is a multiple of kBufferBytes.
   using Label = std::pair<ReplicaId, uint64_t>;
 
   class Slot;
   // Goes back when its last owner lets go.
   using Buffer = std::shared_ptr<Slot>;
-  using Receiver = std::function<void(Buffer)>;
 
-  class Slot {
+  class Slot final : public DiskBuffer {
    public:
     std::byte* data() const { return data_; }
+    std::span<const std::byte> bytes() const override { return {data_, kBufferBytes}; }
+    void Expose() override { exposed_ = true; }
     // The read into this buffer has ended.
-    void Filled(absl::Status result);
-    // How it ended; or nothing yet, and then `wake`, if there is one, is called when it has.
-    std::optional<absl::Status> Result(std::function<void()> wake = nullptr);
+    void Filled(const absl::Status& result);
+    // Calls `then` with how it ended: at once if it has, or else on the thread that ends it.
+    void WhenFilled(std::function<void(const absl::Status&)> then);
 
    private:
     friend class Staging;
 
+    std::optional<absl::Status> Result();
+
     std::byte* data_ = nullptr;
+    std::atomic<bool> exposed_ = false;
     std::mutex mutex_;  // Guards the next two.
     std::optional<absl::Status> result_;
-    std::vector<std::function<void()>> waiters_;
+    std::vector<std::function<void(const absl::Status&)>> waiters_;
 
     // Guarded by the Staging's mutex.
     std::weak_ptr<Slot> lent_;
@@ -60,14 +67,9 @@ class Staging : public std::enable_shared_from_this<Staging> {
     Instant labelled_at_;
   };
 
-  Staging(size_t buffers, size_t reserve);
+  explicit Staging(size_t kept_buffers) : kept_buffers_(kept_buffers) {}
 
-  // For one who holds no buffer: hands one over in turn, at once or on any thread, unless the receiver has
-  // gone by then. False if too many are waiting already.
-  bool Request(const std::shared_ptr<Receiver>& receiver);
-  // For working ahead. Null if only the reserve is left, so that a few slow readers cannot hold everything.
-  Buffer TakeSpare();
-  bool HasSpare();
+  Buffer Take();
 
   // The caller is about to read this into its buffer, and will call Filled.
   void SetLabel(const Buffer& buffer, const Label& label, Instant now);
@@ -78,18 +80,18 @@ class Staging : public std::enable_shared_from_this<Staging> {
 
  private:
   Buffer Lend(Slot& slot);
-  Buffer LendBlank();
+  void Grow();
   void GiveBack(Slot& slot);
   void Unlabel(Slot& slot);
   void RecycleExpired(Instant now);
 
-  const size_t reserve_;
-  const std::unique_ptr<std::byte, void (*)(void*)> memory_;
-  std::vector<Slot> slots_;
+  const size_t kept_buffers_;
   std::mutex mutex_;
-  std::list<Slot*> free_;  // Those without a label, and then the others, the longest free first.
+  std::vector<std::unique_ptr<Arena>> arenas_;
+  std::deque<Slot> slots_;
+  std::vector<Slot*> bare_;  // They have no pages, and are neither free nor lent.
+  std::list<Slot*> free_;    // Those without a label, and then the others, the longest free first.
   std::map<Label, Slot*> labelled_;
-  std::deque<std::weak_ptr<Receiver>> waiting_;
 };
 
 }  // namespace kvtarn::node

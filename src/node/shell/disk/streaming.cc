@@ -1,20 +1,14 @@
 #include "node/shell/disk/streaming.h"
 
-#include <condition_variable>
 #include <cstring>
+#include <deque>
 #include <future>
-#include <optional>
 
+#include "base/status.h"
 #include "net/clock.h"
 
 namespace kvtarn::node {
 namespace {
-
-// Of one read: the buffers that it may hold, and how many of those may be at the disk. Disks tend to finish
-// requests in bursts. With buffers to spare, the next burst is asked for before this one is sent and not
-// after.
-constexpr size_t kMostFlights = 8;
-constexpr ptrdiff_t kMostInTheAir = 3;
 
 uint64_t Padded(uint64_t bytes) { return (bytes + kSectorBytes - 1) / kSectorBytes * kSectorBytes; }
 
@@ -35,142 +29,23 @@ std::span<std::byte> Stage(const ConstPieces& slice, std::byte* buffer, PayloadS
   return {buffer, Padded(bytes)};
 }
 
-// Lets one thread sleep until another has news for it.
-class Bell {
- public:
-  void Ring() {
-    std::lock_guard lock(mutex_);
-    rung_ = true;
-    changed_.notify_one();
-  }
-  void Wait() {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [this] { return std::exchange(rung_, false); });
-  }
-
- private:
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  bool rung_ = false;
-};
+absl::Status AwaitFilled(Staging::Slot& buffer) {
+  const auto result = std::make_shared<std::promise<absl::Status>>();
+  buffer.WhenFilled([result](const absl::Status& status) { result->set_value(status); });
+  return result->get_future().get();
+}
 
 }  // namespace
 
-// The I/O shares this with the reader, which may therefore leave at any time.
-struct ReadAhead::Mailbox {
-  std::mutex mutex;
-  std::function<void()> wake;
-  bool asleep = false;  // The last call had nothing to hand out.
-  Staging::Buffer granted;
-
-  void WakeLocked() {
-    if (std::exchange(asleep, false) && wake) wake();
-  }
-};
-
-ReadAhead::ReadAhead(Segments& segments, Staging& own, Staging& shared, ReplicaId replica, Extents extents,
-                     uint64_t offset, uint64_t length, std::function<void()> wake)
-    : segments_(segments),
-      own_(own),
-      shared_(shared),
-      replica_(replica),
-      extents_(std::move(extents)),
-      next_(offset),
-      end_(offset + length),
-      mailbox_(std::make_shared<Mailbox>()) {
-  mailbox_->wake = std::move(wake);
-}
-
-ReadAhead::~ReadAhead() {
-  std::lock_guard lock(mailbox_->mutex);
-  mailbox_->wake = nullptr;
-}
-
-absl::StatusOr<std::span<const std::byte>> ReadAhead::Next() {
-  current_ = {};
-  if (flights_.empty() && !LaunchFirst()) return absl::ResourceExhaustedError("too many are reading the SSD");
-  if (flights_.empty()) return std::span<const std::byte>();
-  LaunchAhead();
-
-  // Under this lock, a read that ends either shows in its result or finds the reader asleep.
-  std::lock_guard lock(mailbox_->mutex);
-  const std::optional<absl::Status> result = flights_.front().buffer->Result();
-  mailbox_->asleep = !result;
-  if (!result) return std::span<const std::byte>();
-  if (!result->ok()) return *result;
-  current_ = std::move(flights_.front());
-  flights_.pop_front();
-  return current_.bytes;
-}
-
-// The buffers keep their labels, so the bytes may well be found again without the disk.
-bool ReadAhead::SetAside() {
-  next_ -= std::exchange(current_, {}).bytes.size();
-  for (const Flight& flight : std::exchange(flights_, {})) next_ -= flight.bytes.size();
-  return true;
-}
-
-bool ReadAhead::LaunchFirst() {
-  if (!place_in_queue_) {
-    if (Join()) return true;
-    place_in_queue_ = std::make_shared<Staging::Receiver>([mailbox = mailbox_](Staging::Buffer buffer) {
-      std::lock_guard lock(mailbox->mutex);
-      mailbox->granted = std::move(buffer);
-      mailbox->WakeLocked();
-    });
-    if (!own_.Request(place_in_queue_)) return false;
-  }
-  std::unique_lock lock(mailbox_->mutex);
-  Staging::Buffer granted = std::move(mailbox_->granted);
-  mailbox_->asleep = !granted;
-  lock.unlock();
-  if (!granted) return true;
-  place_in_queue_ = nullptr;
-  if (!Join()) Launch(std::move(granted));  // Another reader in the queue may have wanted the same.
-  return true;
-}
-
-void ReadAhead::LaunchAhead() {
-  const auto in_the_air = [](const Flight& flight) { return !flight.buffer->Result(); };
-  while (next_ < end_ && flights_.size() < kMostFlights && own_.HasSpare() &&
-         std::ranges::count_if(flights_, in_the_air) < kMostInTheAir) {
-    if (Join()) continue;
-    Staging::Buffer buffer = own_.TakeSpare();
-    if (!buffer) return;
-    Launch(std::move(buffer));
-  }
-}
-
-Staging::Label ReadAhead::NextLabel() const { return {replica_, next_ - next_ % Staging::kBufferBytes}; }
-
-bool ReadAhead::Join() {
-  Staging::Buffer buffer = shared_.Find(NextLabel(), Now());
-  if (buffer) Follow(buffer);
-  return buffer != nullptr;
-}
-
-// It fills the whole buffer, even for a range that wants only part. The rest is for the next range.
-void ReadAhead::Launch(Staging::Buffer buffer) {
-  const uint64_t offset = NextLabel().second;
-  uint64_t allocated = 0;
-  for (const Extent& extent : extents_) allocated += extent.length;
-  own_.SetLabel(buffer, NextLabel(), Now());
-  segments_.Move(IoDirection::kRead, extents_, offset,
-                 {buffer->data(), std::min(Staging::kBufferBytes, allocated - offset)},
-                 [buffer](absl::Status status) { buffer->Filled(std::move(status)); });
-  Follow(std::move(buffer));
-}
-
-void ReadAhead::Follow(Staging::Buffer buffer) {
-  buffer->Result([mailbox = mailbox_] {
-    std::lock_guard lock(mailbox->mutex);
-    mailbox->WakeLocked();
-  });
-  const uint64_t skipped = next_ % Staging::kBufferBytes;
-  const std::span<const std::byte> bytes(buffer->data() + skipped,
-                                         std::min(Staging::kBufferBytes - skipped, end_ - next_));
-  flights_.push_back({std::move(buffer), bytes});
-  next_ += bytes.size();
+Staging::Buffer FetchStretch(Segments& segments, Staging& own, Staging& shared, const Staging::Label& stretch,
+                             const Extents& extents, uint64_t length) {
+  const Instant now = Now();
+  if (Staging::Buffer found = shared.Find(stretch, now)) return found;
+  Staging::Buffer buffer = own.Take();
+  own.SetLabel(buffer, stretch, now);
+  segments.Move(IoDirection::kRead, extents, stretch.second, {buffer->data(), Padded(length)},
+                [buffer](const absl::Status& status) { buffer->Filled(status); });
+  return buffer;
 }
 
 absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
@@ -185,12 +60,11 @@ absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueE
   };
 
   for (uint64_t offset = 0; offset < size && status.ok();) {
-    Staging::Buffer buffer = buffers.TakeSpare();
-    if (!buffer) {
-      // With nothing in flight, a read that failed before this has yet to give the buffers back.
-      flights.empty() ? std::this_thread::sleep_for(1ms) : land();
+    if (flights.size() == kBuffersInFlight) {
+      land();
       continue;
     }
+    Staging::Buffer buffer = buffers.Take();
     const auto result = std::make_shared<std::promise<absl::Status>>();
     const std::span<std::byte> staged =
         Stage(Slice(payload, offset, Staging::kBufferBytes), buffer->data(), summer);
@@ -206,28 +80,25 @@ absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueE
 absl::Status ReadPayload(Segments& segments, Staging& buffers, Staging& shared, const CatalogueEntry& entry,
                          const Pieces& into) {
   const uint64_t size = entry.object.piece_bytes();
-  Bell bell;
   if (into.empty()) {
     shared.Forget(entry.replica);
     buffers.Forget(entry.replica);
   }
-  ReadAhead read(segments, buffers, into.empty() ? buffers : shared, entry.replica, entry.extents, 0, size,
-                 [&bell] { bell.Ring(); });
+  const auto length_at = [&](uint64_t offset) { return std::min(Staging::kBufferBytes, size - offset); };
   PayloadSummer summer(0, size);
-  for (uint64_t offset = 0; offset < size;) {
-    const absl::StatusOr<std::span<const std::byte>> bytes = read.Next();
-    if (!bytes.ok()) return bytes.status();
-    if (bytes->empty()) {
-      bell.Wait();
-      continue;
+  std::deque<Staging::Buffer> flights;
+  for (uint64_t offset = 0, asked = 0; offset < size; offset += Staging::kBufferBytes, flights.pop_front()) {
+    for (; asked < size && flights.size() < kBuffersInFlight; asked += Staging::kBufferBytes) {
+      flights.push_back(FetchStretch(segments, buffers, into.empty() ? buffers : shared,
+                                     {entry.replica, asked}, entry.extents, length_at(asked)));
     }
-    summer.Add(*bytes);
-    const std::byte* from = bytes->data();
-    for (const auto& piece : Slice(into, offset, bytes->size())) {
+    KVTARN_TRY(AwaitFilled(*flights.front()));
+    const std::byte* from = flights.front()->data();
+    summer.Add({from, length_at(offset)});
+    for (const auto& piece : Slice(into, offset, length_at(offset))) {
       std::memcpy(piece.data(), from, piece.size());
       from += piece.size();
     }
-    offset += bytes->size();
   }
   return Compare(summer, entry);
 }

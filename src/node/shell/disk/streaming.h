@@ -2,52 +2,18 @@
 // whoever consumes or produces the bytes.
 #pragma once
 
-#include <deque>
-
 #include "node/shell/disk/segments.h"
 #include "node/shell/disk/staging.h"
 
 namespace kvtarn::node {
 
-class ReadAhead final : public DiskRead {
- public:
-  // As for Disk::Read. It takes what it can from `shared`, and reads the rest into buffers of `own`.
-  ReadAhead(Segments& segments, Staging& own, Staging& shared, ReplicaId replica, Extents extents,
-            uint64_t offset, uint64_t length, std::function<void()> wake);
-  ~ReadAhead() override;
+// For each payload that is written or read whole.
+inline constexpr size_t kBuffersInFlight = 4;
 
-  absl::StatusOr<std::span<const std::byte>> Next() override;
-  bool SetAside() override;
-
- private:
-  struct Mailbox;
-  // A buffer, and the bytes of it that are wanted once the disk has filled it.
-  struct Flight {
-    Staging::Buffer buffer;
-    std::span<const std::byte> bytes;
-  };
-
-  Staging::Label NextLabel() const;
-  // Returns whether it has a buffer or a place in the queue for one.
-  bool LaunchFirst();
-  void LaunchAhead();
-  // Returns whether somebody else has read the next bytes, or is reading them.
-  bool Join();
-  void Launch(Staging::Buffer buffer);
-  void Follow(Staging::Buffer buffer);
-
-  Segments& segments_;
-  Staging& own_;
-  Staging& shared_;
-  const ReplicaId replica_;
-  const Extents extents_;
-  uint64_t next_;
-  const uint64_t end_;
-  const std::shared_ptr<Mailbox> mailbox_;
-  std::shared_ptr<Staging::Receiver> place_in_queue_;
-  std::deque<Flight> flights_;
-  Flight current_;
-};
+// A buffer that holds the stretch, or is being filled with it: one of `shared` if there is one, and otherwise
+// a new one of `own`.
+Staging::Buffer FetchStretch(Segments& segments, Staging& own, Staging& shared, const Staging::Label& stretch,
+                             const Extents& extents, uint64_t length);
 
 // These two block, and have `buffers` to themselves. They return DataLoss unless the payload matches the
 // entry's sum.

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
 
 #include "base/check.h"
 #include "node/ssd/disk.h"
@@ -16,6 +15,10 @@ class FakeDisk final : public Disk {
   // Carries out all that has been asked so far.
   void Finish(Instant now) {
     for (const auto& operation : std::exchange(pending, {})) operation(now);
+    FinishReads(now);
+  }
+  void FinishReads(Instant now) {
+    for (const auto& read : std::exchange(reads, {})) read(now);
   }
 
   void Open(PoolId, Opened opened) override {
@@ -69,34 +72,32 @@ class FakeDisk final : public Disk {
     Enqueue(done, [] { return absl::OkStatus(); });
   }
 
-  // Hands out one extent at a time: at once, unless other work is pending.
-  std::unique_ptr<DiskRead> Read(ReplicaId, Extents extents, uint64_t offset, uint64_t length,
-                                 std::function<void()>) override {
-    struct Read final : DiskRead {
-      Read(FakeDisk& owner, const Pieces& range) : disk(owner), left(range.begin(), range.end()) {}
-      absl::StatusOr<std::span<const std::byte>> Next() override {
-        if (!disk.error.ok()) return disk.error;
-        if (!disk.pending.empty()) return std::span<const std::byte>();
-        const std::span<const std::byte> next = left.front();
-        left.pop_front();
-        return next;
-      }
-      FakeDisk& disk;
-      std::deque<std::span<std::byte>> left;
-    };
-    return std::make_unique<Read>(*this, Slice(PiecesOf(extents, offset + length), offset, length));
+  void Read(ReplicaId, const Extents& extents, uint64_t offset, uint64_t length, Fetched fetched) override {
+    const auto buffer = std::make_shared<Buffer>();
+    buffer->copy.resize(length);
+    Copy(AsConst(Slice(PiecesOf(extents, offset + length), offset, length)), {buffer->copy});
+    reads.emplace_back(
+        [this, buffer, fetched](Instant now) { error.ok() ? fetched(now, buffer) : fetched(now, error); });
   }
 
   std::vector<std::byte> bytes;
   std::vector<CatalogueEntry> catalogue;
   std::string notebook;
   std::vector<std::function<void(Instant)>> pending;
+  std::vector<std::function<void(Instant)>> reads;
   std::vector<uint64_t> rewritten;
   uint64_t rows_read = 0;
   bool closed_cleanly = true;
   absl::Status error;  // If set, how everything but Open ends.
 
  private:
+  struct Buffer final : DiskBuffer {
+    std::span<const std::byte> bytes() const override { return copy; }
+    void Expose() override {}
+
+    std::vector<std::byte> copy;
+  };
+
   static bool Overlap(const CatalogueEntry& one, const CatalogueEntry& other) {
     return std::ranges::any_of(one.extents, [&](const Extent& a) {
       return std::ranges::any_of(other.extents, [&](const Extent& b) {

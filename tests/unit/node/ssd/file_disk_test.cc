@@ -59,19 +59,22 @@ class Life {
     return Await([&](auto done) { disk_.Erase(replica, done); });
   }
   // Streams from `offset` to the end, or gives up after the first piece.
+  DiskBuffer::Shared Fetch(const CatalogueEntry& entry, uint64_t offset) {
+    const uint64_t length = std::min(StretchBytes(), entry.object.size_bytes - offset);
+    return Await<absl::StatusOr<DiskBuffer::Shared>>(
+               [&](auto done) { disk_.Read(entry.replica, entry.extents, offset, length, done); })
+        .value();
+  }
+
   std::vector<std::byte> Stream(const Stored& stored, uint64_t offset, bool give_up) {
-    std::atomic<int> wakes = 0;
-    const uint64_t length = stored.entry.object.size_bytes - offset;
-    const auto read = disk_.Read(stored.entry.replica, stored.entry.extents, offset, length, [&] {
-      ++wakes;
-      wakes.notify_one();
-    });
     std::vector<std::byte> all;
-    while (all.size() < (give_up ? 1 : length)) {
-      const int seen = wakes;
-      const std::span<const std::byte> bytes = read->Next().value();
-      if (bytes.empty()) wakes.wait(seen);
+    while (offset < stored.entry.object.size_bytes && (all.empty() || !give_up)) {
+      const uint64_t skipped = offset % StretchBytes();
+      const DiskBuffer::Shared buffer = Fetch(stored.entry, offset - skipped);
+      const auto bytes = buffer->bytes().subspan(
+          skipped, std::min(StretchBytes() - skipped, stored.entry.object.size_bytes - offset));
       all.insert(all.end(), bytes.begin(), bytes.end());
+      offset += bytes.size();
     }
     return all;
   }
@@ -151,7 +154,7 @@ TEST(Committer, AFailedFlushTakesEveryPayloadThatHadBeenBegun) {
   std::vector<CatalogueEntry> none;
   WriteCache cache(folder.path());
   Committer committer(*segments, Catalogue::Open(folder.path(), none).value());
-  const auto buffers = std::make_shared<Staging>(1, 0);
+  const auto buffers = std::make_shared<Staging>(1);
   const auto commit = [&](uint64_t id, uint64_t failed_flushes) {
     const Stored stored = MakeStored(id, 0, 1);
     EXPECT_TRUE(WritePayload(*segments, *buffers, stored.entry, {stored.payload}).ok());
@@ -224,11 +227,11 @@ TEST(FileDisk, MoreReadersThanBuffersAllFinishThoughSomeWalkAway) {
 }
 
 TEST(Staging, ANodeThatSeldomReadsUsesFewBuffers) {
-  const auto staging = std::make_shared<Staging>(128, 0);
+  const auto staging = std::make_shared<Staging>(128);
   std::set<const std::byte*> used;
   Instant now = Now();
   for (uint64_t replica = 1; replica <= 200; ++replica, now += 400ms) {
-    const Staging::Buffer buffer = staging->TakeSpare();
+    const Staging::Buffer buffer = staging->Take();
     staging->SetLabel(buffer, {ReplicaId{replica}, 0}, now);
     buffer->Filled(absl::OkStatus());
     used.insert(buffer->data());
@@ -238,11 +241,11 @@ TEST(Staging, ANodeThatSeldomReadsUsesFewBuffers) {
 }
 
 TEST(Staging, ABufferIsFoundByItsLabelUntilItIsReusedOldFailedOrForgotten) {
-  const auto staging = std::make_shared<Staging>(2, 0);
+  const auto staging = std::make_shared<Staging>(2);
   const Instant now = Now();
   const auto label = [](uint64_t replica) { return Staging::Label{ReplicaId{replica}, 0}; };
   const auto read = [&](uint64_t replica, absl::Status result = absl::OkStatus()) {
-    const Staging::Buffer buffer = staging->TakeSpare();
+    const Staging::Buffer buffer = staging->Take();
     staging->SetLabel(buffer, label(replica), now);
     EXPECT_EQ(staging->Find(label(replica), now), buffer);  // While the disk is still at it.
     buffer->Filled(result);

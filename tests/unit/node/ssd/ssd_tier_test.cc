@@ -20,6 +20,10 @@ class SsdStartTest : public WithDisk, public NodeTest {
   explicit SsdStartTest(uint64_t ssd_bytes = 2 * kSlotBytes, SsdPolicy policy = {})
       : WithDisk{FakeDisk(ssd_bytes)}, NodeTest({&disk_}, policy) {}
 
+  void BeforePull() override {
+    if (disk_.pending.empty()) disk_.FinishReads(now_);
+  }
+
   void Crank() {
     disk_.Finish(now_);
     Poll();
@@ -62,12 +66,12 @@ class SsdStartTest : public WithDisk, public NodeTest {
     TakeSent();
   }
 
-  std::unique_ptr<Reading> OpenReplica(uint64_t replica) {
+  std::unique_ptr<Source> OpenReplica(uint64_t replica) {
     wire::Read read = ReadOf(replica % 100);
     read.set_replica(replica);
     return Open(read);
   }
-  bool Serves(uint64_t replica) { return AllAre(OpenReplica(replica)->Next(now_).bytes, replica % 100); }
+  bool Serves(uint64_t replica) { return AllAre(Pull(OpenReplica(replica)).bytes, replica % 100); }
 
   bool ReportedSealed() {
     const wire::Message sent = TakeSent();
@@ -144,7 +148,7 @@ TEST_F(SsdStartTest, OffersItsCatalogueButServesNothingUntilThatIsChecked) {
   ASSERT_EQ(inventory.replicas_size(), 1);
   EXPECT_EQ(inventory.replicas(0).id(), 102);
   EXPECT_EQ(inventory.replicas(0).tier(), wire::SSD);
-  EXPECT_EQ(OpenReplica(102)->Next(now_).status, wire::BUSY);
+  EXPECT_EQ(Pull(OpenReplica(102)).status, wire::BUSY);
 
   AttachAll();
   Crank();
@@ -187,7 +191,7 @@ TEST_F(SsdTest, ADemotionIsDurableBeforeItIsSealedAndPublishedBeforeItsSourceGoe
   EXPECT_EQ(spare.replica(), 1);
   EXPECT_TRUE(spare.spare());
   Rule(1, wire::Verdict::FREE);
-  EXPECT_EQ(waiting->state(), Reservation::State::kOpen);
+  EXPECT_EQ(waiting->state(), Store::Space::State::kOpen);
   EXPECT_TRUE(Serves(101));
 }
 
@@ -217,25 +221,6 @@ TEST_F(SsdTest, AReplicaWhoseSpareIsDamagedIsProposedOnlyOnceItCanBeDemotedAgain
               testing::AllOf(testing::Not(IsEmpty()), testing::Each(wire::Eviction::WANTED)));
 }
 
-TEST_F(SsdTest, AReadWaitsInALineThatMovesAndIsToldBusyInOneThatDoesNot) {
-  PutOnSsd(1);
-  std::deque<std::unique_ptr<Reading>> readings;
-  for (size_t i = 0; i < ReadPlaces::kPlaces + 12; ++i) {
-    readings.push_back(OpenReplica(101));
-    EXPECT_EQ(readings.back()->Next(now_).in_line, i >= ReadPlaces::kPlaces);
-  }
-  for (int second = 0; second < 10; ++second) {
-    Pass(1s);
-    readings.pop_front();
-    EXPECT_TRUE(AllAre(readings[ReadPlaces::kPlaces - 1]->Next(now_).bytes, 1));
-    EXPECT_TRUE(readings.back()->Next(now_).in_line);
-  }
-  Pass(1s);
-  EXPECT_FALSE(readings.back()->Next(now_).in_line);
-  Pass(1s);
-  EXPECT_EQ(readings.back()->Next(now_).status, wire::BUSY);
-}
-
 TEST_F(SsdTest, SpaceIsRewrittenOnlyAfterItsReadersAndItsEntryHaveGone) {
   PutOnSsd(1);
   PutOnSsd(2);
@@ -246,7 +231,7 @@ TEST_F(SsdTest, SpaceIsRewrittenOnlyAfterItsReadersAndItsEntryHaveGone) {
   TakeSent();
   RuleOn(101, wire::Verdict::FREE);
   EXPECT_THAT(disk_.pending, IsEmpty());
-  EXPECT_TRUE(AllAre(reading->Next(now_).bytes, 1));
+  EXPECT_TRUE(AllAre(Pull(reading).bytes, 1));
   reading.reset();
   Poll();
   EXPECT_EQ(disk_.pending.size(), 1);  // The erasure alone.
@@ -340,18 +325,18 @@ TEST_F(SsdTest, BadBytesAreNotPromotedAndAreReported) {
   const wire::Message sent = TakeSent();
   EXPECT_EQ(sent.copy_progress(0).state(), wire::CopyProgress::FAILED);
   EXPECT_EQ(sent.replica_reports(0).state(), wire::ReplicaReport::DAMAGED);
-  EXPECT_EQ(OpenReplica(101)->Next(now_).status, wire::DAMAGED);
-  EXPECT_FALSE(OpenReplica(101)->Next(now_).unreadable);
+  EXPECT_EQ(Pull(OpenReplica(101)).status, wire::DAMAGED);
+  EXPECT_FALSE(Pull(OpenReplica(101)).unreadable);
 }
 
 TEST_F(SsdTest, ADrivesErrorIsToldApartFromBadBytesBeforeAndAfterTheRecheck) {
   PutOnSsd(1);
   disk_.error = absl::UnavailableError("broken");
-  EXPECT_TRUE(OpenReplica(101)->Next(now_).unreadable);
+  EXPECT_TRUE(Pull(OpenReplica(101)).unreadable);
   Poll();  // The recheck begins.
   Crank();
   disk_.error = absl::OkStatus();
-  const Reading::Slice refusal = OpenReplica(101)->Next(now_);
+  const Source::Slice refusal = Pull(OpenReplica(101));
   EXPECT_EQ(refusal.status, wire::DAMAGED);
   EXPECT_TRUE(refusal.unreadable);
 }
@@ -437,10 +422,10 @@ TEST_F(SsdTest, ADiskThatHangsIsWaitedForAndThenGivenUp) {
   FillNode();
   OrderCopyOf(1, wire::SSD);
   const auto reading = OpenReplica(109);
-  EXPECT_THAT(reading->Next(now_).bytes, IsEmpty());
+  EXPECT_THAT(Pull(reading).bytes, IsEmpty());
   Pass(4s);
   EXPECT_GT(wakes_, 0);
-  EXPECT_EQ(reading->Next(now_).status, wire::BUSY);
+  EXPECT_EQ(Pull(reading).status, wire::BUSY);
 
   TakeSent();
   const auto waiting = Begin(5);
@@ -450,7 +435,7 @@ TEST_F(SsdTest, ADiskThatHangsIsWaitedForAndThenGivenUp) {
   Pass(30s);
   EXPECT_EQ(Stats().ssd_bytes(), 0);
   EXPECT_NE(TakeSent().heartbeat().incarnation(), incarnation_);
-  EXPECT_EQ(OpenReplica(109)->Next(now_).status, wire::NO_REPLICA);
+  EXPECT_EQ(Pull(OpenReplica(109)).status, wire::NO_REPLICA);
   // The first writer has been refused. A node that none waits for still asks again, but less often.
   Pass(timing_.claim_term);
   EXPECT_THAT(TakeSent().evictions(),
@@ -497,7 +482,7 @@ TEST_F(StallTest, NeitherARepairNorAPutThatWaitsForSpaceLosesAReplica) {
   ASSERT_TRUE(Stats().ssd_ailing());
   const auto waiting = Begin(5);
   EXPECT_THAT(WishesWithin(2 * timing_.claim_term), IsEmpty());
-  EXPECT_EQ(waiting->state(), Reservation::State::kEnded);
+  EXPECT_EQ(waiting->state(), Store::Space::State::kEnded);
 }
 
 TEST_F(StallTest, TheHeadroomIsRestoredOnlyOnceTheDiskHasRecovered) {
@@ -549,12 +534,12 @@ TEST_F(SsdTest, ASaturatedDiskTurnsAwayOnlyOptionalReadsThatItHasNotBegun) {
   const auto status_of = [&](uint64_t replica, bool optional, uint32_t length = kQuarter) {
     wire::Read read = ReadOf(replica % 100, length);
     read.set_replica(replica);
-    read.set_optional(optional);
-    return Open(read)->Next(now_).status;
+    read.mutable_job()->set_optional(optional);
+    return Pull(Open(read)).status;
   };
   disk_.pending.push_back([](Instant) {});
-  std::vector<std::unique_ptr<Reading>> queue;
-  for (int i = 0; i < 9; ++i) queue.emplace_back(OpenReplica(101))->Next(now_);
+  std::vector<std::unique_ptr<Source>> queue;
+  for (int i = 0; i < 9; ++i) Pull(queue.emplace_back(OpenReplica(101)));
   Pass(timing_.claim_term / 4);
   EXPECT_EQ(status_of(102, true), wire::OK);
 
@@ -647,10 +632,10 @@ class SaturationTest : public SsdTest {
     }
   }
 
-  bool Ended(std::unique_ptr<Reservation>& put, Duration waited) {
+  bool Ended(std::unique_ptr<Store::Space>& put, Duration waited) {
     longest_wait_ = std::max(longest_wait_, waited);
-    if (put->state() != Reservation::State::kOpen) return put->state() == Reservation::State::kEnded;
-    const uint64_t n = Raw(put->replica().id);
+    if (put->state() != Store::Space::State::kOpen) return put->state() == Store::Space::State::kEnded;
+    const uint64_t n = objects_.at(put.get());
     Finish(std::move(put));
     Rule(n, wire::Verdict::PUBLISHED);
     return true;
@@ -687,7 +672,7 @@ class SaturationTest : public SsdTest {
 
   SaturationTest() : SsdTest(4 << 20) {}
 
-  std::vector<std::pair<std::unique_ptr<Reservation>, Instant>> puts_;
+  std::vector<std::pair<std::unique_ptr<Store::Space>, Instant>> puts_;
   uint64_t last_ = 0;
   uint64_t lost_ = 0;
   Duration longest_wait_{};

@@ -1,0 +1,63 @@
+#include "node/replicas/sources.h"
+
+namespace kvtarn::node {
+namespace {
+
+class Refusal final : public Source {
+ public:
+  Refusal(wire::TransferStatus status, bool unreadable) : status_(status), unreadable_(unreadable) {}
+  Slice Next(Instant /*now*/, uint64_t /*most*/) override {
+    return {.status = status_, .unreadable = unreadable_};
+  }
+
+ private:
+  wire::TransferStatus status_;
+  bool unreadable_;
+};
+
+class MemoryHold final : public Store::Hold {
+ public:
+  explicit MemoryHold(Pin pin) : pin_(std::move(pin)) {}
+  void Expose() override { pin_.replica().exposed = true; }
+
+ private:
+  Pin pin_;
+};
+
+class MemorySource final : public Source {
+ public:
+  MemorySource(ReplicaTable& table, Replica& replica, uint64_t offset, uint64_t length)
+      : table_(table), pin_(table, replica), next_(offset), end_(offset + length) {}
+
+  Slice Next(Instant /*now*/, uint64_t most) override {
+    const uint64_t length = std::min(most, end_ - next_);
+    return SliceOfMemory(table_, pin_.replica(), std::exchange(next_, next_ + length), length);
+  }
+
+ private:
+  ReplicaTable& table_;
+  Pin pin_;
+  uint64_t next_;
+  uint64_t end_;
+};
+
+}  // namespace
+
+std::unique_ptr<Source> RefuseRead(wire::TransferStatus status, bool unreadable) {
+  return std::make_unique<Refusal>(status, unreadable);
+}
+
+std::unique_ptr<Source> ReadMemory(ReplicaTable& table, Replica& replica, uint64_t offset, uint64_t length) {
+  return std::make_unique<MemorySource>(table, replica, offset, length);
+}
+
+Source::Slice SliceOfMemory(ReplicaTable& table, Replica& replica, uint64_t offset, uint64_t length) {
+  Pin pin(table, replica);
+  ConstPieces bytes = AsConst(pin.bytes(offset, length));
+  return {.bytes = std::move(bytes),
+          .hold = std::make_unique<MemoryHold>(std::move(pin)),
+          .stored_sum = replica.payload_sum,
+          .lendable = true};
+}
+
+}  // namespace kvtarn::node

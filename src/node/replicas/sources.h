@@ -1,0 +1,19 @@
+// The sources (peer/store.h) that never wait: a refusal, and a range of memory.
+#pragma once
+
+#include <memory>
+
+#include "node/replicas/replica_table.h"
+#include "peer/store.h"
+
+namespace kvtarn::node {
+
+using Source = Store::Source;
+
+std::unique_ptr<Source> RefuseRead(wire::TransferStatus status, bool unreadable = false);
+
+// For both of these, the range must lie within the readable bytes of a replica in memory.
+std::unique_ptr<Source> ReadMemory(ReplicaTable& table, Replica& replica, uint64_t offset, uint64_t length);
+Source::Slice SliceOfMemory(ReplicaTable& table, Replica& replica, uint64_t offset, uint64_t length);
+
+}  // namespace kvtarn::node

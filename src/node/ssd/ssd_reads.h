@@ -1,0 +1,65 @@
+// Clients' reads of one drive: fetches their stretches ahead of their pulls, and hands out the buffers.
+//
+// A buffer that has been handed out takes no place (read_places.h), so a reader that is slow to take its
+// bytes, or to give a receipt, delays no other. A narrow token may hold only so many such buffers.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "node/replicas/sources.h"
+#include "node/ssd/disk.h"
+#include "node/ssd/disk_health.h"
+#include "node/ssd/read_places.h"
+#include "node/ssd/read_queue.h"
+
+namespace kvtarn::node {
+
+// The disk's callbacks point into this object: stop them before destroying it.
+class SsdReads {
+ public:
+  // Stretches that the drive is asked for at once. Those that nobody has pulled yet get only half of that.
+  static constexpr size_t kMostAtDisk = 32;
+  // The stretches of one read. Drives finish requests in bursts, so a lone read needs several under way.
+  static constexpr size_t kMostAhead = 8;
+  static constexpr size_t kMostHeldByToken = 64;
+
+  // `suspect` is told of a replica that the drive has failed to read, or to read in time.
+  SsdReads(Disk& disk, DiskHealth& health, const Timing& timing, std::function<void(ReplicaId)> suspect)
+      : disk_(disk), health_(health), timing_(timing), suspect_(std::move(suspect)) {}
+
+  // The range must lie within a sealed replica on this drive.
+  std::unique_ptr<Source> Open(Instant now, Pin pin, uint64_t offset, uint64_t length, Party reader,
+                               Store::Wake wake);
+  // As ReadQueue::Sheds.
+  bool Sheds(Duration waited, Party reader);
+  void Tick(Instant now);
+
+  const ReadQueue& queue() const { return queue_; }
+
+ private:
+  class Read;
+  class BufferHold;
+  using Name = ReadPlaces::Name;
+
+  // Gives the drive all the work that it has room for.
+  void Fetch();
+  void Fetched(Name name, uint64_t offset, const absl::StatusOr<DiskBuffer::Shared>& buffer);
+  bool MayHoldMore(uint64_t token) const;
+  void LetGo(uint64_t token);
+
+  Disk& disk_;
+  DiskHealth& health_;
+  Timing timing_;
+  std::function<void(ReplicaId)> suspect_;
+  ReadQueue queue_{timing_};
+  ReadPlaces places_{timing_.resend};
+  absl::btree_map<Name, Read*> reads_;
+  absl::btree_map<std::pair<uint64_t, Name>, Read*> in_line_;  // By token: those that await a place.
+  absl::btree_map<uint64_t, size_t> held_by_token_;
+  Name opened_ = 0;
+  size_t at_disk_ = 0;
+  Instant now_{};  // Of the latest event, for destructors.
+  Instant fetched_at_{};
+};
+
+}  // namespace kvtarn::node
