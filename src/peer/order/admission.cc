@@ -1,0 +1,75 @@
+// Which jobs a channel turns away: those that are optional, have not begun, and would not end within four
+// fifths of their time. That is judged as a job arrives, and again if it is kept waiting.
+#include "peer/order/channel.h"
+
+namespace kvtarn::order {
+namespace {
+
+// Other processes' entries may be lies, so they count for no more than a job gives way to them.
+constexpr Duration kMostTimeForNeighbours = 2s;
+
+bool MayBeTurnedAway(const Line::Work& work) {
+  return work.job.optional && work.job.deadline != kNever && !work.begun && !work.granted;
+}
+
+// A job that is too long to end in time may still begin early, since its leading chunks are of use.
+Instant LatestStart(const Line::Work& work, double rate) {
+  const Duration timeout = work.job.deadline - work.job.began_at;
+  const Duration alone = rate == 0 ? Duration::zero() : TimeToCarry(work.backlog, rate);
+  return work.job.deadline - timeout / 5 - std::min(alone, timeout / 2);
+}
+
+bool Waits(const Line::Work& work) {
+  return std::ranges::any_of(work.strands, [](const auto& each) { return each.second.waiting.size() > 0; });
+}
+
+}  // namespace
+
+void Channel::JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions) {
+  const double rate = ProvenRate(now);
+  const Line::Work* judged = nullptr;
+  for (const FlowId id : newcomers_) {
+    const Flow* flow = Find(id);
+    if (flow == nullptr) continue;
+    Line::Work& work = *flow->strand->work;
+    if (&work == judged || !MayBeTurnedAway(work)) continue;
+    uint64_t ahead = LineOf(*flow).BytesAhead(work);
+    const bool background = PriorityOf(flow->demand) == kBackground;
+    if (background) ahead += lines_[kRestores].backlog();
+    if (background || neighbours_.use().first_due[kRestores] < work.rank.first) {
+      ahead += std::min(neighbours_.use().backlog_bytes,
+                        static_cast<uint64_t>(rate * ToSeconds(kMostTimeForNeighbours)));
+    }
+    const Instant latest = LatestStart(work, rate);
+    if (rate > 0 && ahead > 0 && now + TimeToCarry(ahead, rate) > latest) {
+      TurnAway(work, decisions);
+    } else {
+      admitted_.Move(work, Line::Rank(latest, static_cast<uint64_t>(id)));
+      judged = &work;
+    }
+  }
+  newcomers_.clear();
+}
+
+Instant Channel::TurnAwayLate(Instant now, LinkSchedule::Decisions& decisions) {
+  while (Line::Work* work = admitted_.first()) {
+    const Instant latest = admitted_.first_key().first;
+    if (MayBeTurnedAway(*work) && now < latest) return latest;
+    admitted_.Move(*work, std::nullopt);
+    if (MayBeTurnedAway(*work) && Waits(*work)) {
+      TurnAway(*work, decisions);
+      return now;  // What was behind it may have room.
+    }
+  }
+  return kNever;
+}
+
+void Channel::TurnAway(const Line::Work& work, LinkSchedule::Decisions& decisions) {
+  const size_t first = decisions.turned_away.size();
+  for (const auto& [peer, strand] : work.strands) {
+    for (const auto& [number, id] : strand.flows) decisions.turned_away.push_back(id);
+  }
+  for (size_t i = first; i < decisions.turned_away.size(); ++i) Remove(decisions.turned_away[i]);
+}
+
+}  // namespace kvtarn::order

@@ -1,0 +1,251 @@
+#include "peer/order/channel.h"
+
+#include "base/check.h"
+
+namespace kvtarn::order {
+namespace {
+
+// The queue that a window aims for. The fetcher's is in the network, and covers peers that answer late. The
+// sender's is on this machine, and covers only its own late wake-ups.
+constexpr Duration kFetchersSlack = 4ms;
+constexpr Duration kSendersSlack = 2ms;
+constexpr Duration kBackgroundSlack = 2ms;
+constexpr Duration kRangeTime = 1ms;
+constexpr uint64_t kMostRangeBytes = 2 << 20;
+// On the slowest links, timers go by this and not by a range's time.
+constexpr Duration kLongestRangeTime = 50ms;
+// A range leaves the window when it has taken so many times as long as a full window does.
+constexpr int kHorizonsToLapse = 2;
+// By priority: a job that is this old may have a range whatever else fills the window. Most bursts of
+// restores have passed by then.
+constexpr std::array<Duration, 2> kLongestGivingWay = {2s, 1s};
+constexpr uint64_t kRangesPerStarvedRange = 9;
+// A capped link saves up this much while idle, which makes up for timers that fire late.
+constexpr Duration kCapsBurst = 10ms;
+constexpr Duration kPingInterval = 100ms;
+
+Duration SlackOf(Direction direction) {
+  return direction == Direction::kInbound ? kFetchersSlack : kSendersSlack;
+}
+
+// Bytes that leave the window without having moved cost their token what could have moved in their place.
+int64_t Fine(uint64_t bytes) { return static_cast<int64_t>(bytes) * 2 * kHorizonsToLapse; }
+
+}  // namespace
+
+Channel::Channel(Direction direction, const LinkSettings& settings)
+    : direction_(direction),
+      settings_(settings),
+      gauge_(SlackOf(direction), settings.least_range_bytes),
+      neighbours_(settings.ledger, direction) {}
+
+Channel::Flow* Channel::Find(FlowId id) {
+  const auto found = flows_.find(id);
+  return found == flows_.end() ? nullptr : &found->second;
+}
+
+// A narrow token's word is not taken: what it writes is a Put, and what it reads a restore.
+Channel::Priority Channel::PriorityOf(const LinkSchedule::Demand& demand) const {
+  const bool restore = demand.party == Party{} ? demand.job.kind == wire::Job::RESTORE : !inbound();
+  return restore ? kRestores : kBackground;
+}
+
+void Channel::Add(Instant now, FlowId id, const LinkSchedule::Demand& demand) {
+  const auto [entry, is_new] = flows_.try_emplace(id);
+  KVTARN_CHECK(is_new);
+  Flow& flow = entry->second;
+  flow.id = id;
+  flow.demand = demand;
+  LineOf(flow).Add(now, flow, inbound() && PriorityOf(demand) == kRestores);
+  if (demand.job.optional) newcomers_.push_back(id);
+}
+
+void Channel::Ready(FlowId id, uint64_t until) {
+  Flow* flow = Find(id);
+  if (flow == nullptr) return;
+  Progress progress = flow->progress;
+  progress.ready = std::clamp(until, progress.through, progress.size);
+  const uint64_t taken_back = progress.granted - std::min(progress.granted, progress.ready);
+  progress.granted -= taken_back;
+  progress.lapsed = std::min(progress.lapsed, progress.granted);
+  while (!flow->ranges.empty() && flow->ranges.back().until > progress.granted) flow->ranges.pop_back();
+  if (settings_.cap_bytes_per_s > 0) paced_until_ -= TimeToCarry(taken_back, WithinCap(0));
+  LineOf(*flow).Update(*flow, progress, -static_cast<int64_t>(taken_back));
+}
+
+void Channel::Through(Instant now, FlowId id, uint64_t until) {
+  Flow* flow = Find(id);
+  if (flow == nullptr || until <= flow->progress.through) return;
+  Progress progress = flow->progress;
+  progress.through = std::min(until, progress.granted);
+  gauge_.Carried(now, progress.through - flow->progress.through);
+  const auto* range = flow->ranges.begin();
+  for (; range != flow->ranges.end() && range->until <= until; ++range)
+    gauge_.RangeEnded(now - range->granted_at, gauge_.carried_bytes() - range->link_bytes);
+  flow->ranges.erase(flow->ranges.begin(), range);
+  LineOf(*flow).Update(*flow, progress);
+}
+
+void Channel::Remove(FlowId id) {
+  Flow* flow = Find(id);
+  if (flow == nullptr) return;
+  Line& line = LineOf(*flow);
+  if (const uint64_t unused = flow->progress.counted())
+    line.Update(*flow, Progress(flow->progress), Fine(unused));
+  Line::Work& work = *flow->strand->work;
+  if (work.strands.size() == 1 && flow->strand->flows.size() == 1) admitted_.Move(work, std::nullopt);
+  line.Remove(*flow);
+  flows_.erase(id);
+}
+
+// A cap stands for the rate until that is measured.
+double Channel::WithinCap(double measured) const {
+  const auto cap = static_cast<double>(settings_.cap_bytes_per_s);
+  if (cap == 0) return std::max(measured, static_cast<double>(neighbours_.use().bytes_per_s));
+  return measured == 0 ? cap : std::min(measured, cap);
+}
+
+double Channel::ProvenRate(Instant now) const { return WithinCap(gauge_.ProvenRate(now)); }
+
+Channel::Sizes Channel::Measure() const {
+  const double rate = WithinCap(gauge_.rate());
+  const uint64_t least = settings_.least_range_bytes;
+  // However slow the link, each millisecond of slack is a range.
+  const auto bytes_in = [&](Duration round_trip, Duration slack) {
+    return std::max(static_cast<uint64_t>(rate * ToSeconds(round_trip + slack)),
+                    least * slack.count() / kRangeTime.count());
+  };
+  Sizes sizes{};
+  sizes.range = std::min((bytes_in({}, kRangeTime) + least / 2) / least * least, kMostRangeBytes);
+  sizes.range_time =
+      rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
+  const Duration round_trip = gauge_.round_trip();
+  const std::array slacks = {
+      std::chrono::duration_cast<Duration>(SlackOf(direction_) * gauge_.gain()),
+      inbound() ? kBackgroundSlack : std::chrono::duration_cast<Duration>(kBackgroundSlack * gauge_.gain())};
+  for (const Priority priority : {kRestores, kBackground}) {
+    const uint64_t window = sizes.window[priority] = bytes_in(round_trip, slacks[priority]);
+    // A peer may keep one job waiting, for a drive or for its own source, and serve the next at once. But
+    // what is sent to a peer leaves in order.
+    sizes.peer[priority] = inbound()
+                               ? Line::PeerLimits{bytes_in(round_trip, slacks[priority] / 2), UINT64_MAX}
+                               : Line::PeerLimits{window, window};
+  }
+  sizes.horizon = round_trip +
+                  std::max(slacks[kRestores], kFetchersSlack) * sizes.range_time.count() / kRangeTime.count();
+  return sizes;
+}
+
+Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
+  if (full()) neighbours_.Refresh(now, kRangeTime / 4);
+  const Sizes sizes = Measure();
+  const Duration patience = kHorizonsToLapse * sizes.horizon;
+  JudgeNewcomers(now, decisions);
+  Lapse(now, patience);
+  Instant again_at = GrantAll(now, sizes, decisions);
+  again_at = std::min(again_at, TurnAwayLate(now, decisions));
+  if (full()) again_at = std::min(again_at, Lapse(now, patience));
+  gauge_.SetPressed(now, full());
+  return std::min(again_at, TellNeighbours(now, sizes));
+}
+
+Instant Channel::Lapse(Instant now, Duration patience) {
+  for (; !granted_.empty(); granted_.pop_front()) {
+    const Granted& oldest = granted_.front();
+    Flow* flow = Find(oldest.flow);
+    if (flow == nullptr || flow->progress.through >= oldest.until) continue;
+    if (now < oldest.at + patience) return oldest.at + patience;
+    Progress progress = flow->progress;
+    progress.lapsed = std::clamp(oldest.until, progress.lapsed, progress.granted);
+    LineOf(*flow).Update(*flow, progress, Fine(flow->progress.counted() - progress.counted()));
+  }
+  return kNever;
+}
+
+Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisions& decisions) {
+  while (Flow* flow = Next(now, sizes)) {
+    if (paced_until_ > now) return paced_until_;
+    Grant(now, *flow, sizes.range, decisions);
+  }
+  // Nobody says when another process makes room.
+  const LinkUse& others = neighbours_.use();
+  const bool shared =
+      others.counted_bytes != LinkUse{}.counted_bytes || others.first_due != LinkUse{}.first_due;
+  return full() && shared ? now + sizes.range_time : kNever;
+}
+
+Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
+  Flow* restore = lines_[kRestores].First(sizes.peer[kRestores]);
+  Flow* other = lines_[kBackground].First(sizes.peer[kBackground]);
+  const bool others_time = restore == nullptr || restored_bytes_ >= kRangesPerStarvedRange * sizes.range;
+  if (other != nullptr && others_time && IsStarved(now, *other)) return other;
+  if (restore != nullptr) return HasRoom(*restore, sizes) || IsStarved(now, *restore) ? restore : nullptr;
+  return other != nullptr && HasRoom(*other, sizes) ? other : nullptr;
+}
+
+// Restores count only restores. The rest count everything.
+bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
+  const Priority priority = PriorityOf(flow.demand);
+  const LinkUse& others = neighbours_.use();
+  if (others.first_due[priority] < flow.strand->work->rank.first) return false;
+  uint64_t counted = lines_[kRestores].counted() + others.counted_bytes[kRestores];
+  if (priority == kBackground) {
+    if (others.first_due[kRestores] != kNever) return false;
+    counted += lines_[kBackground].counted() + others.counted_bytes[kBackground];
+  }
+  return counted < sizes.window[priority];
+}
+
+bool Channel::IsStarved(Instant now, const Flow& flow) const {
+  const Priority priority = PriorityOf(flow.demand);
+  return lines_[priority].counted() == 0 && flow.strand->work->since <= now - kLongestGivingWay[priority];
+}
+
+void Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions) {
+  Progress progress = flow.progress;
+  const uint64_t wanted = progress.ready - progress.granted;
+  const uint64_t bytes = wanted < range + range / 2 ? wanted : range;
+  progress.granted += bytes;
+  LineOf(flow).Update(flow, progress, static_cast<int64_t>(bytes));
+  flow.ranges.push_back({progress.granted, now, gauge_.carried_bytes()});
+  granted_.push_back({flow.id, progress.granted, now});
+  restored_bytes_ = PriorityOf(flow.demand) == kRestores ? restored_bytes_ + bytes : 0;
+  if (settings_.cap_bytes_per_s > 0)
+    paced_until_ = std::max(paced_until_, now - kCapsBurst) + TimeToCarry(bytes, WithinCap(0));
+  decisions.grants.push_back({flow.id, progress.granted});
+}
+
+Instant Channel::TellNeighbours(Instant now, const Sizes& sizes) {
+  LinkUse use{.backlog_bytes = lines_[kRestores].backlog(),
+              .bytes_per_s = static_cast<uint64_t>(gauge_.ProvenRate(now))};
+  for (const Priority priority : {kRestores, kBackground}) {
+    use.counted_bytes[priority] = lines_[priority].counted();
+    if (const Flow* first = lines_[priority].First(sizes.peer[priority]))
+      use.first_due[priority] = first->strand->work->rank.first;
+  }
+  return neighbours_.Tell(now, use, sizes.range);
+}
+
+LinkSchedule::Demand Channel::DemandOf(FlowId id) const {
+  const Flow& flow = flows_.at(id);
+  LinkSchedule::Demand demand = flow.demand;
+  demand.job = flow.strand->work->job;
+  demand.begun = flow.strand->work->begun;
+  return demand;
+}
+
+// A ping that goes out with the first pulls after a lull comes back ahead of their bytes.
+bool Channel::TakePing(Instant now) {
+  if (flows_.empty() || now < ping_at_ || (!granted_.empty() && granted_.front().at < now)) return false;
+  if (neighbours_.use().counted_bytes != LinkUse{}.counted_bytes) return false;
+  ping_at_ = now + kPingInterval;
+  return true;
+}
+
+InboundLink Channel::link() const {
+  return {.bytes_per_s = static_cast<uint64_t>(WithinCap(gauge_.rate())),
+          .horizon = Measure().horizon,
+          .backlog_bytes = lines_[kRestores].backlog()};
+}
+
+}  // namespace kvtarn::order

@@ -1,0 +1,89 @@
+// One direction of a link, or of the loopback: a window in bytes, and the two lines that wait for it
+// (docs/transfers.md).
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+
+#include "peer/order/gauge.h"
+#include "peer/order/ledger.h"
+#include "peer/order/line.h"
+
+namespace kvtarn::order {
+
+// Its calls are those of LinkSchedule.
+class Channel {
+ public:
+  Channel(Direction direction, const LinkSettings& settings);
+
+  void Add(Instant now, FlowId id, const LinkSchedule::Demand& demand);
+  void Ready(FlowId id, uint64_t until);
+  void Through(Instant now, FlowId id, uint64_t until);
+  void Remove(FlowId id);
+  Instant Poll(Instant now, LinkSchedule::Decisions& decisions);
+
+  bool Has(FlowId id) const { return flows_.contains(id); }
+  LinkSchedule::Demand DemandOf(FlowId id) const;
+  bool full() const { return lines_[kRestores].waits() || lines_[kBackground].waits(); }
+  bool TakePing(Instant now);
+  void NoteRoundTrip(Duration took) { gauge_.NoteRoundTrip(took); }
+  InboundLink link() const;
+  double ProvenRate(Instant now) const;
+
+ private:
+  enum Priority : uint8_t { kRestores, kBackground };
+  using Flow = Line::Flow;
+
+  // What follows from the link's rate.
+  struct Sizes {
+    uint64_t range;
+    Duration range_time;
+    std::array<uint64_t, 2> window;
+    std::array<Line::PeerLimits, 2> peer;
+    Duration horizon;  // How long the link takes to carry a window.
+  };
+
+  struct Granted {
+    FlowId flow;
+    uint64_t until;
+    Instant at;
+  };
+
+  bool inbound() const { return direction_ == Direction::kInbound; }
+  Flow* Find(FlowId id);
+  Priority PriorityOf(const LinkSchedule::Demand& demand) const;
+  Line& LineOf(const Flow& flow) { return lines_[PriorityOf(flow.demand)]; }
+  double WithinCap(double measured) const;
+  Sizes Measure() const;
+
+  // Each of these returns when it next has something to do.
+  Instant Lapse(Instant now, Duration patience);
+  Instant GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisions& decisions);
+  Instant TellNeighbours(Instant now, const Sizes& sizes);
+
+  Flow* Next(Instant now, const Sizes& sizes);
+  bool HasRoom(const Flow& flow, const Sizes& sizes) const;
+  bool IsStarved(Instant now, const Flow& flow) const;
+  void Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions);
+
+  // These are in admission.cc.
+  void JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions);
+  Instant TurnAwayLate(Instant now, LinkSchedule::Decisions& decisions);
+  void TurnAway(const Line::Work& work, LinkSchedule::Decisions& decisions);
+
+  const Direction direction_;
+  const LinkSettings settings_;
+  Gauge gauge_;
+  Neighbours neighbours_;
+  absl::node_hash_map<FlowId, Flow> flows_;
+  std::array<Line, 2> lines_;
+  std::deque<Granted> granted_;  // Oldest first. Some are through already.
+  std::vector<FlowId> newcomers_;
+  Seats<Line::Rank, Line::Work> admitted_;  // Optional jobs, by when they must have begun.
+  uint64_t restored_bytes_ = 0;             // Granted to restores since anything else was.
+  Instant paced_until_;
+  Instant ping_at_;
+};
+
+}  // namespace kvtarn::order

@@ -1,0 +1,68 @@
+// How fast one direction of a link is, and how long its round trip.
+//
+// The rate is the best of late and not the mean, since a slow peer or a lack of work makes a link look slower
+// than it is, and only a burst makes it look faster.
+#pragma once
+
+#include <array>
+
+#include "base/time.h"
+
+namespace kvtarn::order {
+
+inline Duration TimeToCarry(uint64_t bytes, double bytes_per_s) {
+  constexpr double kLongestSeconds = 1e8;
+  return Duration(
+      static_cast<int64_t>(std::min(static_cast<double>(bytes) / bytes_per_s, kLongestSeconds) * 1e9));
+}
+
+class Gauge {
+ public:
+  // `slack` is the queue that the window aims for.
+  Gauge(Duration slack, uint64_t least_range_bytes) : slack_(slack), least_range_bytes_(least_range_bytes) {}
+
+  // Whether bytes wait for a grant from now on.
+  void SetPressed(Instant now, bool pressed);
+  void Carried(Instant now, uint64_t bytes);
+  // A range is through, `took` after its grant. Meanwhile the link has carried `bytes`.
+  void RangeEnded(Duration took, uint64_t bytes);
+  void NoteRoundTrip(Duration took);
+
+  uint64_t carried_bytes() const { return carried_bytes_; }
+  Duration round_trip() const { return round_trip_; }
+  // To size the window by. It may be a guess, or zero.
+  double rate() const { return glimpse_ > 2 * best() ? glimpse_ : best(); }
+  // Zero unless the link has lately been measured while bytes waited for it.
+  double ProvenRate(Instant now) const;
+  // How many times the slack the link needs at present, to hold its own against other traffic.
+  double gain() const { return gain_; }
+
+ private:
+  struct Sample {
+    Instant began_at;
+    uint64_t bytes = 0;
+    Duration pressed{};
+  };
+
+  double best() const { return std::max(best_[0], best_[1]); }
+  void EndSample(Instant now);
+
+  const Duration slack_;
+  const uint64_t least_range_bytes_;
+  uint64_t carried_bytes_ = 0;
+  Instant carried_at_;
+  bool pressed_ = false;
+  Instant pressed_noted_at_;
+  Sample sample_;
+  std::array<double, 2> best_{};  // Of this period and the last.
+  Duration period_{};
+  Instant proven_until_ = Instant::min();
+  double glimpse_ = 0;  // By single ranges, which is quick and rough.
+  double gain_ = 1;
+  uint64_t pressed_samples_ = 0;
+  std::array<Duration, 8> round_trips_{};
+  size_t pings_ = 0;
+  Duration round_trip_{};
+};
+
+}  // namespace kvtarn::order

@@ -1,0 +1,173 @@
+#include "peer/order/line.h"
+
+#include <cmath>
+
+#include "base/probe.h"
+
+namespace kvtarn::order {
+namespace {
+
+// A restore passes one that is e times as long, unless that has waited this much longer.
+constexpr Duration kHeadStart = 300ms;
+// Restores of this size or more have no head start.
+constexpr double kLongBytes = 16e9;
+// No sum of jobs this large overflows.
+constexpr uint64_t kMostJobBytes = uint64_t{1} << 40;
+// A job that has more ahead of it counts as the last.
+constexpr size_t kMostJobsCounted = 128;
+
+Instant DueTime(const Job& job) {
+  if (job.kind != wire::Job::RESTORE) return job.began_at;
+  const double shortness = kLongBytes / std::clamp(static_cast<double>(job.lacking_bytes), 1.0, kLongBytes);
+  return job.began_at - std::chrono::duration_cast<Duration>(kHeadStart * std::log(shortness));
+}
+
+// While one of `members` with equal shares moves `own` bytes, all of them together move this many.
+uint64_t WithOthers(uint64_t own, size_t members, uint64_t others_backlog) {
+  return own + std::min(own * (members - 1), others_backlog);
+}
+
+}  // namespace
+
+void Line::Add(Instant now, Flow& flow, bool all_here) {
+  const LinkSchedule::Demand& demand = flow.demand;
+  flow.number = ++last_number_;
+  Tenant& tenant = tenants_[demand.party.tenant];
+  if (tenant.tokens.empty()) tenant.number = flow.number;
+  Token& token = tenant.tokens[demand.party.token];
+  if (token.works.empty()) token.number = flow.number;
+  token.tenant = &tenant;
+
+  Work& work = token.works[demand.job.id];
+  if (work.strands.empty()) {
+    work.token = &token;
+    work.number = flow.number;
+    work.since = demand.party == Party{} ? demand.job.began_at : now;
+    work.all_here = all_here;
+  }
+  Describe(work, demand);
+
+  Strand& strand = work.strands[demand.peer];
+  if (strand.flows.empty()) {
+    strand.work = &work;
+    strand.peer = &token.peers[demand.peer];
+    ++strand.peer->strands;
+  }
+  strand.flows.emplace(flow.number, flow.id);
+  flow.strand = &strand;
+  Update(flow, {.size = demand.bytes});
+}
+
+void Line::Describe(Work& work, const LinkSchedule::Demand& demand) {
+  // A job is as long as the most that it has lacked: its first flows may come before all its lookups have.
+  const Instant due =
+      demand.job.due.value_or(std::max(DueTime(demand.job), work.job.due.value_or(Instant::min())));
+  work.job = demand.job;
+  work.job.due = due;
+  work.job.lacking_bytes = std::min(work.job.lacking_bytes, kMostJobBytes);
+  work.begun |= demand.begun;
+  const Rank rank(due, work.number);
+  if (rank == work.rank) return;
+  work.token->by_rank.erase(std::exchange(work.rank, rank));
+  work.token->by_rank.emplace(rank, &work);
+  for (auto& [peer, strand] : work.strands) Seat(strand, 0);
+}
+
+void Line::Remove(Flow& flow) {
+  const uint64_t through = flow.progress.through;
+  Update(flow, {.size = through, .ready = through, .granted = through, .through = through});
+  const LinkSchedule::Demand& demand = flow.demand;
+  Strand& strand = *flow.strand;
+  Work& work = *strand.work;
+  Token& token = *work.token;
+  Tenant& tenant = *token.tenant;
+  strand.flows.erase(flow.number);
+  if (!strand.flows.empty()) return;
+  if (--strand.peer->strands == 0) token.peers.erase(demand.peer);
+  work.strands.erase(demand.peer);
+  if (!work.strands.empty()) return;
+  work.job.lacking_bytes = 0;
+  Recount(work);
+  token.by_rank.erase(work.rank);
+  token.works.erase(demand.job.id);
+  if (token.works.empty()) tenant.tokens.erase(demand.party.token);
+  if (tenant.tokens.empty()) tenants_.erase(demand.party.tenant);
+  KVTARN_INVARIANT(!tenants_.empty() || (counted_ == 0 && backlog_ == 0 && waiting_flows_ == 0));
+}
+
+void Line::Update(Flow& flow, const Progress& progress, int64_t charge) {
+  KVTARN_INVARIANT(progress.through <= progress.granted && progress.granted <= progress.ready &&
+                   progress.ready <= progress.size);
+  const Progress before = std::exchange(flow.progress, progress);
+  Strand& strand = *flow.strand;
+  Work& work = *strand.work;
+  const uint64_t moved = progress.through - before.through;
+  work.begun |= moved > 0;
+  work.granted |= progress.granted > 0;
+  work.job.lacking_bytes -= std::min(work.job.lacking_bytes, moved);
+  work.left_bytes += progress.size - before.size - moved;
+  Recount(work);
+
+  strand.owed += progress.owed() - before.owed();
+  strand.peer->owed += progress.owed() - before.owed();
+  strand.peer->counted += progress.counted() - before.counted();
+  counted_ += progress.counted() - before.counted();
+
+  const bool waits = progress.ready > progress.granted;
+  waiting_flows_ += (waits ? 1 : 0) - (flow.seat ? 1 : 0);
+  strand.waiting.Move(flow, waits ? std::optional(flow.number) : std::nullopt);
+  Seat(strand, charge);
+}
+
+void Line::Recount(Work& work) {
+  const uint64_t backlog = std::max(work.left_bytes, work.all_here ? work.job.lacking_bytes : 0);
+  const uint64_t more = backlog - std::exchange(work.backlog, backlog);
+  work.token->backlog += more;
+  work.token->tenant->backlog += more;
+  backlog_ += more;
+}
+
+// Any change seats the strand and its peer again. First unseats them if they still have no room.
+void Line::Seat(Strand& strand, int64_t charge) {
+  const bool waits = strand.waiting.first() != nullptr;
+  strand.peer->waiting.Move(strand, waits ? std::optional(strand.work->rank) : std::nullopt);
+  Seat(*strand.work->token, *strand.peer, true, charge);
+}
+
+void Line::Seat(Token& token, Peer& peer, bool has_room, int64_t charge) {
+  std::optional<Peer::Key> key;
+  if (const Strand* first = peer.waiting.first(); first != nullptr && has_room)
+    key.emplace(first->work->rank, peer.owed, first->waiting.first()->number);
+  token.waiting.Move(peer, key);
+  Tenant& tenant = *token.tenant;
+  tenant.waiting.Update(token, charge, token.waiting.first() != nullptr);
+  waiting_.Update(tenant, charge, tenant.waiting.first() != nullptr);
+}
+
+Line::Flow* Line::First(const PeerLimits& limits) {
+  while (const Tenant* tenant = waiting_.first()) {
+    Token& token = *tenant->waiting.first();
+    Peer& peer = *token.waiting.first();
+    Strand& strand = *peer.waiting.first();
+    const bool has_room = peer.counted < limits.share && peer.owed < limits.owed;
+    if (has_room && strand.owed < limits.share) return strand.waiting.first();
+    if (has_room) peer.waiting.Move(strand, std::nullopt);
+    Seat(token, peer, has_room, 0);
+  }
+  return nullptr;
+}
+
+uint64_t Line::BytesAhead(const Work& work) const {
+  const Token& token = *work.token;
+  const Tenant& tenant = *token.tenant;
+  uint64_t bytes = 0;
+  size_t jobs = 0;
+  for (const auto& [rank, other] : token.by_rank) {
+    bytes = ++jobs > kMostJobsCounted ? token.backlog : bytes + other->backlog;
+    if (other == &work || jobs > kMostJobsCounted) break;
+  }
+  bytes = WithOthers(bytes, tenant.tokens.size(), tenant.backlog - token.backlog);
+  return WithOthers(bytes, tenants_.size(), backlog_ - tenant.backlog) - work.backlog;
+}
+
+}  // namespace kvtarn::order

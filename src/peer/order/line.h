@@ -1,0 +1,141 @@
+// The order in which the flows of one priority get a link (docs/transfers.md).
+//
+// Tenants share by bytes, and so do the tokens of a tenant. One token's jobs go by due time. A job's bytes
+// come from the peer that owes least, and of that peer's flows from the one that was added first. Each level
+// seats only what could be granted, so no call costs more than the logarithm of what waits.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+
+#include "peer/order/fair_shares.h"
+#include "peer/schedule.h"
+
+namespace kvtarn::order {
+
+// Each is a count of a flow's leading bytes.
+struct Progress {
+  uint64_t owed() const { return granted - through; }
+  uint64_t counted() const { return granted - std::clamp(lapsed, through, granted); }
+
+  uint64_t size = 0;
+  uint64_t ready = 0;
+  uint64_t granted = 0;
+  uint64_t through = 0;
+  uint64_t lapsed = 0;  // These are so late that they must be waiting elsewhere, and leave the window.
+};
+
+class Line {
+ public:
+  struct Flow;
+  struct Strand;
+  struct Peer;
+  struct Token;
+  struct Tenant;
+  using Rank = std::pair<Instant, uint64_t>;
+
+  // One job's part in this line.
+  struct Work {
+    Job job;  // It has its `due`.
+    Token* token = nullptr;
+    uint64_t number = 0;
+    Rank rank;
+    Instant since;                       // When it began, as far as that can be believed.
+    bool begun = false;                  // As in wire::Job.
+    bool granted = false;                // Here.
+    bool all_here = false;               // All that it lacks will cross this link.
+    uint64_t left_bytes = 0;             // Of its flows.
+    uint64_t backlog = 0;                // With those that are yet to be added, if they are known.
+    std::map<uint64_t, Strand> strands;  // By peer.
+    std::optional<Rank> seat;            // Admission's.
+  };
+
+  struct Flow {
+    struct Range {
+      uint64_t until;
+      Instant granted_at;
+      uint64_t link_bytes;  // What the link had carried by then.
+    };
+
+    FlowId id{};
+    LinkSchedule::Demand demand;
+    Progress progress;
+    absl::InlinedVector<Range, 2> ranges;  // Granted, and not yet through.
+    Strand* strand = nullptr;
+    uint64_t number = 0;
+    std::optional<uint64_t> seat;
+  };
+
+  // One job's flows with one peer.
+  struct Strand {
+    Work* work = nullptr;
+    Peer* peer = nullptr;
+    uint64_t owed = 0;
+    absl::btree_map<uint64_t, FlowId> flows;
+    Seats<uint64_t, Flow> waiting;
+    std::optional<Rank> seat;
+  };
+
+  struct Peer {
+    using Key = std::tuple<Rank, uint64_t, uint64_t>;
+
+    size_t strands = 0;
+    uint64_t owed = 0;
+    uint64_t counted = 0;
+    Seats<Rank, Strand> waiting;
+    std::optional<Key> seat;
+  };
+
+  struct Token : Share {
+    Tenant* tenant = nullptr;
+    uint64_t backlog = 0;
+    std::map<uint64_t, Work> works;
+    absl::btree_map<Rank, const Work*> by_rank;
+    std::map<uint64_t, Peer> peers;
+    Seats<Peer::Key, Peer> waiting;
+  };
+
+  struct Tenant : Share {
+    uint64_t backlog = 0;
+    std::map<uint64_t, Token> tokens;
+    FairShares<Token> waiting;
+  };
+
+  // A peer that has reached either is passed over.
+  struct PeerLimits {
+    uint64_t share;  // In the window; and owed to one job, in the window or not.
+    uint64_t owed;
+  };
+
+  // The flow has its id and demand, and must stay where it is until it is removed.
+  void Add(Instant now, Flow& flow, bool all_here);
+  void Remove(Flow& flow);
+  // `charge` is what the change costs the flow's token and tenant of their shares.
+  void Update(Flow& flow, const Progress& progress, int64_t charge = 0);
+
+  // The flow to be granted next, if any.
+  Flow* First(const PeerLimits& limits);
+  // About how many bytes of other jobs this line will carry before the last of this one.
+  uint64_t BytesAhead(const Work& work) const;
+
+  uint64_t counted() const { return counted_; }
+  uint64_t backlog() const { return backlog_; }
+  // Whether bytes are ready and not granted.
+  bool waits() const { return waiting_flows_ > 0; }
+
+ private:
+  void Describe(Work& work, const LinkSchedule::Demand& demand);
+  void Recount(Work& work);
+  void Seat(Strand& strand, int64_t charge);
+  void Seat(Token& token, Peer& peer, bool has_room, int64_t charge);
+
+  std::map<uint64_t, Tenant> tenants_;
+  FairShares<Tenant> waiting_;
+  uint64_t last_number_ = 0;
+  uint64_t counted_ = 0;
+  uint64_t backlog_ = 0;
+  size_t waiting_flows_ = 0;
+};
+
+}  // namespace kvtarn::order
