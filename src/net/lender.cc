@@ -5,6 +5,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <array>
+
 namespace kvtarn::net {
 namespace {
 
@@ -21,21 +23,43 @@ std::span<Byte> WholePages(std::span<Byte> bytes) {
 template std::span<std::byte> WholePages(std::span<std::byte>);
 template std::span<const std::byte> WholePages(std::span<const std::byte>);
 
-Lender::Lender() {
-  int ends[2];
-  if (pipe2(ends, O_CLOEXEC | O_NONBLOCK) != 0) return;
+bool Lender::Open() {
+  if (read_end_.get() >= 0) return true;
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return false;
   read_end_ = Fd(ends[0]);
   write_end_ = Fd(ends[1]);
-  usable_ = fcntl(ends[0], F_SETPIPE_SZ, kPipeBytes) >= 0;  // An unprivileged user gets only so many.
+  if (fcntl(ends[0], F_SETPIPE_SZ, kPipeBytes) < 0) *this = {};  // An unprivileged user gets only so many.
+  return read_end_.get() >= 0;
+}
+
+void Lender::EmptyPipe() {
+  if (null_.get() < 0) null_ = Fd(open("/dev/null", O_WRONLY | O_CLOEXEC));
+  const ssize_t dropped = splice(read_end_.get(), nullptr, null_.get(), nullptr, piped_bytes_, 0);
+  if (std::cmp_not_equal(dropped, std::exchange(piped_bytes_, 0))) *this = {};
+}
+
+ssize_t Lender::Offer(int socket, std::span<const std::span<const std::byte>> pieces, bool more) {
+  ssize_t taken = 0;
+  for (const std::span<const std::byte>& piece : pieces) {
+    for (std::span rest = piece; !rest.empty();) {
+      const ssize_t sent = SendSome(socket, rest, more || &piece != &pieces.back());
+      const bool full = piped_bytes_ > 0;
+      if (full) EmptyPipe();
+      if (sent < 0) return taken > 0 ? taken : sent;
+      taken += sent;
+      if (full) return taken;
+      rest = rest.subspan(sent);
+    }
+  }
+  return taken;
 }
 
 ssize_t Lender::SendSome(int socket, std::span<const std::byte> bytes, bool more) {
   const auto pages = WholePages(bytes);
-  if (piped_bytes_ == 0 && usable_ && !pages.empty() && pages.data() == bytes.data()) {
+  if (piped_bytes_ == 0 && !pages.empty() && pages.data() == bytes.data() && Open()) {
     const iovec vector{const_cast<std::byte*>(pages.data()), pages.size()};
-    const ssize_t piped = vmsplice(write_end_.get(), &vector, 1, SPLICE_F_NONBLOCK);
-    usable_ = piped > 0;
-    if (usable_) piped_bytes_ = piped;
+    piped_bytes_ = std::max<ssize_t>(vmsplice(write_end_.get(), &vector, 1, SPLICE_F_NONBLOCK), 0);
   }
   ssize_t sent = 0;
   if (piped_bytes_ > 0) {
@@ -44,7 +68,8 @@ ssize_t Lender::SendSome(int socket, std::span<const std::byte> bytes, bool more
                   SPLICE_F_NONBLOCK | (more ? SPLICE_F_MORE : 0));
     if (sent > 0) piped_bytes_ -= sent;
   } else {
-    const size_t count = usable_ && !pages.empty() ? pages.data() - bytes.data() : bytes.size();
+    const size_t count =
+        !pages.empty() && pages.data() != bytes.data() ? pages.data() - bytes.data() : bytes.size();
     more = more || count < bytes.size();
     sent = send(socket, bytes.data(), count, MSG_NOSIGNAL | MSG_DONTWAIT | (more ? MSG_MORE : 0));
   }

@@ -20,18 +20,22 @@ inline constexpr uint64_t kLeastLoanBytes = 512 << 10;
 template <typename Byte>
 std::span<Byte> WholePages(std::span<Byte> bytes);
 
+// It opens its descriptors for its first loan.
 class Lender {
  public:
-  Lender();
-
   // How many of the leading bytes the socket has taken, or minus the error. After a short count or EAGAIN,
   // call again with the rest. Falls back on copying where the system or the kind of memory allows no loan.
   ssize_t SendSome(int socket, std::span<const std::byte> bytes, bool more);
+  // The same, but it keeps nothing that the socket has not taken, so the next call may be for another socket.
+  ssize_t Offer(int socket, std::span<const std::span<const std::byte>> pieces, bool more);
 
  private:
+  bool Open();
+  void EmptyPipe();
+
   Fd read_end_;
   Fd write_end_;
-  bool usable_ = false;
+  Fd null_;
   size_t piped_bytes_ = 0;
 };
 

@@ -1,8 +1,12 @@
 // What the kernel knows of the path that a connection takes. Apart from socket.cc, since the kernel's header
 // for TCP clashes with the C library's.
+#include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 
+#include <array>
 #include <cstring>
 
 #include "net/socket.h"
@@ -27,6 +31,15 @@ bool PeerIsThisHost(const Fd& socket) {
   std::memcpy(&peer4, &peer, sizeof peer4);
   return own4.sin_addr.s_addr == peer4.sin_addr.s_addr ||
          ntohl(peer4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+}
+
+uint64_t BytesYetToLeave(const Fd& socket) {
+  int unsent = 0;
+  ioctl(socket.get(), SIOCOUTQNSD, &unsent);
+  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t length = sizeof memory;
+  getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
+  return uint64_t{memory[SK_MEMINFO_WMEM_ALLOC]} + unsent;
 }
 
 std::optional<Duration> LeastRoundTrip(const Fd& socket) {

@@ -87,6 +87,8 @@ void GrowFileTable();
 
 // Whether a connection's other end is in this network namespace, so that its bytes cross no link.
 bool PeerIsThisHost(const Fd& socket);
+// Of what a connection has taken, about how much is unsent or in the queue of a network card.
+uint64_t BytesYetToLeave(const Fd& socket);
 // The shortest that the kernel has timed on a connection.
 std::optional<Duration> LeastRoundTrip(const Fd& socket);
 

@@ -101,14 +101,14 @@ Task<absl::Status> Stream::StartTls(TlsContext context, std::string host) {
   co_return absl::OkStatus();
 }
 
-[[gnu::noinline]] ssize_t Stream::SendNow(std::span<const std::span<const std::byte>> pieces) {
+[[gnu::noinline]] ssize_t Stream::SendNow(std::span<const std::span<const std::byte>> pieces, bool more) {
   if (tls_) return tls_->Send(pieces);
   std::array<iovec, kMaxPiecesPerCall> vectors;
   const msghdr header{.msg_iov = vectors.data(), .msg_iovlen = std::min(pieces.size(), vectors.size())};
   for (size_t i = 0; i < header.msg_iovlen; ++i) {
     vectors[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
   }
-  const ssize_t sent = sendmsg(socket_.get(), &header, MSG_NOSIGNAL | MSG_DONTWAIT);
+  const ssize_t sent = sendmsg(socket_.get(), &header, MSG_NOSIGNAL | MSG_DONTWAIT | (more ? MSG_MORE : 0));
   return sent >= 0 ? sent : -errno;
 }
 
@@ -116,6 +116,16 @@ Task<absl::Status> Stream::StartTls(TlsContext context, std::string host) {
   if (tls_) return tls_->Receive(into);
   const ssize_t got = recv(socket_.get(), into.data(), into.size(), MSG_DONTWAIT);
   return got >= 0 ? got : -errno;
+}
+
+ssize_t Stream::ReadNow(std::span<std::byte> into) {
+  if (aborted_) return -ECONNABORTED;
+  const size_t buffered = input_.copy(reinterpret_cast<char*>(into.data()), into.size(), input_begin_);
+  input_begin_ += buffered;
+  if (buffered == into.size()) return std::ssize(into);
+  if (std::exchange(input_begin_, 0) > 0) std::string().swap(input_);
+  const ssize_t got = ReceiveNow(into.subspan(buffered));
+  return buffered == 0 ? got : static_cast<ssize_t>(buffered) + std::max<ssize_t>(got, 0);
 }
 
 [[gnu::noinline]] ssize_t Stream::ReadAheadNow(size_t max_bytes) {

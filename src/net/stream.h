@@ -40,6 +40,7 @@ class Stream {
   Task<absl::Status> StartTls(TlsContext context, std::string host);
   // Null on a plain connection.
   const TlsSession* tls() const { return tls_.get(); }
+  TlsSession* tls() { return tls_.get(); }
 
   // False if the connection ends, or the frame is malformed or longer than `max_bytes`.
   Task<bool> ReadFrame(google::protobuf::MessageLite& message, uint32_t max_bytes);
@@ -62,6 +63,11 @@ class Stream {
   // with the rest, and shows any failure.
   size_t WriteNow(std::string_view bytes);
   Task<bool> Flush() { return Write({}); }
+
+  // For an owner that waits for the socket by itself. Both return a count, or minus the error. A read that
+  // does not fill `into` has left nothing buffered.
+  ssize_t ReadNow(std::span<std::byte> into);
+  ssize_t SendNow(std::span<const std::span<const std::byte>> pieces, bool more = false);
 
   // Takes the socket off the event loop until an operation next has to wait. Otherwise every packet of a long
   // transfer wakes an idle thread for nothing. No operation may be waiting.
@@ -88,7 +94,6 @@ class Stream {
   bool Adopt(Fd socket);
   void SetRace(std::unique_ptr<ConnectRace> race);
   // These return a count, or minus the error.
-  ssize_t SendNow(std::span<const std::span<const std::byte>> pieces);
   ssize_t ReceiveNow(std::span<std::byte> into);
   ssize_t ReadAheadNow(size_t max_bytes);
   ssize_t DiscardNow(uint64_t max_bytes);

@@ -184,19 +184,30 @@ absl::Status TlsSession::HandshakeFailure() {
       absl::StrCat("its certificate is not trusted: ", X509_verify_cert_error_string(verdict)));
 }
 
+ssize_t TlsSession::Encrypt(std::span<const std::span<const std::byte>> pieces) {
+  if (failed_) return -EPIPE;
+  if (const int flushed = records_.size() >= kSendBytes ? Flush() : 0; flushed != 0) return flushed;
+  if (records_.empty()) records_.swap(SpareRecords());
+  ssize_t taken = 0;
+  for (const std::span<const std::byte> piece : pieces) {
+    const int size = static_cast<int>(std::min(piece.size(), kSendBytes - records_.size()));
+    if (size > 0 && SSL_write(ssl_, piece.data(), size) != size) {
+      ERR_clear_error();
+      failed_ = true;
+      return -EPIPE;
+    }
+    taken += size;
+    if (records_.size() >= kSendBytes) break;
+  }
+  return taken;
+}
+
 ssize_t TlsSession::Send(std::span<const std::span<const std::byte>> pieces) {
   if (failed_) return -EPIPE;
   if (plain_bytes_ == 0) {
-    if (records_.empty()) records_.swap(SpareRecords());
-    for (const std::span<const std::byte> piece : pieces) {
-      const int size = static_cast<int>(std::min(piece.size(), kSendBytes - plain_bytes_));
-      if (size > 0 && SSL_write(ssl_, piece.data(), size) != size) {
-        ERR_clear_error();
-        failed_ = true;
-        return -EPIPE;
-      }
-      if ((plain_bytes_ += size) == kSendBytes) break;
-    }
+    const ssize_t taken = Encrypt(pieces);
+    if (taken < 0) return taken;
+    plain_bytes_ = taken;
   }
   const int flushed = Flush();
   return flushed != 0 ? flushed : static_cast<ssize_t>(std::exchange(plain_bytes_, 0));

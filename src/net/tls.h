@@ -43,6 +43,12 @@ class TlsSession {
   ssize_t Send(std::span<const std::span<const std::byte>> pieces);
   ssize_t Receive(std::span<std::byte> into);
 
+  // Send in two halves, for a caller that may not have the same bytes next time. The first takes some leading
+  // bytes for good, and the second returns zero once they have all left.
+  ssize_t Encrypt(std::span<const std::span<const std::byte>> pieces);
+  int Flush();
+  size_t unsent_bytes() const { return records_.size() - sent_bytes_; }
+
   // Known to the two ends of this session, and different in every other.
   std::string Binding() const;
 
@@ -51,7 +57,6 @@ class TlsSession {
   static void LimitKeyUpdates(int sent, int version, int type, const void* bytes, size_t size, SSL* ssl,
                               void* self);
   absl::Status HandshakeFailure();
-  int Flush();
 
   SSL* ssl_;
   const int socket_;

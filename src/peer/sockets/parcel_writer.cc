@@ -1,0 +1,67 @@
+#include "peer/sockets/parcel_writer.h"
+
+#include "net/clock.h"
+
+namespace kvtarn {
+
+void ParcelWriter::Add(std::unique_ptr<Parcel> parcel) {
+  const std::lock_guard lock(mutex_);
+  unwritten_bytes_ += parcel->left();
+  queue_.push_back(std::move(parcel));
+}
+
+size_t ParcelWriter::parcels() const {
+  const std::lock_guard lock(mutex_);
+  return queue_.size();
+}
+
+ssize_t ParcelWriter::WriteSome(net::Stream& stream, net::Lender* lender, uint64_t most_bytes) {
+  net::TlsSession* tls = stream.tls();
+  // None of these keeps hold of a byte that it has not counted, since a parcel may offer others next time.
+  const auto sink = [&](const Parcel::Bytes& bytes) {
+    if (tls != nullptr) return tls->Encrypt(bytes.pieces);
+    if (bytes.lendable && lender != nullptr)
+      return lender->Offer(stream.socket().get(), bytes.pieces, bytes.more);
+    return stream.SendNow(bytes.pieces, bytes.more);
+  };
+  uint64_t written = 0;
+  ssize_t result = 0;
+  for (Parcel* parcel = Front(); parcel != nullptr && written < most_bytes; parcel = Front()) {
+    result = parcel->SendSome(sink);
+    if (result < 0) break;
+    written += result;
+    unwritten_bytes_ -= result;
+    if (parcel->left() == 0) RetireFront();
+  }
+  if (tls != nullptr && (result >= 0 || result == -EAGAIN)) result = FlushRecords(*tls);
+  if (result != -EAGAIN) {
+    full_since_ = kNever;
+  } else if (written > 0 || full_since_ == kNever) {
+    full_since_ = Now();
+  }
+  return result < 0 && result != -EAGAIN ? result : static_cast<ssize_t>(written);
+}
+
+int ParcelWriter::FlushRecords(net::TlsSession& tls) {
+  const int result = tls.Flush();
+  unwritten_bytes_ += tls.unsent_bytes() - std::exchange(record_bytes_, tls.unsent_bytes());
+  return result;
+}
+
+void ParcelWriter::DropParcels() {
+  const std::lock_guard lock(mutex_);
+  queue_.clear();
+  sent_.clear();
+}
+
+Parcel* ParcelWriter::Front() const {
+  const std::lock_guard lock(mutex_);
+  return queue_.empty() ? nullptr : queue_.front().get();
+}
+
+void ParcelWriter::RetireFront() {
+  const std::lock_guard lock(mutex_);
+  sent_.splice(sent_.end(), queue_, queue_.begin());
+}
+
+}  // namespace kvtarn

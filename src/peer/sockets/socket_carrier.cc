@@ -1,0 +1,234 @@
+#include "peer/sockets/socket_carrier.h"
+
+#include <absl/container/inlined_vector.h>
+#include <sys/epoll.h>
+#include <asio/post.hpp>
+
+#include "base/log.h"
+#include "peer/sockets/channel.h"
+
+namespace kvtarn {
+namespace {
+
+// Copying this much costs less than waking a loop to do it.
+constexpr uint64_t kSmallBytes = 32 << 10;
+
+}  // namespace
+
+// What a turn leaves to be done outside the lock.
+struct SocketCarrier::Chores {
+  absl::InlinedVector<ChannelPtr, 8> to_write;  // This thread has them.
+  absl::InlinedVector<ChannelPtr, 8> to_arm;
+  std::vector<ChannelPtr> closed;
+  bool wake_actor = false;
+};
+
+SocketCarrier::SocketCarrier(const EndpointSettings& settings, net::Identity identity, int threads,
+                             net::ActorLoop& actor, std::function<bool()> actor_needs_poll)
+    : identity_(std::move(identity)),
+      actor_(actor),
+      actor_needs_poll_(std::move(actor_needs_poll)),
+      loops_(threads, {std::bind_front(&SocketCarrier::Serve, this), [this] { Ring(); }}),
+      endpoint_(settings, *this) {}
+
+SocketCarrier::~SocketCarrier() { Stop(); }
+
+void SocketCarrier::Stop() {
+  loops_.Stop();
+  const std::lock_guard lock(mutex_);
+  stopped_ = true;
+  for (const auto& [id, channel] : std::exchange(channels_, {})) Close(*channel);
+  changed_.clear();
+  reports_.clear();
+}
+
+// ---- Opening and closing ----
+
+void SocketCarrier::Accept(net::Caller caller, Store& store, const Address& address) {
+  const auto channel = std::make_shared<Channel>();
+  channel->stream = std::move(caller.stream);
+  channel->visited = address;
+  const Rights& rights = channel->rights.emplace(std::move(caller.rights));
+  Visitor visitor{.party = {rights.tenant_id(), rights.token_id()},
+                  .name_space = rights.name(),
+                  .same_host = net::PeerIsThisHost(channel->stream->socket()),
+                  .encrypted = channel->stream->tls() != nullptr};
+  const Turn turn(*this);
+  channel->id = endpoint_.Accept(Now(), store, std::move(visitor));
+  channels_[channel->id] = channel;
+  ++visitors_;
+  channel->open = loops_.Add(channel->stream->socket(), channel->id);
+  channel->ended = !channel->open;
+  channel->unread = true;  // Its first frames may have come with the handshake.
+  NoteChanged(*channel);
+}
+
+void SocketCarrier::Dial(ConnectionId connection, const Address& node) {
+  const auto channel = channels_[connection] = std::make_shared<Channel>();
+  channel->id = connection;
+  channel->stream = std::make_shared<net::Stream>(loops_.side());
+  channel->taken = true;
+  // Posted, because Spawn might begin it on the spot, under the lock.
+  asio::post(loops_.side(), [this, channel, node] { net::Spawn(loops_.side(), Connect(channel, node)); });
+}
+
+net::Task<void> SocketCarrier::Connect(ChannelPtr channel, Address node) {
+  const absl::Status dialled = co_await net::Dial(*channel->stream, node, identity_);
+  if (net::IsRefusal(dialled)) KVTARN_LOG(kError, "turned away", {"reason", std::string(dialled.message())});
+  const bool open = dialled.ok() && loops_.Add(channel->stream->socket(), channel->id);
+  const bool same_host = open && net::PeerIsThisHost(channel->stream->socket());
+
+  const Turn turn(*this);
+  channel->open = open;
+  if (net::IsRefusal(dialled)) channel->why_ended = wire::FORBIDDEN;
+  if (!open) channel->ended = true;
+  if (!channel->ended) endpoint_.Connected(Now(), channel->id, same_host);
+  Release(*channel);
+}
+
+void SocketCarrier::FollowTokens(const std::vector<std::string>& tokens) {
+  if (tokens == tokens_) return;
+  tokens_ = tokens;
+  actor_.CheckTokens();  // Tickets are signed with the token of the connection that asked for them.
+  const Turn turn(*this);
+  endpoint_.RetireConnections();
+}
+
+void SocketCarrier::HangUp(ConnectionId connection) {
+  const auto found = channels_.find(connection);
+  if (found == channels_.end()) return;
+  Channel& channel = *found->second;
+  channel.ended = true;
+  if (!channel.open) channel.stream->Abort();
+  NoteChanged(channel);
+}
+
+void SocketCarrier::HangUpOnVisitorsIf(absl::FunctionRef<bool(const Rights&, bool)> condition) {
+  for (const auto& [id, channel] : channels_) {
+    if (!channel->rights) continue;
+    const bool idle = !channel->taken && !stalled_since_.contains(id) && endpoint_.IsIdle(id);
+    if (condition(*channel->rights, idle)) HangUp(id);
+  }
+}
+
+void SocketCarrier::HangUpOnVisitorsStalledSince(Instant time) {
+  for (const auto& [id, since] : stalled_since_) {
+    if (since < time) HangUp(id);
+  }
+}
+
+void SocketCarrier::Close(Channel& channel) {
+  channel.reader.DropIntake();
+  channel.writer.DropParcels();
+  if (channel.rights) --visitors_;
+  stalled_since_.erase(channel.id);
+  channels_.erase(channel.id);
+  endpoint_.Closed(Now(), channel.id, channel.why_ended);
+}
+
+// ---- Sending ----
+
+void SocketCarrier::Send(ConnectionId connection, std::unique_ptr<Parcel> parcel) {
+  const auto found = channels_.find(connection);
+  if (found == channels_.end()) return;
+  found->second->writer.Add(std::move(parcel));
+  NoteChanged(*found->second);
+}
+
+uint64_t SocketCarrier::QueuedBytes(ConnectionId connection) {
+  const auto found = channels_.find(connection);
+  if (found == channels_.end() || !found->second->open) return 0;
+  // In this order, bytes that are being written count twice, and are never missed.
+  const uint64_t unwritten = found->second->writer.unwritten_bytes();
+  return unwritten + net::BytesYetToLeave(found->second->stream->socket());
+}
+
+void SocketCarrier::ReturnSent(Channel& channel) {
+  for (auto& parcel : channel.writer.TakeSent()) endpoint_.Sent(Now(), channel.id, std::move(parcel));
+}
+
+// ---- Turns ----
+
+std::vector<SocketCarrier::Event> SocketCarrier::TakeReports() {
+  actor_woken_ = false;
+  return std::exchange(reports_, {});
+}
+
+void SocketCarrier::NoteChanged(Channel& channel) {
+  if (!channel.taken && !std::exchange(channel.changed, true)) changed_.push_back(channel.shared_from_this());
+}
+
+void SocketCarrier::Release(Channel& channel) {
+  ReturnSent(channel);
+  channel.taken = false;
+  NoteChanged(channel);
+  if (!channel.rights) return;
+  const Instant since = std::min(channel.reader.stalled_since(), channel.writer.stalled_since());
+  since == kNever ? void(stalled_since_.erase(channel.id)) : void(stalled_since_[channel.id] = since);
+}
+
+void SocketCarrier::Ring() {
+  const Turn turn(*this);
+  alarm_at_ = kNever;
+  Poll();
+}
+
+// An early poll is harmless, so the alarm is only ever brought forward.
+void SocketCarrier::Poll() {
+  if (const Instant next = endpoint_.Poll(Now()); next < alarm_at_) loops_.SetAlarm(alarm_at_ = next);
+}
+
+// Gives up the lock.
+void SocketCarrier::EndTurn() {
+  while (!stopped_) {
+    Chores chores;
+    while (endpoint_.needs_poll() || !changed_.empty()) {
+      if (endpoint_.needs_poll()) Poll();
+      // By index, since closing one connection may change others.
+      for (size_t i = 0; i < changed_.size(); ++i) Plan(ChannelPtr(changed_[i]), chores);
+      changed_.clear();
+    }
+    chores.wake_actor = (!reports_.empty() || actor_needs_poll_()) && !std::exchange(actor_woken_, true);
+    mutex_.unlock();
+    Do(chores);
+    if (chores.to_write.empty()) return;
+    mutex_.lock();
+    for (const ChannelPtr& channel : chores.to_write) Release(*channel);
+  }
+  mutex_.unlock();
+}
+
+void SocketCarrier::Plan(const ChannelPtr& channel, Chores& chores) {
+  channel->changed = false;
+  if (channel->taken) return;
+  if (channel->ended) {
+    Close(*channel);
+    return chores.closed.push_back(channel);
+  }
+  const ParcelWriter& writer = channel->writer;
+  const uint64_t unwritten = writer.unwritten_bytes();
+  if (unwritten > 0 && unwritten <= kSmallBytes && writer.stalled_since() == kNever) {
+    channel->taken = true;
+    return chores.to_write.push_back(channel);
+  }
+  // Epoll cannot see input that the stream has buffered. Room to write brings a loop to that too.
+  const uint32_t wished =
+      (channel->pushes_back() ? 0U : EPOLLIN) | (unwritten > 0 || channel->unread ? EPOLLOUT : 0U);
+  if ((wished & ~channel->armed) == 0) return;
+  channel->wished = channel->armed = wished;
+  chores.to_arm.push_back(channel);
+}
+
+void SocketCarrier::Do(Chores& chores) {
+  for (const ChannelPtr& channel : chores.to_write) {
+    if (channel->writer.WriteSome(*channel->stream, nullptr, kSmallBytes) < 0) channel->ended = true;
+  }
+  for (const ChannelPtr& channel : chores.to_arm) {
+    const std::lock_guard lock(channel->arming_mutex);
+    loops_.Arm(channel->stream->socket(), channel->id, channel->wished);
+  }
+  if (chores.wake_actor) actor_.Post([](Instant) {});
+  chores.closed.clear();
+}
+
+}  // namespace kvtarn

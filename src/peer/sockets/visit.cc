@@ -1,0 +1,113 @@
+// A loop's stay at one connection that is ready: it reads and writes by turns, until neither can go on or
+// other connections are due.
+#include "base/log.h"
+#include "net/rejections.h"
+#include "peer/sockets/channel.h"
+#include "peer/sockets/socket_carrier.h"
+
+namespace kvtarn {
+namespace {
+
+// A connection lets the others run after this much work. A frame counts as some bytes.
+constexpr uint64_t kVisitBytes = 2 << 20;
+constexpr uint64_t kFrameBytes = 16 << 10;
+
+}  // namespace
+
+class SocketCarrier::Visit final : private FrameReader::Listener {
+ public:
+  // This thread has the connection.
+  Visit(SocketCarrier& carrier, Channel& channel, Loops::Tools& tools)
+      : carrier_(carrier), channel_(channel), tools_(tools) {}
+
+  // Releases it.
+  void Run() {
+    for (bool stays = true; stays;) {
+      if (CanRead()) Read();
+      if (CanWrite()) Write();
+      if (std::exchange(has_news_, false) || !HasWork()) stays = TakeTurn();
+    }
+  }
+
+ private:
+  bool CanRead() const { return channel_.unread && !channel_.ended && !channel_.pushes_back(); }
+  bool CanWrite() const { return !socket_full_ && !channel_.ended && channel_.writer.unwritten_bytes() > 0; }
+  bool HasWork() const { return work_bytes_ < kVisitBytes && (CanRead() || CanWrite()); }
+
+  void Read() {
+    const FrameReader::Outcome outcome = channel_.reader.ReadSome(*channel_.stream, tools_.scratch, *this);
+    channel_.unread = outcome == FrameReader::Outcome::kMore;
+    if (outcome == FrameReader::Outcome::kEnded) channel_.ended = true;
+    if (outcome == FrameReader::Outcome::kDrained)
+      channel_.reader.WakeForAtMost(*channel_.stream, carrier_.loops_.wake_bytes());
+    Count(channel_.reader.TakeCount());
+  }
+
+  void Write() {
+    const ssize_t written = channel_.writer.WriteSome(*channel_.stream, &tools_.lender, kVisitBytes);
+    written < 0 ? void(channel_.ended = true) : Count(written);
+    socket_full_ = channel_.writer.stalled_since() != kNever;
+    has_news_ = true;
+  }
+
+  void Count(uint64_t bytes) {
+    work_bytes_ += bytes;
+    uncounted_bytes_ += bytes;
+  }
+
+  // Returns whether this thread still has the connection.
+  bool TakeTurn() {
+    const Turn turn(carrier_);
+    carrier_.loops_.CountMoved(Now(), std::exchange(uncounted_bytes_, 0));
+    carrier_.ReturnSent(channel_);
+    if (carrier_.endpoint_.needs_poll()) carrier_.Poll();
+    if (HasWork()) return true;
+    carrier_.Release(channel_);
+    return false;
+  }
+
+  // The endpoint is polled once for all the frames of one read.
+  bool Receive(const wire::NodeMessage& frame, std::unique_ptr<Intake>& intake) override {
+    const auto tokens = [this] { return carrier_.identity_.Tokens(); };
+    if (channel_.rights && !channel_.rights->Allows(frame, channel_.visited, tokens)) {
+      KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
+      ++net::rejections.requests;
+      return false;
+    }
+    work_bytes_ += kFrameBytes;
+    has_news_ = true;
+    const std::lock_guard lock(carrier_.mutex_);
+    intake = carrier_.endpoint_.Receive(Now(), channel_.id, frame);
+    return !channel_.ended;
+  }
+
+  bool Landed(std::unique_ptr<Intake> intake) override {
+    has_news_ = true;
+    const std::lock_guard lock(carrier_.mutex_);
+    carrier_.endpoint_.Landed(Now(), channel_.id, std::move(intake));
+    return !channel_.ended;
+  }
+
+  SocketCarrier& carrier_;
+  Channel& channel_;
+  Loops::Tools& tools_;
+  uint64_t work_bytes_ = 0;
+  uint64_t uncounted_bytes_ = 0;
+  bool socket_full_ = false;
+  bool has_news_ = false;  // For the endpoint, since the last turn.
+};
+
+void SocketCarrier::Serve(ConnectionId connection, bool readable, Loops::Tools& tools) {
+  std::unique_lock lock(mutex_);
+  const auto found = channels_.find(connection);
+  if (found == channels_.end()) return;
+  const ChannelPtr channel = found->second;
+  channel->armed = 0;
+  // Whoever has it arms it again, and the event then comes back.
+  if (std::exchange(channel->taken, true)) return;
+  lock.unlock();
+  channel->unread |= readable;
+  Visit(*this, *channel, tools).Run();
+}
+
+}  // namespace kvtarn
