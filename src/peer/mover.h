@@ -91,6 +91,7 @@ struct PartResult {
   Checksum xored_sum = {};                // Read: of what landed.
   std::vector<Checksum> input_sums = {};  // Write: of `from`, then of each of `xor_with`.
   bool unreadable = false;                // Read, with DAMAGED: as in ReadAnswer.
+  bool by_own_link = false;               // With BEHIND: this process turned it away, so no node would do.
 };
 
 // The times that a transfer's node has said that it keeps it waiting.
