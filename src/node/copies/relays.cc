@@ -50,7 +50,7 @@ class Relays::Relay final : public Source {
 
   // A reader that has stopped pulling must not keep the room from others.
   void Tick(Instant now) {
-    if (IsComing()) wanted_at_ = now;
+    if (IsComing() || failure != wire::OK) wanted_at_ = now;
     if (now - wanted_at_ >= relays_.context_.timing.claim_term / 2) interest = Interest::kAnnounced;
   }
 
