@@ -102,6 +102,7 @@ void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
     unhurried_ = answer.unhurried();
     if (std::exchange(phase_, Phase::kCopying) == Phase::kCopying) return RefreshTargets(answer);
     object_ = answer.object();
+    stripe_ = FromWire(object_).has_parity() ? std::make_shared<StripeSums>() : nullptr;
     for (const wire::Target& target : answer.targets()) targets_.push_back({target});
   }
 }
@@ -127,8 +128,8 @@ WritePart Put::Take(const Copy& copy) {
   targets_[copy.target].taken = true;
   const Object object = FromWire(object_);
   std::vector<ConstPieces> pieces = CutInto(bytes_, object.data_pieces, kZeros);
-  const size_t piece = copy.target % object.piece_count();
-  WritePart part{.from = pieces[piece % object.data_pieces]};
+  const uint32_t piece = copy.target % object.piece_count();
+  WritePart part{.from = pieces[piece % object.data_pieces], .stripe = stripe_, .piece = piece};
   if (piece == object.data_pieces) part.xor_with.assign(pieces.begin() + 1, pieces.end());
   *part.request.mutable_object() = object_;
   *part.request.mutable_target() = targets_[copy.target].target;
@@ -139,14 +140,16 @@ WritePart Put::Take(const Copy& copy) {
 void Put::Finish(Instant now, const Copy& copy, const PartResult& result, bool may_retry) {
   if (!Wants(copy)) return;
   if (result.status != wire::OK) {
-    avoid_.push_back(targets_[copy.target].target.node());
-    turned_away_ |= result.status == wire::BEHIND;
-    return result.status == wire::BEHIND && !may_retry ? GiveUp() : StartOver(now);
+    // The parity's own result may come much later, with the rest of its transfer.
+    const wire::TransferStatus status = result.orphaned ? stripe_->failure.value_or(wire::BUSY) : result.status;
+    avoid_.push_back((result.orphaned ? targets_.back() : targets_[copy.target]).target.node());
+    turned_away_ |= status == wire::BEHIND;
+    return status == wire::BEHIND && !may_retry ? GiveUp() : StartOver(now);
   }
   targets_[copy.target].seal = result;
   if (!std::ranges::all_of(targets_, [](const Target& target) { return target.seal.has_value(); })) return;
 
-  // Each byte has been read more than once, for another copy or for the parity. If the readings differ, the
+  // A byte may have been summed more than once, for another copy or for the parity. If the sums differ, the
   // caller has changed the buffer under us, and the replicas could not stand in for one another.
   const size_t data_pieces = FromWire(object_).data_pieces;
   std::vector<Checksum> sums;

@@ -4,11 +4,17 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/time.h"
+
 namespace kvtarn {
 
 // Of a frame without its payload.
 inline constexpr uint32_t kMostHeaderBytes = 64 << 10;
-// Flows that are open on one connection. A read counts until its loan has ended.
+// Flows that are open on one connection.
 inline constexpr size_t kMostOpenFlows = 512;
+// A node hangs up on a caller that for so long takes nothing, or owes it a move and says nothing.
+inline constexpr Duration kLongestSilence = 5s;
+// A node ends a flow that has hardly moved for so long, whoever keeps it waiting.
+inline constexpr Duration kLongestStandstill = 1min;
 
 }  // namespace kvtarn

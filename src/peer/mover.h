@@ -34,10 +34,15 @@ struct Job {
 };
 
 // Shared by the writes of one object's pieces, so that the writer reads each byte once. The parity's write
-// makes all the sums, and the others end only after it has. So whoever cancels that write must cancel them
-// too.
+// makes all the sums, and the others wait for them. If it ends without them, so do they, as `orphaned`. Only
+// the mover changes this.
 struct StripeSums {
-  std::vector<Checksum> of_data_pieces;  // The mover's own.
+  std::vector<Checksum> of_data_pieces;
+  std::optional<wire::TransferStatus> failure;  // How the parity's write ended, if it made no sums.
+  // The parity's write has been offered. Until then it may be waiting for another's connection, so a write that
+  // begins makes its own sum.
+  bool promised = false;
+  std::vector<uint64_t> flows;  // Of the data pieces.
 };
 
 struct ReadPart {
@@ -58,6 +63,7 @@ struct WritePart {
   // Optional, to write parity: what is sent is the XOR of `from` and all of these.
   std::vector<ConstPieces> xor_with = {};
   std::shared_ptr<StripeSums> stripe = {};  // Without one, the write makes its own sum.
+  uint32_t piece = 0;  // With `stripe`: which data piece this is.
 };
 
 // Reads or writes, never both, done in order over one connection to one node. With neither it is a probe: it
@@ -91,6 +97,7 @@ struct PartResult {
   Checksum xored_sum = {};                // Read: of what landed.
   std::vector<Checksum> input_sums = {};  // Write: of `from`, then of each of `xor_with`.
   bool unreadable = false;                // Read, with DAMAGED: as in ReadAnswer.
+  bool orphaned = false;  // Write, with BUSY: its node is not to blame. See StripeSums.
 };
 
 // The times that a transfer's node has said that it keeps it waiting.

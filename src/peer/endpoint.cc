@@ -1,0 +1,186 @@
+#include "peer/endpoint.h"
+
+#include "base/check.h"
+#include "peer/flows/transfers.h"
+#include "peer/flows/visit.h"
+
+namespace kvtarn {
+namespace {
+
+// Asking what has left this machine costs system calls for each connection. It is done this often at most,
+// unless the sender has asked for a Poll: while bytes wait for room, and while none do.
+constexpr Duration kDeparturesPeriodWhenFull = 100us;
+constexpr Duration kDeparturesPeriod = 2ms;
+
+}  // namespace
+
+class Endpoint::Parts {
+ public:
+  Parts(const EndpointSettings& settings, Carrier& carrier) : hub_{.settings = settings, .carrier = carrier} {}
+
+ private:
+  friend class Endpoint;
+
+  // Null once it has closed.
+  flows::Connection* Find(ConnectionId id) const {
+    const auto visit = visits_.find(id);
+    if (visit != visits_.end()) return visit->second.get();
+    return peers_.Find(id);
+  }
+
+  flows::Connection& At(ConnectionId id) const {
+    flows::Connection* connection = Find(id);
+    KVTARN_CHECK(connection != nullptr);
+    return *connection;
+  }
+
+  bool undecided() const { return hub_.changed || !hub_.woken.empty() || peers_.needs_poll() || transfers_.needs_poll(); }
+
+  void Decide(Instant now) {
+    transfers_.Poll(now);
+    for (const FlowId id : std::exchange(hub_.woken, {})) {
+      if (flows::Flow* flow = hub_.Find(id)) flow->Resume(now);
+    }
+    peers_.Poll(now);
+    hub_.changed = false;
+    fetcher_due_ = Follow(now, *hub_.fetcher);
+    NoteDepartures(now);
+    sender_due_ = Follow(now, *hub_.sender);
+    // The sender may have become full of bytes that left long ago.
+    if (departures_noted_at_ < now && NoteDepartures(now)) hub_.changed = true;
+  }
+
+  Instant Follow(Instant now, LinkSchedule& schedule) {
+    decisions_.grants.clear();
+    decisions_.turned_away.clear();
+    const Instant due = schedule.Poll(now, decisions_);
+    for (const FlowId id : decisions_.turned_away) {
+      if (flows::Flow* flow = hub_.Find(id)) flow->Stop(now, wire::BEHIND);
+    }
+    for (const LinkSchedule::Grant& grant : decisions_.grants) {
+      if (flows::Flow* flow = hub_.Find(grant.flow)) flow->OnGrant(now, grant.until);
+    }
+    return due;
+  }
+
+  // Returns whether it was time to.
+  bool NoteDepartures(Instant now) {
+    if (hub_.departing.empty()) return false;
+    const Duration period = hub_.sender->full() ? kDeparturesPeriodWhenFull : kDeparturesPeriod;
+    if (now < sender_due_ && now < departures_noted_at_ + period) return false;
+    departures_noted_at_ = now;
+    std::erase_if(hub_.departing, [&](ConnectionId id) {
+      flows::Connection* connection = Find(id);
+      return connection == nullptr || !connection->NoteDepartures(now);
+    });
+    return true;
+  }
+
+  void Flush(Instant now) {
+    // Most flows have been served by now, and need no timer.
+    for (const FlowId id : hub_.newly_keeping) {
+      const flows::Flow* flow = hub_.Find(id);
+      if (flow != nullptr && flow->connection() != nullptr) flow->connection()->ReviewBy(flow->remind_at());
+    }
+    hub_.newly_keeping.clear();
+    flushing_.swap(hub_.touched);
+    for (const ConnectionId id : flushing_) {
+      if (flows::Connection* connection = Find(id)) connection->Flush(now);
+    }
+    flushing_.clear();
+    hub_.ended.clear();
+  }
+
+  flows::Hub hub_;
+  absl::flat_hash_map<ConnectionId, std::unique_ptr<flows::Visit>> visits_;
+  flows::Peers peers_{hub_};
+  flows::Transfers transfers_{hub_, peers_};
+  Instant fetcher_due_ = kNever;
+  Instant sender_due_ = kNever;
+  Instant departures_noted_at_ = Instant::min();
+  // These two are kept only for their memory.
+  LinkSchedule::Decisions decisions_;
+  std::vector<ConnectionId> flushing_;
+};
+
+Endpoint::Endpoint(const EndpointSettings& settings, Carrier& carrier)
+    : parts_(std::make_unique<Parts>(settings, carrier)) {}
+Endpoint::~Endpoint() = default;
+
+TransferId Endpoint::Start(Transfer transfer, Done done) {
+  return parts_->transfers_.Start(std::move(transfer), std::move(done));
+}
+
+void Endpoint::Cancel(TransferId transfer) { parts_->transfers_.Cancel(transfer); }
+
+TransferProgress Endpoint::ProgressOf(TransferId transfer) const { return parts_->transfers_.ProgressOf(transfer); }
+
+InboundLink Endpoint::inbound() const { return parts_->hub_.fetcher->link(); }
+
+ConnectionId Endpoint::Accept(Instant now, Store& store, Visitor visitor) {
+  auto visit = std::make_unique<flows::Visit>(parts_->hub_, now, store, std::move(visitor));
+  const ConnectionId id = visit->id();
+  parts_->visits_.emplace(id, std::move(visit));
+  return id;
+}
+
+void Endpoint::Connected(Instant now, ConnectionId connection, bool same_host) {
+  flows::Dialled* dialled = parts_->peers_.Find(connection);
+  KVTARN_CHECK(dialled != nullptr);
+  dialled->Connected(now, same_host);
+}
+
+void Endpoint::Closed(Instant now, ConnectionId connection, wire::TransferStatus why) {
+  parts_->At(connection).Closed(now, why);
+  if (parts_->visits_.erase(connection) == 0) parts_->peers_.Forget(connection);
+  parts_->hub_.changed = true;
+}
+
+std::unique_ptr<Intake> Endpoint::Receive(Instant now, ConnectionId connection, const wire::NodeMessage& frame) {
+  return parts_->At(connection).Receive(now, frame);
+}
+
+void Endpoint::Landed(Instant now, ConnectionId connection, std::unique_ptr<Intake> intake) {
+  parts_->At(connection).Landed(now, dynamic_cast<const flows::FrameIntake&>(*intake));
+}
+
+void Endpoint::Sent(Instant /*now*/, ConnectionId connection, std::unique_ptr<Parcel> parcel) {
+  KVTARN_CHECK(parcel->left() == 0);
+  const bool had_payload = parts_->At(connection).Out().Sent();
+  if (had_payload && parts_->hub_.sender->full()) parts_->departures_noted_at_ = Instant::min();
+}
+
+bool Endpoint::needs_poll() const { return parts_->undecided() || !parts_->hub_.touched.empty(); }
+
+Instant Endpoint::Poll(Instant now) {
+  const auto& reviews = parts_->hub_.reviews;
+  while (!reviews.empty() && reviews.begin()->first <= now) parts_->At(reviews.begin()->second).Review(now);
+  parts_->hub_.changed = true;
+  while (needs_poll()) {
+    while (parts_->undecided()) parts_->Decide(now);
+    parts_->Flush(now);
+  }
+  return std::min({parts_->fetcher_due_, parts_->sender_due_, reviews.empty() ? kNever : reviews.begin()->first});
+}
+
+void Endpoint::RetireConnections() { parts_->peers_.RetireAll(); }
+
+bool Endpoint::IsIdle(ConnectionId connection) const {
+  const flows::Connection* found = parts_->Find(connection);
+  return found == nullptr || found->idle();
+}
+
+bool Endpoint::ServesRestoreFrom(Instant time, Instant now) const {
+  return std::ranges::any_of(parts_->visits_,
+                             [&](const auto& visit) { return visit.second->ServesRestoreFrom(time, now); });
+}
+
+wire::LinkReport Endpoint::ReportLink(Instant now) const {
+  const flows::Hub& hub = parts_->hub_;
+  wire::LinkReport report;
+  report.set_bytes_per_s(std::max(hub.fetcher->link().bytes_per_s, hub.sender->link().bytes_per_s));
+  report.set_sent_bytes_per_s(hub.ProvenBytesPerSecond(now));
+  return report;
+}
+
+}  // namespace kvtarn

@@ -1,0 +1,221 @@
+#include "peer/flows/peers.h"
+
+#include "peer/limits.h"
+
+namespace kvtarn::flows {
+namespace {
+
+constexpr size_t kMostConnectionsToAPeer = 4;
+// A connection is full with so many of the least ranges, which make 2 MiB. A socket's buffer holds little more,
+// and some clouds cap each connection's rate.
+constexpr uint64_t kRangesOfAFullConnection = 32;
+// A read's pulls would wait behind a write's payload, so a read shuns those bytes so many times as much.
+constexpr uint64_t kWeightOfWrites = 8;
+
+// Null if none is left.
+Call* FirstWaiting(const Hub& hub, Peer& peer) {
+  while (!peer.waiting.empty() && hub.Find(peer.waiting.front().first) == nullptr) peer.waiting.pop_front();
+  return peer.waiting.empty() ? nullptr : peer.waiting.front().second;
+}
+
+}  // namespace
+
+// ---- One connection ----
+
+uint64_t Dialled::LoadFor(const Flow& flow) const {
+  return read_bytes_ + write_bytes_ * (flow.inbound() ? kWeightOfWrites : 1);
+}
+
+void Dialled::Open(Instant now, Call& call) {
+  Flow& flow = call.flow();
+  (flow.inbound() ? read_bytes_ : write_bytes_) += flow.size();
+  flow.Open(now, *this, ++last_number_);
+}
+
+void Dialled::Detach(Flow& flow) {
+  (flow.inbound() ? read_bytes_ : write_bytes_) -= flow.size();
+  Connection::Detach(flow);
+  if (peer_ != nullptr && !peer_->waiting.empty()) peers_.Note(*peer_);
+}
+
+// A sound node would have sent a reminder in half the time.
+void Dialled::NoteCancel(Instant now, const Flow& flow) {
+  unanswered_since_ = std::min(unanswered_since_, std::max(flow.awaited_since(), heard_at()));
+  if (unanswered_since_ <= now - 2 * hub().settings.timing.ReminderAfter({})) Retire();
+}
+
+void Dialled::Retire() {
+  if (peer_ == nullptr) return;
+  std::erase(peer_->connections, this);
+  peers_.Note(*std::exchange(peer_, nullptr));
+  Touch();
+}
+
+void Dialled::AbandonProbe() {
+  probe_ = nullptr;
+  HangUp();
+}
+
+void Dialled::Connected(Instant now, bool same_host) {
+  connected_at_ = now;
+  same_host_ = same_host;
+  Touch();
+  if (probe_) std::exchange(probe_, nullptr)(wire::OK, same_host);
+  if (peer_ != nullptr) peers_.Note(*peer_);
+}
+
+void Dialled::Closed(Instant now, wire::TransferStatus why) {
+  if (probe_) std::exchange(probe_, nullptr)(why, false);
+  if (peer_ != nullptr && !connected()) {
+    peer_->dial_failed_at = now;
+    if (peer_->connections.size() == 1) {
+      while (Call* call = FirstWaiting(hub(), *peer_)) call->flow().Stop(now, why);
+    }
+  }
+  Retire();
+  if (!hung_up() && why == wire::BROKEN) {
+    for (Flow* flow : Flows()) dynamic_cast<Call&>(*flow).RetryIfUnseen(connected_at_);
+  }
+  Connection::Closed(now, why);
+}
+
+bool Dialled::ReceiveFirst(Instant /*now*/, const wire::NodeMessage& frame) {
+  unanswered_since_ = kNever;
+  return frame.closes().empty() && frame.reads().empty() && frame.writes().empty() && frame.receipts().empty() &&
+         frame.sums().empty();
+}
+
+bool Dialled::ReceiveLast(Instant now, const wire::NodeMessage& frame) {
+  return std::ranges::all_of(frame.ends(), [&](const wire::End& end) {
+    Flow* flow = Find(end.flow());
+    return flow == nullptr || (wire::TransferStatus_IsValid(end.status()) && flow->OnEnd(now, end));
+  });
+}
+
+// A dial that hangs is given up once nobody waits for it. Until then it is for the transfers' owners to judge.
+bool Dialled::Stalled(Instant now) {
+  if (connected() || peer_ == nullptr || now - dialled_at_ < hub().review_period()) return false;
+  if (peer_->connections.size() == 1) return FirstWaiting(hub(), *peer_) == nullptr;
+  return now - dialled_at_ >= kLongestSilence;
+}
+
+void Dialled::Flush(Instant now) {
+  if (hung_up()) Retire();
+  Connection::Flush(now);
+  // Its last receipts go first, unless the node takes nothing.
+  const bool finished = unanswered_since_ != kNever ? flow_count() == 0 : flow_count() == 0 && outbound().idle();
+  if (peer_ == nullptr && !probe_ && finished) HangUp();
+}
+
+// ---- All of them ----
+
+Peer& Peers::Of(const Address& node) {
+  std::unique_ptr<Peer>& peer = peers_[node];
+  if (!peer) peer = std::make_unique<Peer>(Peer{.address = node, .id = ++hub_.last_id});
+  return *peer;
+}
+
+void Peers::Note(Peer& peer) {
+  if (!std::exchange(peer.noted, true)) noted_.push_back(&peer);
+}
+
+// The first that is not full, so that small flows share frames; or else the least full. Writes leave the first
+// connection to reads if they can.
+Dialled* Peers::Choose(Instant now, Peer& peer, const Flow& flow) {
+  const uint64_t full_bytes = kRangesOfAFullConnection * hub_.settings.link.least_range_bytes;
+  const bool spares_first = !flow.inbound() && peer.connections.size() > 1 && peer.connections[1]->connected();
+  Dialled* best = nullptr;
+  for (Dialled* connection : std::span(peer.connections).subspan(spares_first ? 1 : 0)) {
+    if (!connection->connected() || connection->hung_up() || connection->flow_count() == kMostOpenFlows) continue;
+    if (connection->LoadFor(flow) < full_bytes) return connection;
+    if (best == nullptr || connection->LoadFor(flow) < best->LoadFor(flow)) best = connection;
+  }
+  if (!peer.connections.empty() && peer.connections.size() < kMostConnectionsToAPeer &&
+      peer.connections.back()->connected() && connections_.size() < hub_.settings.most_connections &&
+      peer.dial_failed_at <= now - kLongestSilence) {
+    Dial(now, peer.address, &peer);
+  }
+  return best;
+}
+
+void Peers::Await(Peer& peer, Call& call) {
+  peer.waiting.emplace_back(call.flow().id(), &call);
+  Note(peer);
+}
+
+Dialled* Peers::Probe(Instant now, const Address& node, Dialled::Probe probe) {
+  return MakeRoom() ? &Dial(now, node, nullptr, std::move(probe)) : nullptr;
+}
+
+Dialled& Peers::Dial(Instant now, const Address& node, Peer* peer, Dialled::Probe probe) {
+  auto made = std::make_unique<Dialled>(hub_, now, *this, peer, std::move(probe));
+  Dialled& connection = *made;
+  connections_.emplace(connection.id(), std::move(made));
+  if (peer != nullptr) {
+    peer->connections.push_back(&connection);
+    connection.ReviewBy(now + hub_.review_period());
+  }
+  hub_.carrier.Dial(connection.id(), node);
+  return connection;
+}
+
+// Whether another may be dialled now. Of those that no peer depends on, an idle one makes way before a busy one,
+// and then the one that has been unused for longest.
+bool Peers::MakeRoom() {
+  if (connections_.size() < hub_.settings.most_connections) return true;
+  const auto rank = [](const Dialled& connection) { return std::pair(!connection.idle(), connection.heard_at()); };
+  size_t open = 0;
+  Dialled* spare = nullptr;
+  for (const auto& [id, connection] : connections_) {
+    if (connection->hung_up()) continue;
+    ++open;
+    const Peer* peer = connection->peer();
+    if (peer == nullptr || (peer->transfers > 0 && peer->connections.front() == connection.get())) continue;
+    if (spare == nullptr || rank(*connection) < rank(*spare)) spare = connection.get();
+  }
+  if (open < hub_.settings.most_connections) return true;
+  if (spare == nullptr) return false;
+  spare->Retire();
+  if (spare->idle()) spare->HangUp();
+  return spare->hung_up();
+}
+
+Dialled* Peers::Find(ConnectionId id) const {
+  const auto found = connections_.find(id);
+  return found == connections_.end() ? nullptr : found->second.get();
+}
+
+void Peers::Forget(ConnectionId id) {
+  connections_.erase(id);
+  for (const Address& node : std::exchange(crowded_out_, {})) Note(Of(node));
+}
+
+void Peers::RetireAll() {
+  for (const auto& [id, connection] : connections_) connection->Retire();
+}
+
+void Peers::Serve(Instant now, Peer& peer) {
+  while (Call* call = FirstWaiting(hub_, peer)) {
+    Dialled* connection = Choose(now, peer, call->flow());
+    if (connection == nullptr) break;
+    peer.waiting.pop_front();
+    call->OnRoom(now, *connection);
+  }
+  if (peer.waiting.empty() || !peer.connections.empty()) return;
+  if (MakeRoom()) {
+    Dial(now, peer.address, &peer);
+  } else if (std::ranges::find(crowded_out_, peer.address) == crowded_out_.end()) {
+    crowded_out_.push_back(peer.address);
+  }
+}
+
+void Peers::Poll(Instant now) {
+  for (; !noted_.empty(); noted_.pop_front()) {
+    Peer& peer = *noted_.front();
+    Serve(now, peer);
+    peer.noted = false;
+    if (peer.transfers == 0 && peer.connections.empty()) peers_.erase(peers_.find(peer.address));
+  }
+}
+
+}  // namespace kvtarn::flows

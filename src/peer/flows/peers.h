@@ -1,0 +1,121 @@
+// A caller's connections: up to four to each node, kept for as long as there is room for them.
+#pragma once
+
+#include <deque>
+
+#include "peer/flows/flow.h"
+
+namespace kvtarn::flows {
+
+class Dialled;
+class Peers;
+
+// What Peers asks of a flow that this end opens.
+class Call {
+ public:
+  virtual ~Call() = default;
+
+  virtual Flow& flow() = 0;
+  // Ends a wait that Peers::Await began: this connection has room for it.
+  virtual void OnRoom(Instant now, Dialled& connection) = 0;
+  // Its connection, which was made at `connected_at`, has closed. It goes back in line if the node may have
+  // closed that as idle, before it saw the flow.
+  virtual void RetryIfUnseen(Instant connected_at) = 0;
+};
+
+// One node.
+struct Peer {
+  Address address;
+  uint64_t id = 0;
+  std::vector<Dialled*> connections = {};  // Those that take new flows. Only the last may be still dialling.
+  std::deque<std::pair<FlowId, Call*>> waiting = {};  // For room. Some may have ended.
+  size_t transfers = 0;                    // That are under way.
+  size_t writes = 0;                       // Of those.
+  Instant dial_failed_at = Instant::min();
+  bool noted = false;  // The next Poll looks at it.
+};
+
+// A caller's end of a connection.
+class Dialled final : public Connection {
+ public:
+  // Told whether the node answered the handshake.
+  using Probe = std::function<void(wire::TransferStatus status, bool same_host)>;
+
+  // It has either a peer or a probe.
+  Dialled(Hub& hub, Instant now, Peers& peers, Peer* peer, Probe probe)
+      : Connection(hub, now), peers_(peers), peer_(peer), probe_(std::move(probe)), dialled_at_(now) {}
+
+  bool connected() const { return connected_at_ != kNever; }
+  Instant dialled_at() const { return dialled_at_; }
+  Peer* peer() const { return peer_; }
+  // How many bytes a new flow would share it with.
+  uint64_t LoadFor(const Flow& flow) const;
+
+  void Open(Instant now, Call& call);
+  // The flow's owner has given up on it. If the connection has been silent too, it may be a black hole.
+  void NoteCancel(Instant now, const Flow& flow);
+  // It gets no new flows, and is closed once it has none.
+  void Retire();
+  void AbandonProbe();
+
+  void Connected(Instant now, bool same_host);
+  void Closed(Instant now, wire::TransferStatus why) override;
+  void Detach(Flow& flow) override;
+  void Flush(Instant now) override;
+  bool same_host() const override { return same_host_; }
+  Duration ReminderAfter(Duration /*waited*/) const override { return hub().review_period(); }
+
+ private:
+  bool ReceiveFirst(Instant now, const wire::NodeMessage& frame) override;
+  bool ReceiveLast(Instant now, const wire::NodeMessage& frame) override;
+  bool Stalled(Instant now) override;
+  bool needs_review() const override { return !idle() || (!connected() && peer_ != nullptr); }
+
+  Peers& peers_;
+  Peer* peer_;  // Null once it is retired.
+  Probe probe_;
+  const Instant dialled_at_;
+  Instant connected_at_ = kNever;
+  bool same_host_ = false;
+  uint64_t last_number_ = 0;
+  // The sizes of its open flows.
+  uint64_t read_bytes_ = 0;
+  uint64_t write_bytes_ = 0;
+  Instant unanswered_since_ = kNever;  // Of cancelled flows, since the node's latest frame.
+};
+
+class Peers {
+ public:
+  explicit Peers(Hub& hub) : hub_(hub) {}
+
+  // It lasts for as long as it has transfers or connections.
+  Peer& Of(const Address& node);
+  // The next Poll serves its waiting calls, or forgets it.
+  void Note(Peer& peer);
+  // The connection on which to open the flow now. Null if none has room.
+  Dialled* Choose(Instant now, Peer& peer, const Flow& flow);
+  // Call::OnRoom follows, or Flow::Stop if the node cannot be reached.
+  void Await(Peer& peer, Call& call);
+  // Null if there is no room for another connection yet.
+  Dialled* Probe(Instant now, const Address& node, Dialled::Probe probe);
+
+  Dialled* Find(ConnectionId id) const;
+  // It has been Closed.
+  void Forget(ConnectionId id);
+  void RetireAll();
+  bool needs_poll() const { return !noted_.empty(); }
+  void Poll(Instant now);
+
+ private:
+  void Serve(Instant now, Peer& peer);
+  bool MakeRoom();
+  Dialled& Dial(Instant now, const Address& node, Peer* peer, Dialled::Probe probe = nullptr);
+
+  Hub& hub_;
+  absl::flat_hash_map<Address, std::unique_ptr<Peer>> peers_;
+  absl::btree_map<ConnectionId, std::unique_ptr<Dialled>> connections_;
+  std::deque<Peer*> noted_;
+  std::vector<Address> crowded_out_;  // These wait for any connection to close.
+};
+
+}  // namespace kvtarn::flows

@@ -1,0 +1,130 @@
+#include "peer/flows/transfers.h"
+
+#include "base/check.h"
+#include "peer/flows/calls.h"
+
+namespace kvtarn::flows {
+
+TransferId Transfers::Start(Transfer transfer, Mover::Done done) {
+  const TransferId id{++hub_.last_id};
+  const size_t parts = transfer.result_count();
+  auto errand = std::make_unique<Errand>(
+      Errand{id, std::move(transfer), std::move(done), std::vector<PartResult>(parts), parts});
+  LineOf(*errand).push_back(errand.get());
+  errands_.emplace(id, std::move(errand));
+  needs_poll_ = true;
+  return id;
+}
+
+void Transfers::Cancel(TransferId id) {
+  cancelled_.push_back(id);
+  needs_poll_ = true;
+}
+
+TransferProgress Transfers::ProgressOf(TransferId id) const {
+  const auto found = errands_.find(id);
+  if (found == errands_.end()) return {};
+  Errand& errand = *found->second;
+  TransferProgress progress = errand.progress;
+  if (errand.probe != nullptr) progress.awaited_since = errand.launched_at;
+  if (errand.peer != nullptr && !errand.peer->connections.empty()) {
+    const Dialled& first = *errand.peer->connections.front();
+    if (!first.connected() && errand.awaited_flows == 0) progress.awaited_since = std::max(first.dialled_at(), errand.launched_at);
+  }
+  for (const Flow* flow : errand.flows) {
+    if (flow == nullptr || flow->connection() == nullptr) continue;
+    progress.moved_bytes += flow->moved_bytes();
+    if (flow->awaited_since() == kNever) continue;
+    progress.awaited_bytes += flow->awaited_bytes();
+    progress.heard_at = std::max(progress.heard_at, flow->connection()->HeardAheadOf(flow->awaited_since()));
+  }
+  errand.progress.heard_at = progress.heard_at;  // A connection remembers only its latest payload.
+  return progress;
+}
+
+// Reads go first. But a write is not kept waiting while none is under way, so neither kind starves.
+void Transfers::Poll(Instant now) {
+  for (const TransferId id : std::exchange(cancelled_, {})) {
+    if (const auto found = errands_.find(id); found != errands_.end()) Abort(now, *found->second);
+  }
+  bool launched = true;
+  while (launched) {
+    launched = (written_peers_ == 0 && needed_connections_ > 0 && LaunchFirst(now, writes_)) ||
+               LaunchFirst(now, reads_) || (reads_.empty() && LaunchFirst(now, writes_));
+  }
+  needs_poll_ = false;
+}
+
+// A transfer that lacks a connection holds up those behind it, so that the busy connections fall idle. Writes
+// may wait long for space, so they never hold more than half.
+bool Transfers::LaunchFirst(Instant now, std::deque<Errand*>& line) {
+  if (line.empty()) return false;
+  Errand& errand = *line.front();
+  const Transfer& transfer = errand.transfer;
+  const size_t most = hub_.settings.most_connections;
+  if (transfer.is_probe()) return needed_connections_ < most && LaunchProbe(now, errand);
+
+  Peer& peer = peers_.Of(transfer.node);
+  peers_.Note(peer);
+  const bool writes = !transfer.writes.empty();
+  if (peer.transfers == 0 && needed_connections_ >= most) return false;
+  if (writes && peer.writes == 0 && 2 * written_peers_ >= most) return false;
+  if (peer.transfers++ == 0) ++needed_connections_;
+  if (writes && peer.writes++ == 0) ++written_peers_;
+  line.pop_front();
+  errand.launched_at = now;
+  errand.peer = &peer;
+  errand.flows.reserve(errand.results.size());
+  for (size_t part = 0; part < errand.results.size(); ++part) {
+    const Part place{*this, errand, part};
+    Call& call = writes ? static_cast<Call&>(hub_.Make<WriteCall>(place)) : hub_.Make<ReadCall>(place);
+    errand.flows.push_back(&call.flow());
+    peers_.Await(peer, call);
+  }
+  return true;
+}
+
+bool Transfers::LaunchProbe(Instant now, Errand& errand) {
+  errand.probe = peers_.Probe(now, errand.transfer.node, [this, &errand](wire::TransferStatus status, bool same_host) {
+    errand.results.front().status = status;
+    errand.results.front().same_host = same_host;
+    Report(errand);
+  });
+  if (errand.probe == nullptr) return false;
+  reads_.pop_front();
+  errand.launched_at = now;
+  ++needed_connections_;
+  return true;
+}
+
+void Transfers::Abort(Instant now, Errand& errand) {
+  if (errand.launched_at == kNever) std::erase(LineOf(errand), &errand);
+  if (errand.probe != nullptr) errand.probe->AbandonProbe();
+  if (errand.flows.empty()) return Report(errand);
+  for (Flow* flow : std::vector(errand.flows)) {
+    if (flow == nullptr) continue;
+    if (flow->connection() != nullptr) peers_.Find(flow->connection()->id())->NoteCancel(now, *flow);
+    flow->Stop(now, wire::BROKEN);
+  }
+}
+
+void Transfers::Finish(Errand& errand, size_t part) {
+  KVTARN_CHECK(errand.flows[part] != nullptr);
+  errand.progress.moved_bytes += std::exchange(errand.flows[part], nullptr)->moved_bytes();
+  if (--errand.unfinished == 0) Report(errand);
+}
+
+void Transfers::Report(Errand& errand) {
+  if (errand.probe != nullptr) --needed_connections_;
+  if (Peer* peer = errand.peer) {
+    if (!errand.transfer.writes.empty() && --peer->writes == 0) --written_peers_;
+    if (--peer->transfers == 0) --needed_connections_;
+    peers_.Note(*peer);
+  }
+  needs_poll_ = true;
+  // The transfer's callbacks are destroyed with `done`, as an event of their owner.
+  const std::shared_ptr<Errand> owned = std::move(errands_.extract(errand.id).mapped());
+  hub_.carrier.Report([owned](Instant now) { owned->done(now, std::move(owned->results)); });
+}
+
+}  // namespace kvtarn::flows

@@ -1,0 +1,120 @@
+#include "peer/flows/visit.h"
+
+#include "peer/flows/served.h"
+#include "peer/limits.h"
+#include "wire/convert.h"
+
+namespace kvtarn::flows {
+namespace {
+
+// A visitor's word for its job's times and size is believed this far.
+constexpr int64_t kFurthestMicros = 3'600'000'000;
+constexpr uint64_t kMostLackingBytes = uint64_t{1} << 40;
+
+Duration Clamped(uint64_t micros) { return FromMicros(std::min<uint64_t>(micros, kFurthestMicros)); }
+
+LinkSchedule::Demand DemandOf(Instant now, const wire::Job& job, wire::Job::Kind kind) {
+  const std::chrono::microseconds due_in(std::clamp(job.due_us(), -kFurthestMicros, kFurthestMicros));
+  return {.job = {.id = job.id(),
+                  .kind = kind,
+                  .began_at = now - Clamped(job.waited_us()),
+                  .deadline = job.time_left_us() == 0 ? kNever : now + Clamped(job.time_left_us()),
+                  .lacking_bytes = std::min(job.lacking_bytes(), kMostLackingBytes),
+                  .optional = job.optional(),
+                  .due = now + due_in},
+          .begun = job.begun()};
+}
+
+}  // namespace
+
+bool Visit::ReceiveFirst(Instant now, const wire::NodeMessage& frame) {
+  if (!frame.ends().empty() || frame.has_node_status()) return false;
+  for (const uint64_t number : frame.closes()) {
+    if (Flow* flow = Find(number)) flow->OnClose(now);
+    Out().EndLoans(number, UINT64_MAX);
+  }
+  for (const wire::Receipt& receipt : frame.receipts()) Out().EndLoans(receipt.flow(), receipt.until());
+  return std::ranges::all_of(frame.reads(), [&](const wire::Read& read) { return OpenRead(now, read); }) &&
+         std::ranges::all_of(frame.writes(), [&](const wire::Write& write) { return OpenWrite(now, write); });
+}
+
+bool Visit::ReceiveLast(Instant now, const wire::NodeMessage& frame) {
+  for (const wire::Sum& sum : frame.sums()) {
+    Flow* flow = Find(sum.flow());
+    if (flow != nullptr && !flow->OnSum(now, FromWire(sum.payload_sum()))) return false;
+  }
+  if (frame.kind_case() == wire::NodeMessage::KIND_NOT_SET) return true;
+  // The answer gets a frame of its own, since its size is not known.
+  Out().Send();
+  store_.Answer(now, frame, Out().Frame());
+  Out().Send();
+  return true;
+}
+
+bool Visit::MayOpen(uint64_t number) const { return flow_count() < kMostOpenFlows && Find(number) == nullptr; }
+
+bool Visit::OpenRead(Instant now, const wire::Read& request) {
+  if (!MayOpen(request.flow())) return false;
+  if (request.length() == 0 || request.length() > kMaxObjectBytes) {
+    AddEnd(*this, request.flow()).set_status(wire::NO_REPLICA);
+    return true;
+  }
+  const bool restore = request.job().kind() == wire::Job::RESTORE;
+  LinkSchedule::Demand demand = DemandOf(now, request.job(), restore ? wire::Job::RESTORE : wire::Job::REPAIR);
+  demand.capped = !request.local();
+  if (restore) {
+    const bool lapsed = now - restore_asked_at_ > hub().settings.timing.node_heartbeat;
+    if (lapsed || demand.job.id == restore_ || demand.job.began_at < restore_began_at_) {
+      restore_ = demand.job.id;
+      restore_began_at_ = demand.job.began_at;
+      restore_asked_at_ = now;
+    }
+  }
+  Admit(now, hub().Make<ServedRead>(now, *this, request), request.flow(), demand);
+  return true;
+}
+
+bool Visit::OpenWrite(Instant now, const wire::Write& request) {
+  const uint64_t bytes = store_.BytesOf(request).value_or(0);
+  if (!MayOpen(request.flow()) || bytes == 0 || bytes > kMaxObjectBytes) return false;
+  Admit(now, hub().Make<ServedWrite>(now, *this, request, bytes), request.flow(),
+        DemandOf(now, request.job(), wire::Job::PUT));
+  return true;
+}
+
+void Visit::Admit(Instant now, Flow& flow, uint64_t number, LinkSchedule::Demand demand) {
+  demand.party = visitor_.party;
+  demand.peer = Raw(id());
+  demand.bytes = flow.size();
+  demand.crosses_link = !same_host();
+  // A narrow token could delay its pong, and so widen everybody's window.
+  if (flow.inbound() && !visitor_.narrow()) OfferPing(now, flow.schedule());
+  flow.schedule().Add(now, flow.id(), demand);
+  flow.Open(now, *this, number);
+  flow.Resume(now);
+}
+
+bool Visit::ServesRestoreFrom(Instant time, Instant now) const {
+  if (restore_began_at_ < time && (!outbound().idle() || now - read_at_ < hub().settings.timing.node_heartbeat))
+    return true;
+  return std::ranges::any_of(Flows(), [&](const Flow* flow) {
+    const Job job = flow->schedule().DemandOf(flow->id()).job;
+    return job.kind == wire::Job::RESTORE && job.began_at < time;
+  });
+}
+
+// The visitor has stalled if it takes none of what it is sent, or if it owes a move and says nothing.
+bool Visit::Stalled(Instant now) {
+  const uint64_t departed = outbound().DepartedBytes();
+  if (std::exchange(departed_bytes_, departed) != departed || outbound().idle()) stuck_since_ = kNever;
+  if (!outbound().idle()) stuck_since_ = std::min(stuck_since_, now);
+  if (stuck_since_ <= now - kLongestSilence) return true;
+
+  // Over a slow link it may have nothing to say until bytes that are still on their way have come.
+  if (heard_at() > now - kLongestSilence || stuck_since_ != kNever) return false;
+  return receiving() || std::ranges::any_of(Flows(), [&](const Flow* flow) {
+           return flow->awaited_since() <= now - kLongestSilence;
+         });
+}
+
+}  // namespace kvtarn::flows
