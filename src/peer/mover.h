@@ -98,6 +98,7 @@ struct PartResult {
   std::vector<Checksum> input_sums = {};  // Write: of `from`, then of each of `xor_with`.
   bool unreadable = false;                // Read, with DAMAGED: as in ReadAnswer.
   bool orphaned = false;  // Write, with BUSY: its node is not to blame. See StripeSums.
+  bool by_own_link = false;               // With BEHIND: this process turned it away, so no node would do.
 };
 
 // The times that a transfer's node has said that it keeps it waiting.
