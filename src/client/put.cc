@@ -141,7 +141,8 @@ void Put::Finish(Instant now, const Copy& copy, const PartResult& result, bool m
   if (!Wants(copy)) return;
   if (result.status != wire::OK) {
     // The parity's own result may come much later, with the rest of its transfer.
-    const wire::TransferStatus status = result.orphaned ? stripe_->failure.value_or(wire::BUSY) : result.status;
+    const wire::TransferStatus status =
+        result.orphaned ? stripe_->failure.value_or(wire::BUSY) : result.status;
     avoid_.push_back((result.orphaned ? targets_.back() : targets_[copy.target]).target.node());
     turned_away_ |= status == wire::BEHIND;
     return status == wire::BEHIND && !may_retry ? GiveUp() : StartOver(now);

@@ -85,7 +85,7 @@ class Put {
   bool turned_away_ = false;  // By a node whose line was too long.
   wire::Object object_;
   std::vector<Target> targets_;
-  std::shared_ptr<StripeSums> stripe_;  // Of this attempt. Null if the object has no parity.
+  std::shared_ptr<StripeSums> stripe_;    // Of this attempt. Null if the object has no parity.
   std::optional<wire::Object> in_doubt_;  // Of the first attempt that may have been published.
   std::optional<PutResult> result_;
 };

@@ -7,16 +7,16 @@
 namespace kvtarn {
 namespace {
 
-// Asking what has left this machine costs system calls for each connection. It is done this often at most,
-// unless the sender has asked for a Poll: while bytes wait for room, and while none do.
-constexpr Duration kDeparturesPeriodWhenFull = 100us;
-constexpr Duration kDeparturesPeriod = 2ms;
+// Asking what has left this machine costs system calls for each connection. It is done so many times in the
+// sender's horizon, and has a timer only while bytes wait for room.
+constexpr int kLooksInAHorizon = 6;
 
 }  // namespace
 
 class Endpoint::Parts {
  public:
-  Parts(const EndpointSettings& settings, Carrier& carrier) : hub_{.settings = settings, .carrier = carrier} {}
+  Parts(const EndpointSettings& settings, Carrier& carrier)
+      : hub_{.settings = settings, .carrier = carrier} {}
 
  private:
   friend class Endpoint;
@@ -34,7 +34,9 @@ class Endpoint::Parts {
     return *connection;
   }
 
-  bool undecided() const { return hub_.changed || !hub_.woken.empty() || peers_.needs_poll() || transfers_.needs_poll(); }
+  bool undecided() const {
+    return hub_.changed || !hub_.woken.empty() || peers_.needs_poll() || transfers_.needs_poll();
+  }
 
   void Decide(Instant now) {
     transfers_.Poll(now);
@@ -44,10 +46,12 @@ class Endpoint::Parts {
     peers_.Poll(now);
     hub_.changed = false;
     fetcher_due_ = Follow(now, *hub_.fetcher);
-    NoteDepartures(now);
+    if (now >= look_at_) NoteDepartures(now);
     sender_due_ = Follow(now, *hub_.sender);
-    // The sender may have become full of bytes that left long ago.
-    if (departures_noted_at_ < now && NoteDepartures(now)) hub_.changed = true;
+    if (payload_sent_ && hub_.sender->full()) {
+      NoteDepartures(now);
+      hub_.changed = true;
+    }
   }
 
   Instant Follow(Instant now, LinkSchedule& schedule) {
@@ -55,25 +59,23 @@ class Endpoint::Parts {
     decisions_.turned_away.clear();
     const Instant due = schedule.Poll(now, decisions_);
     for (const FlowId id : decisions_.turned_away) {
-      if (flows::Flow* flow = hub_.Find(id)) flow->Stop(now, wire::BEHIND);
+      if (flows::Flow* flow = hub_.Find(id)) flow->OnTurnedAway(now);
     }
-    for (const LinkSchedule::Grant& grant : decisions_.grants) {
-      if (flows::Flow* flow = hub_.Find(grant.flow)) flow->OnGrant(now, grant.until);
+    const auto& grants = decisions_.grants;
+    for (size_t i = 0; i < grants.size(); ++i) {
+      if (i + 1 < grants.size() && grants[i + 1].flow == grants[i].flow) continue;
+      if (flows::Flow* flow = hub_.Find(grants[i].flow)) flow->OnGrant(now, grants[i].until);
     }
     return due;
   }
 
-  // Returns whether it was time to.
-  bool NoteDepartures(Instant now) {
-    if (hub_.departing.empty()) return false;
-    const Duration period = hub_.sender->full() ? kDeparturesPeriodWhenFull : kDeparturesPeriod;
-    if (now < sender_due_ && now < departures_noted_at_ + period) return false;
-    departures_noted_at_ = now;
+  void NoteDepartures(Instant now) {
+    payload_sent_ = false;
+    look_at_ = now + hub_.sender->link().horizon / kLooksInAHorizon;
     std::erase_if(hub_.departing, [&](ConnectionId id) {
       flows::Connection* connection = Find(id);
       return connection == nullptr || !connection->NoteDepartures(now);
     });
-    return true;
   }
 
   void Flush(Instant now) {
@@ -97,7 +99,8 @@ class Endpoint::Parts {
   flows::Transfers transfers_{hub_, peers_};
   Instant fetcher_due_ = kNever;
   Instant sender_due_ = kNever;
-  Instant departures_noted_at_ = Instant::min();
+  Instant look_at_ = Instant::min();
+  bool payload_sent_ = false;  // Since the last look.
   // These two are kept only for their memory.
   LinkSchedule::Decisions decisions_;
   std::vector<ConnectionId> flushing_;
@@ -113,7 +116,9 @@ TransferId Endpoint::Start(Transfer transfer, Done done) {
 
 void Endpoint::Cancel(TransferId transfer) { parts_->transfers_.Cancel(transfer); }
 
-TransferProgress Endpoint::ProgressOf(TransferId transfer) const { return parts_->transfers_.ProgressOf(transfer); }
+TransferProgress Endpoint::ProgressOf(TransferId transfer) const {
+  return parts_->transfers_.ProgressOf(transfer);
+}
 
 InboundLink Endpoint::inbound() const { return parts_->hub_.fetcher->link(); }
 
@@ -136,7 +141,8 @@ void Endpoint::Closed(Instant now, ConnectionId connection, wire::TransferStatus
   parts_->hub_.changed = true;
 }
 
-std::unique_ptr<Intake> Endpoint::Receive(Instant now, ConnectionId connection, const wire::NodeMessage& frame) {
+std::unique_ptr<Intake> Endpoint::Receive(Instant now, ConnectionId connection,
+                                          const wire::NodeMessage& frame) {
   return parts_->At(connection).Receive(now, frame);
 }
 
@@ -146,8 +152,7 @@ void Endpoint::Landed(Instant now, ConnectionId connection, std::unique_ptr<Inta
 
 void Endpoint::Sent(Instant /*now*/, ConnectionId connection, std::unique_ptr<Parcel> parcel) {
   KVTARN_CHECK(parcel->left() == 0);
-  const bool had_payload = parts_->At(connection).Out().Sent();
-  if (had_payload && parts_->hub_.sender->full()) parts_->departures_noted_at_ = Instant::min();
+  parts_->payload_sent_ |= parts_->At(connection).Out().Sent();
 }
 
 bool Endpoint::needs_poll() const { return parts_->undecided() || !parts_->hub_.touched.empty(); }
@@ -160,7 +165,9 @@ Instant Endpoint::Poll(Instant now) {
     while (parts_->undecided()) parts_->Decide(now);
     parts_->Flush(now);
   }
-  return std::min({parts_->fetcher_due_, parts_->sender_due_, reviews.empty() ? kNever : reviews.begin()->first});
+  const bool looks = !parts_->hub_.departing.empty() && parts_->hub_.sender->full();
+  return std::min({looks ? parts_->look_at_ : kNever, parts_->fetcher_due_, parts_->sender_due_,
+                   reviews.empty() ? kNever : reviews.begin()->first});
 }
 
 void Endpoint::RetireConnections() { parts_->peers_.RetireAll(); }

@@ -39,8 +39,9 @@ struct Job {
 struct StripeSums {
   std::vector<Checksum> of_data_pieces;
   std::optional<wire::TransferStatus> failure;  // How the parity's write ended, if it made no sums.
-  // The parity's write has been offered. Until then it may be waiting for another's connection, so a write that
-  // begins makes its own sum.
+  bool by_own_link = false;                     // As in that write's result.
+  // The parity's write has been offered. Until then it may be waiting for another's connection, so a write
+  // that begins makes its own sum.
   bool promised = false;
   std::vector<uint64_t> flows;  // Of the data pieces.
 };
@@ -49,7 +50,7 @@ struct ReadPart {
   wire::Read request;
   Pieces into;  // Exactly request.length() bytes.
   // Optional, for relays: told how many leading bytes have arrived, and what the node says that the whole
-  // object sums to. It is called on the thread that moves them.
+  // object sums to. It is called under the carrier's lock.
   std::function<void(uint64_t bytes, const Checksum& stored_sum)> on_bytes;
   // Optional, to rebuild a piece (base/parity.h): what lands in `into` is the XOR of what arrives and all of
   // these. Each is as long as `into`, and is either that very memory or must not change until the transfer
@@ -63,7 +64,7 @@ struct WritePart {
   // Optional, to write parity: what is sent is the XOR of `from` and all of these.
   std::vector<ConstPieces> xor_with = {};
   std::shared_ptr<StripeSums> stripe = {};  // Without one, the write makes its own sum.
-  uint32_t piece = 0;  // With `stripe`: which data piece this is.
+  uint32_t piece = 0;                       // With `stripe`: which data piece this is.
 };
 
 // Reads or writes, never both, done in order over one connection to one node. With neither it is a probe: it
@@ -97,7 +98,7 @@ struct PartResult {
   Checksum xored_sum = {};                // Read: of what landed.
   std::vector<Checksum> input_sums = {};  // Write: of `from`, then of each of `xor_with`.
   bool unreadable = false;                // Read, with DAMAGED: as in ReadAnswer.
-  bool orphaned = false;  // Write, with BUSY: its node is not to blame. See StripeSums.
+  bool orphaned = false;                  // Write, with BUSY: its node is not to blame. See StripeSums.
   bool by_own_link = false;               // With BEHIND: this process turned it away, so no node would do.
 };
 

@@ -20,7 +20,8 @@ void Label(Instant now, const Flow& flow, Request& request) {
   job.set_kind(demand.job.kind);
   job.set_waited_us(ToMicros(now - demand.job.began_at));
   job.set_due_us((demand.job.due.value_or(demand.job.began_at) - now) / 1us);
-  if (demand.job.deadline != kNever) job.set_time_left_us(std::max<uint64_t>(ToMicros(demand.job.deadline - now), 1));
+  if (demand.job.deadline != kNever)
+    job.set_time_left_us(std::max<uint64_t>(ToMicros(demand.job.deadline - now), 1));
   job.set_lacking_bytes(demand.job.lacking_bytes);
   job.set_optional(demand.job.optional);
   job.set_begun(demand.begun);
@@ -37,7 +38,6 @@ void Part::Schedule(Instant now, Flow& flow, Dialled& connection) {
   if (std::exchange(scheduled_, true)) return;
   KVTARN_CHECK(flow.size() > 0);
   result().same_host = connection.same_host();
-  connection.OfferPing(now, flow.schedule());
   flow.schedule().Add(now, flow.id(),
                       {.job = errand_.transfer.job,
                        .peer = errand_.peer->id,
@@ -48,6 +48,11 @@ void Part::Schedule(Instant now, Flow& flow, Dialled& connection) {
 void Part::Await(Call& call) {
   awaits_room_ = true;
   transfers_.peers().Await(*errand_.peer, call);
+}
+
+void Part::TurnAway(Instant now, Flow& flow) const {
+  result().by_own_link = true;
+  flow.Stop(now, wire::BEHIND);
 }
 
 void Part::Heard(Instant now, const wire::Reminder* reminder) {
@@ -102,6 +107,7 @@ void ReadCall::OnGrant(Instant now, uint64_t until) {
   ReadPart& read = part_.read();
   if (landing() == nullptr) LandIn(std::move(read.into), read.request.offset(), std::move(read.xor_with));
   Pull(now, until);
+  connection()->OfferPing(now);
 }
 
 std::shared_ptr<Landing> ReadCall::OnData(Instant now, const wire::Data& data) {
@@ -176,6 +182,7 @@ void WriteCall::RetryIfUnseen(Instant connected_at) {
 void WriteCall::Resume(Instant now) {
   if (stripe_ && stripe_->failure) {
     part_.result().orphaned = true;
+    part_.result().by_own_link = stripe_->by_own_link;
     return Stop(now, wire::BUSY);
   }
   Ready(pulled());
@@ -190,8 +197,8 @@ void WriteCall::PrepareSums() {
   }
 }
 
-// The kernel may read lent pages after the transfer has ended, when the caller has changed them. Such bytes do
-// not match the writer's sum, so no seal comes of them.
+// The kernel may read lent pages after the transfer has ended, when the caller has changed them. Such bytes
+// do not match the writer's sum, so no seal comes of them.
 void WriteCall::OnGrant(Instant now, uint64_t until) {
   if (until <= framed()) return;
   if (framed() == 0) PrepareSums();
@@ -253,6 +260,7 @@ void WriteCall::Finish(Instant now, wire::TransferStatus status) {
   End(now);
   if (stripe_ && is_parity_ && !sum_sent_) {
     stripe_->failure = status;
+    stripe_->by_own_link = part_.result().by_own_link;
     WakeStripe();
   }
   part_.result().status = status;

@@ -8,18 +8,23 @@ namespace kvtarn::flows {
 // A flow's place in its transfer, and what reads and writes do alike with that.
 class Part {
  public:
-  Part(Transfers& transfers, Errand& errand, size_t index) : transfers_(transfers), errand_(errand), index_(index) {}
+  Part(Transfers& transfers, Errand& errand, size_t index)
+      : transfers_(transfers), errand_(errand), index_(index) {}
 
   ReadPart& read() const { return errand_.transfer.reads[index_]; }
   WritePart& write() const { return errand_.transfer.writes[index_]; }
   PartResult& result() const { return errand_.results[index_]; }
 
-  // Adds the flow to its schedule, once. That waits for a connection, which tells whether it crosses the link.
+  // Adds the flow to its schedule, once. That waits for a connection, which tells whether it crosses the
+  // link.
   void Schedule(Instant now, Flow& flow, Dialled& connection);
-  Dialled* Choose(Instant now, const Flow& flow) const { return transfers_.peers().Choose(now, *errand_.peer, flow); }
+  Dialled* Choose(Instant now, const Flow& flow) const {
+    return transfers_.peers().Choose(now, *errand_.peer, flow);
+  }
   // Until the next Schedule, it `awaits_room`.
   void Await(Call& call);
   bool awaits_room() const { return awaits_room_; }
+  void TurnAway(Instant now, Flow& flow) const;
   void Heard(Instant now, const wire::Reminder* reminder);
   // Keeps the transfer's `awaited_since` unbroken from one flow to the next.
   void NoteAwaited(Instant since) const;
@@ -47,6 +52,7 @@ class ReadCall final : public Inflow, public Call {
 
   void Resume(Instant /*now*/) override { Ready(size()); }
   void OnGrant(Instant now, uint64_t until) override;
+  void OnTurnedAway(Instant now) override { part_.TurnAway(now, *this); }
   void Stop(Instant now, wire::TransferStatus status) override;
   std::shared_ptr<Landing> OnData(Instant now, const wire::Data& data) override;
   void OnLanded(Instant now, uint64_t bytes, bool wants_receipt) override;
@@ -73,6 +79,7 @@ class WriteCall final : public Outflow, public Call {
 
   void Resume(Instant now) override;
   void OnGrant(Instant now, uint64_t until) override;
+  void OnTurnedAway(Instant now) override { part_.TurnAway(now, *this); }
   void Stop(Instant now, wire::TransferStatus status) override;
   bool OnEnd(Instant now, const wire::End& end) override;
   void Heard(Instant now, const wire::Reminder* reminder) override { part_.Heard(now, reminder); }

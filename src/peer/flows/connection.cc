@@ -39,9 +39,8 @@ void Connection::Detach(Flow& flow) {
   Touch();
 }
 
-void Connection::OfferPing(Instant now, LinkSchedule& schedule) {
-  if (same_host() || pinged_for_ != nullptr || !schedule.TakePing(now)) return;
-  pinged_for_ = &schedule;
+void Connection::OfferPing(Instant now) {
+  if (same_host() || pinged_at_ != kNever || !hub_.fetcher->TakePing(now)) return;
   pinged_at_ = now;
   Out().Frame().set_ping(++pings_);
 }
@@ -56,8 +55,8 @@ std::unique_ptr<Intake> Connection::Receive(Instant now, const wire::NodeMessage
   Touch();
   heard_at_ = now;
   auto intake = frame.data().empty() ? nullptr : std::make_unique<FrameIntake>();
-  if (outbound_.overdrawn() || !ReceiveFirst(now, frame) || !ReceivePulls(now, frame) || (intake && !ReceiveData(now, frame, *intake)) ||
-      !ReceiveLast(now, frame)) {
+  if (outbound_.overdrawn() || !ReceiveFirst(now, frame) || !ReceivePulls(now, frame) ||
+      (intake && !ReceiveData(now, frame, *intake)) || !ReceiveLast(now, frame)) {
     HangUp();
     return nullptr;
   }
@@ -101,8 +100,8 @@ void Connection::ReceiveSignsOfLife(Instant now, const wire::NodeMessage& frame)
     }
   }
   if (frame.ping() != 0) Out().Frame().set_pong(frame.ping());
-  if (pinged_for_ != nullptr && frame.pong() == pings_)
-    std::exchange(pinged_for_, nullptr)->NoteRoundTrip(now, now - pinged_at_);
+  if (pinged_at_ != kNever && frame.pong() == pings_)
+    hub_.fetcher->NoteRoundTrip(now, now - std::exchange(pinged_at_, kNever));
 }
 
 void Connection::Landed(Instant now, const FrameIntake& intake) {
@@ -111,7 +110,8 @@ void Connection::Landed(Instant now, const FrameIntake& intake) {
   receiving_ = false;
   heard_at_ = payload_at_ = now;
   for (const FrameIntake::Run& run : intake.runs()) {
-    if (Flow* flow = run.landing ? Find(run.flow) : nullptr) flow->OnLanded(now, run.bytes, run.wants_receipt);
+    if (Flow* flow = run.landing ? Find(run.flow) : nullptr)
+      flow->OnLanded(now, run.bytes, run.wants_receipt);
   }
 }
 

@@ -22,14 +22,16 @@ class Connection {
   size_t flow_count() const { return flows_.size(); }
   Instant heard_at() const { return heard_at_; }
   // When payload last came that was pulled no later than `time`, if the latest was.
-  Instant HeardAheadOf(Instant time) const { return payload_awaited_since_ <= time ? payload_at_ : Instant::min(); }
+  Instant HeardAheadOf(Instant time) const {
+    return payload_awaited_since_ <= time ? payload_at_ : Instant::min();
+  }
 
   // For whoever adds to the next frame, which this Poll sends.
   Outbound& Out();
   void Attach(uint64_t number, Flow& flow);
   virtual void Detach(Flow& flow);
-  // Measures the round trip, if the schedule wants that.
-  void OfferPing(Instant now, LinkSchedule& schedule);
+  // Measures the round trip, if the fetcher wants that.
+  void OfferPing(Instant now);
   void HangUp();
   void ReviewBy(Instant time);
 
@@ -78,14 +80,13 @@ class Connection {
   Outbound outbound_{hub_, id_};
   bool touched_ = false;
   bool hung_up_ = false;
-  bool receiving_ = false;        // An intake is out.
+  bool receiving_ = false;       // An intake is out.
   uint64_t forsaken_bytes_ = 0;  // Pulled for flows that have ended, and yet to be announced.
   Instant review_at_ = kNever;
   Instant heard_at_;
   Instant payload_at_ = Instant::min();
   Instant payload_awaited_since_ = kNever;
-  LinkSchedule* pinged_for_ = nullptr;
-  Instant pinged_at_;
+  Instant pinged_at_ = kNever;  // Until the pong comes.
   uint64_t pings_ = 0;
 };
 

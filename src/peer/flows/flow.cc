@@ -58,7 +58,8 @@ void Flow::Review(Instant now) {
     reminded_at_ = now;
     if (excuse() != Excuse::kNone) {
       wire::Reminder& reminder = *connection_->Out().Frame().mutable_reminder();
-      (excuse() == Excuse::kInLine ? reminder.mutable_in_line() : reminder.mutable_awaits_source())->Add(number_);
+      (excuse() == Excuse::kInLine ? reminder.mutable_in_line() : reminder.mutable_awaits_source())
+          ->Add(number_);
       reminder.set_link_bytes_per_s(hub_.ProvenBytesPerSecond(now));
     }
   }

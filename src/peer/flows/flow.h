@@ -31,6 +31,7 @@ class Flow {
   // Tells its schedule how many bytes could move.
   virtual void Resume(Instant now) = 0;
   virtual void OnGrant(Instant now, uint64_t until) = 0;
+  virtual void OnTurnedAway(Instant now) { Stop(now, wire::BEHIND); }
   // Ends it, and tells the peer and the owner.
   virtual void Stop(Instant now, wire::TransferStatus status) = 0;
   virtual void Review(Instant now);

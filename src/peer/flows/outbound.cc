@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "peer/flows/flow.h"
 #include "peer/limits.h"
 #include "wire/frame.h"
 

@@ -1,5 +1,5 @@
-// All that one connection is sending: the next frame, the parcels with the carrier, the payload that has yet to
-// leave this machine, and the loans that await a receipt.
+// All that one connection is sending: the next frame, the parcels with the carrier, the payload that has yet
+// to leave this machine, and the loans that await a receipt.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -76,7 +76,8 @@ class Outbound {
   uint64_t sent_bytes_ = 0;
   std::vector<Departure> departures_;  // Its last are those of `cargo_`.
   bool departing_ = false;
-  absl::btree_map<std::pair<uint64_t, uint64_t>, std::shared_ptr<Store::Hold>> loans_;  // By number and `until`.
+  absl::btree_map<std::pair<uint64_t, uint64_t>, std::shared_ptr<Store::Hold>>
+      loans_;  // By number and `until`.
 };
 
 }  // namespace kvtarn::flows

@@ -40,7 +40,8 @@ std::span<const std::byte> FrameParcel::Offer(Run& run, uint64_t most) {
   if (!run.entered) return Zeros(bytes.size());
   if (!run.supply->parity) return bytes;
   if (run.parity.empty())
-    run.parity = run.supply->parity->Apply({run.bytes.first(std::min<uint64_t>(run.bytes.size(), kBlockBytes))});
+    run.parity =
+        run.supply->parity->Apply({run.bytes.first(std::min<uint64_t>(run.bytes.size(), kBlockBytes))});
   return run.parity;
 }
 
@@ -70,7 +71,8 @@ ssize_t FrameParcel::SendSome(Sink sink) {
     if (piece.size() < run.bytes.size() || !run.parity.empty()) break;
   }
 
-  const ssize_t result = sink({.pieces = std::span(pieces).first(count), .lendable = lent, .more = offered < left_});
+  const ssize_t result =
+      sink({.pieces = std::span(pieces).first(count), .lendable = lent, .more = offered < left_});
 
   uint64_t taken = std::max<ssize_t>(result, 0);
   KVTARN_CHECK(taken <= offered);

@@ -9,7 +9,8 @@
 
 namespace kvtarn::flows {
 
-// A writer's access to its caller's memory. A node's bytes need none, since a Store::Hold outlives the parcel.
+// A writer's access to its caller's memory. A node's bytes need none, since a Store::Hold outlives the
+// parcel.
 struct Supply {
   Gate gate;
   // At most one of these is set. They may be read once all the flow's bytes have been given.

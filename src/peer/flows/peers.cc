@@ -6,8 +6,8 @@ namespace kvtarn::flows {
 namespace {
 
 constexpr size_t kMostConnectionsToAPeer = 4;
-// A connection is full with so many of the least ranges, which make 2 MiB. A socket's buffer holds little more,
-// and some clouds cap each connection's rate.
+// A connection is full with so many of the least ranges, which make 2 MiB. A socket's buffer holds little
+// more, and some clouds cap each connection's rate.
 constexpr uint64_t kRangesOfAFullConnection = 32;
 // A read's pulls would wait behind a write's payload, so a read shuns those bytes so many times as much.
 constexpr uint64_t kWeightOfWrites = 8;
@@ -81,8 +81,8 @@ void Dialled::Closed(Instant now, wire::TransferStatus why) {
 
 bool Dialled::ReceiveFirst(Instant /*now*/, const wire::NodeMessage& frame) {
   unanswered_since_ = kNever;
-  return frame.closes().empty() && frame.reads().empty() && frame.writes().empty() && frame.receipts().empty() &&
-         frame.sums().empty();
+  return frame.closes().empty() && frame.reads().empty() && frame.writes().empty() &&
+         frame.receipts().empty() && frame.sums().empty();
 }
 
 bool Dialled::ReceiveLast(Instant now, const wire::NodeMessage& frame) {
@@ -92,7 +92,8 @@ bool Dialled::ReceiveLast(Instant now, const wire::NodeMessage& frame) {
   });
 }
 
-// A dial that hangs is given up once nobody waits for it. Until then it is for the transfers' owners to judge.
+// A dial that hangs is given up once nobody waits for it. Until then it is for the transfers' owners to
+// judge.
 bool Dialled::Stalled(Instant now) {
   if (connected() || peer_ == nullptr || now - dialled_at_ < hub().review_period()) return false;
   if (peer_->connections.size() == 1) return FirstWaiting(hub(), *peer_) == nullptr;
@@ -103,7 +104,8 @@ void Dialled::Flush(Instant now) {
   if (hung_up()) Retire();
   Connection::Flush(now);
   // Its last receipts go first, unless the node takes nothing.
-  const bool finished = unanswered_since_ != kNever ? flow_count() == 0 : flow_count() == 0 && outbound().idle();
+  const bool finished =
+      unanswered_since_ != kNever ? flow_count() == 0 : flow_count() == 0 && outbound().idle();
   if (peer_ == nullptr && !probe_ && finished) HangUp();
 }
 
@@ -119,14 +121,16 @@ void Peers::Note(Peer& peer) {
   if (!std::exchange(peer.noted, true)) noted_.push_back(&peer);
 }
 
-// The first that is not full, so that small flows share frames; or else the least full. Writes leave the first
-// connection to reads if they can.
+// The first that is not full, so that small flows share frames; or else the least full. Writes leave the
+// first connection to reads if they can.
 Dialled* Peers::Choose(Instant now, Peer& peer, const Flow& flow) {
   const uint64_t full_bytes = kRangesOfAFullConnection * hub_.settings.link.least_range_bytes;
-  const bool spares_first = !flow.inbound() && peer.connections.size() > 1 && peer.connections[1]->connected();
+  const bool spares_first =
+      !flow.inbound() && peer.connections.size() > 1 && peer.connections[1]->connected();
   Dialled* best = nullptr;
   for (Dialled* connection : std::span(peer.connections).subspan(spares_first ? 1 : 0)) {
-    if (!connection->connected() || connection->hung_up() || connection->flow_count() == kMostOpenFlows) continue;
+    if (!connection->connected() || connection->hung_up() || connection->flow_count() == kMostOpenFlows)
+      continue;
     if (connection->LoadFor(flow) < full_bytes) return connection;
     if (best == nullptr || connection->LoadFor(flow) < best->LoadFor(flow)) best = connection;
   }
@@ -159,11 +163,13 @@ Dialled& Peers::Dial(Instant now, const Address& node, Peer* peer, Dialled::Prob
   return connection;
 }
 
-// Whether another may be dialled now. Of those that no peer depends on, an idle one makes way before a busy one,
-// and then the one that has been unused for longest.
+// Whether another may be dialled now. Of those that no peer depends on, an idle one makes way before a busy
+// one, and then the one that has been unused for longest.
 bool Peers::MakeRoom() {
   if (connections_.size() < hub_.settings.most_connections) return true;
-  const auto rank = [](const Dialled& connection) { return std::pair(!connection.idle(), connection.heard_at()); };
+  const auto rank = [](const Dialled& connection) {
+    return std::pair(!connection.idle(), connection.heard_at());
+  };
   size_t open = 0;
   Dialled* spare = nullptr;
   for (const auto& [id, connection] : connections_) {

@@ -29,8 +29,8 @@ struct Peer {
   uint64_t id = 0;
   std::vector<Dialled*> connections = {};  // Those that take new flows. Only the last may be still dialling.
   std::deque<std::pair<FlowId, Call*>> waiting = {};  // For room. Some may have ended.
-  size_t transfers = 0;                    // That are under way.
-  size_t writes = 0;                       // Of those.
+  size_t transfers = 0;                               // That are under way.
+  size_t writes = 0;                                  // Of those.
   Instant dial_failed_at = Instant::min();
   bool noted = false;  // The next Poll looks at it.
 };

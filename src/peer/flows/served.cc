@@ -48,6 +48,7 @@ void ServedRead::Resume(Instant /*now*/) {
 }
 
 void ServedRead::OnGrant(Instant now, uint64_t until) {
+  if (starved_) return;  // This grant has been given back, with an earlier one.
   while (framed() < until) {
     Store::Source::Slice slice = source_->Next(now, until - framed());
     if (slice.status != wire::OK) {
@@ -86,8 +87,8 @@ bool ServedRead::MayLend(uint64_t bytes) const {
 void ServedRead::SendSlice(Instant now, Store::Source::Slice slice) {
   const uint64_t bytes = SizeOf(slice.bytes);
   const bool first = framed() == 0;
-  wire::Data& data =
-      Send(now, {.bytes = std::move(slice.bytes), .lent = slice.lendable && MayLend(bytes)}, std::move(slice.hold));
+  wire::Data& data = Send(now, {.bytes = std::move(slice.bytes), .lent = slice.lendable && MayLend(bytes)},
+                          std::move(slice.hold));
   if (first) ToWire(slice.stored_sum, data.mutable_stored_sum());
   if (!trial_) visit_.store().CountPayload(bytes, 0);
 }
@@ -118,6 +119,8 @@ void ServedWrite::OnGrant(Instant now, uint64_t until) {
   if (landing() == nullptr) LandIn(space_->bytes());
   if (!awaits_peer()) space_->Advanced(now);
   Pull(now, until);
+  // A narrow token could delay its pong, and so widen everybody's window.
+  if (!visit_.visitor().narrow()) visit_.OfferPing(now);
 }
 
 void ServedWrite::Heard(Instant now, const wire::Reminder* /*reminder*/) {
@@ -127,7 +130,8 @@ void ServedWrite::Heard(Instant now, const wire::Reminder* /*reminder*/) {
 void ServedWrite::OnLanded(Instant now, uint64_t bytes, bool wants_receipt) {
   Inflow::OnLanded(now, bytes, wants_receipt);
   if (request_.trial() == 0) visit_.store().CountPayload(0, bytes);
-  if (landed() == size() && KVTARN_MUTANT("seal_without_writers_sum")) writers_sum_ = landing()->summer().sum();
+  if (landed() == size() && KVTARN_MUTANT("seal_without_writers_sum"))
+    writers_sum_ = landing()->summer().sum();
   SealIfWhole(now);
 }
 

@@ -29,7 +29,8 @@ TransferProgress Transfers::ProgressOf(TransferId id) const {
   if (errand.probe != nullptr) progress.awaited_since = errand.launched_at;
   if (errand.peer != nullptr && !errand.peer->connections.empty()) {
     const Dialled& first = *errand.peer->connections.front();
-    if (!first.connected() && errand.awaited_flows == 0) progress.awaited_since = std::max(first.dialled_at(), errand.launched_at);
+    if (!first.connected() && errand.awaited_flows == 0)
+      progress.awaited_since = std::max(first.dialled_at(), errand.launched_at);
   }
   for (const Flow* flow : errand.flows) {
     if (flow == nullptr || flow->connection() == nullptr) continue;
@@ -85,11 +86,12 @@ bool Transfers::LaunchFirst(Instant now, std::deque<Errand*>& line) {
 }
 
 bool Transfers::LaunchProbe(Instant now, Errand& errand) {
-  errand.probe = peers_.Probe(now, errand.transfer.node, [this, &errand](wire::TransferStatus status, bool same_host) {
-    errand.results.front().status = status;
-    errand.results.front().same_host = same_host;
-    Report(errand);
-  });
+  errand.probe =
+      peers_.Probe(now, errand.transfer.node, [this, &errand](wire::TransferStatus status, bool same_host) {
+        errand.results.front().status = status;
+        errand.results.front().same_host = same_host;
+        Report(errand);
+      });
   if (errand.probe == nullptr) return false;
   reads_.pop_front();
   errand.launched_at = now;

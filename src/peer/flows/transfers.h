@@ -38,7 +38,9 @@ class Transfers {
   Peers& peers() const { return peers_; }
 
  private:
-  std::deque<Errand*>& LineOf(const Errand& errand) { return errand.transfer.writes.empty() ? reads_ : writes_; }
+  std::deque<Errand*>& LineOf(const Errand& errand) {
+    return errand.transfer.writes.empty() ? reads_ : writes_;
+  }
   bool LaunchFirst(Instant now, std::deque<Errand*>& line);
   bool LaunchProbe(Instant now, Errand& errand);
   void Abort(Instant now, Errand& errand);

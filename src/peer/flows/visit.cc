@@ -51,7 +51,9 @@ bool Visit::ReceiveLast(Instant now, const wire::NodeMessage& frame) {
   return true;
 }
 
-bool Visit::MayOpen(uint64_t number) const { return flow_count() < kMostOpenFlows && Find(number) == nullptr; }
+bool Visit::MayOpen(uint64_t number) const {
+  return flow_count() < kMostOpenFlows && Find(number) == nullptr;
+}
 
 bool Visit::OpenRead(Instant now, const wire::Read& request) {
   if (!MayOpen(request.flow())) return false;
@@ -60,7 +62,8 @@ bool Visit::OpenRead(Instant now, const wire::Read& request) {
     return true;
   }
   const bool restore = request.job().kind() == wire::Job::RESTORE;
-  LinkSchedule::Demand demand = DemandOf(now, request.job(), restore ? wire::Job::RESTORE : wire::Job::REPAIR);
+  LinkSchedule::Demand demand =
+      DemandOf(now, request.job(), restore ? wire::Job::RESTORE : wire::Job::REPAIR);
   demand.capped = !request.local();
   if (restore) {
     const bool lapsed = now - restore_asked_at_ > hub().settings.timing.node_heartbeat;
@@ -87,15 +90,14 @@ void Visit::Admit(Instant now, Flow& flow, uint64_t number, LinkSchedule::Demand
   demand.peer = Raw(id());
   demand.bytes = flow.size();
   demand.crosses_link = !same_host();
-  // A narrow token could delay its pong, and so widen everybody's window.
-  if (flow.inbound() && !visitor_.narrow()) OfferPing(now, flow.schedule());
   flow.schedule().Add(now, flow.id(), demand);
   flow.Open(now, *this, number);
   flow.Resume(now);
 }
 
 bool Visit::ServesRestoreFrom(Instant time, Instant now) const {
-  if (restore_began_at_ < time && (!outbound().idle() || now - read_at_ < hub().settings.timing.node_heartbeat))
+  if (restore_began_at_ < time &&
+      (!outbound().idle() || now - read_at_ < hub().settings.timing.node_heartbeat))
     return true;
   return std::ranges::any_of(Flows(), [&](const Flow* flow) {
     const Job job = flow->schedule().DemandOf(flow->id()).job;

@@ -1,5 +1,5 @@
-// A node's end of a connection. The visitor may be hostile, so all that it can make the node keep is bounded in
-// size and in time.
+// A node's end of a connection. The visitor may be hostile, so all that it can make the node keep is bounded
+// in size and in time.
 #pragma once
 
 #include "peer/flows/connection.h"
@@ -19,7 +19,9 @@ class Visit final : public Connection {
   bool ServesRestoreFrom(Instant time, Instant now) const;
 
   bool same_host() const override { return visitor_.same_host; }
-  Duration ReminderAfter(Duration waited) const override { return hub().settings.timing.ReminderAfter(waited); }
+  Duration ReminderAfter(Duration waited) const override {
+    return hub().settings.timing.ReminderAfter(waited);
+  }
 
  private:
   bool ReceiveFirst(Instant now, const wire::NodeMessage& frame) override;
