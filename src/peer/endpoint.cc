@@ -10,6 +10,8 @@ namespace {
 // Asking what has left this machine costs system calls for each connection. It is done so many times in the
 // sender's horizon, and has a timer only while bytes wait for room.
 constexpr int kLooksInAHorizon = 6;
+// A connection from which nothing leaves for so long is looked at again only when it is touched.
+constexpr int kHorizonsOfLooking = 4;
 
 }  // namespace
 
@@ -71,10 +73,11 @@ class Endpoint::Parts {
 
   void NoteDepartures(Instant now) {
     payload_sent_ = false;
-    look_at_ = now + hub_.sender->link().horizon / kLooksInAHorizon;
+    const Duration horizon = hub_.sender->link().horizon;
+    look_at_ = now + horizon / kLooksInAHorizon;
     std::erase_if(hub_.departing, [&](ConnectionId id) {
       flows::Connection* connection = Find(id);
-      return connection == nullptr || !connection->NoteDepartures(now);
+      return connection == nullptr || !connection->NoteDepartures(now, kHorizonsOfLooking * horizon);
     });
   }
 
@@ -129,15 +132,18 @@ ConnectionId Endpoint::Accept(Instant now, Store& store, Visitor visitor) {
   return id;
 }
 
-void Endpoint::Connected(Instant now, ConnectionId connection, bool same_host) {
+void Endpoint::Connected(Instant /*now*/, ConnectionId connection, bool same_host) {
   flows::Dialled* dialled = parts_->peers_.Find(connection);
   KVTARN_CHECK(dialled != nullptr);
-  dialled->Connected(now, same_host);
+  dialled->Connected(same_host);
 }
 
 void Endpoint::Closed(Instant now, ConnectionId connection, wire::TransferStatus why) {
   parts_->At(connection).Closed(now, why);
-  if (parts_->visits_.erase(connection) == 0) parts_->peers_.Forget(connection);
+  if (parts_->visits_.erase(connection) == 0) {
+    parts_->peers_.Forget(connection);
+    parts_->transfers_.NoteRoom();
+  }
   parts_->hub_.changed = true;
 }
 

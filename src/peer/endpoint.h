@@ -44,7 +44,7 @@ class Endpoint final : public Mover {
   void Sent(Instant now, ConnectionId connection, std::unique_ptr<Parcel> parcel);
 
   bool needs_poll() const;
-  // Returns when to call it again at the latest: never, while it has no flow.
+  // Returns when to call it again at the latest: never, once it has no flow and all its payload has left.
   Instant Poll(Instant now);
 
   // The connections that it has dialled so far get no new flows, and are closed once idle. That is for a new

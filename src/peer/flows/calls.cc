@@ -90,8 +90,8 @@ void ReadCall::AwaitRoom() {
   part_.Await(*this);
 }
 
-void ReadCall::RetryIfUnseen(Instant connected_at) {
-  if (!part_.MayBeUnseen(connected_at)) return;
+void ReadCall::RetryIfUnseen(ConnectionId closed) {
+  if (!part_.MayBeUnseen(closed)) return;
   Detach();
   ForgetPulls();
   AwaitRoom();
@@ -173,8 +173,8 @@ void WriteCall::OnRoom(Instant now, Dialled& connection) {
   if (stripe_ && is_parity_) stripe_->promised = true;
 }
 
-void WriteCall::RetryIfUnseen(Instant connected_at) {
-  if (!part_.MayBeUnseen(connected_at)) return;
+void WriteCall::RetryIfUnseen(ConnectionId closed) {
+  if (!part_.MayBeUnseen(closed)) return;
   Detach();
   part_.Await(*this);
 }

@@ -29,7 +29,7 @@ class Part {
   // Keeps the transfer's `awaited_since` unbroken from one flow to the next.
   void NoteAwaited(Instant since) const;
   // As for Call::RetryIfUnseen.
-  bool MayBeUnseen(Instant connected_at) const { return !heard_ && connected_at < errand_.launched_at; }
+  bool MayBeUnseen(ConnectionId closed) const { return !heard_ && Raw(closed) < Raw(errand_.id); }
   // Nothing may be asked of it afterwards.
   void Finish() const { transfers_.Finish(errand_, index_); }
 
@@ -48,7 +48,7 @@ class ReadCall final : public Inflow, public Call {
 
   Flow& flow() override { return *this; }
   void OnRoom(Instant now, Dialled& connection) override;
-  void RetryIfUnseen(Instant connected_at) override;
+  void RetryIfUnseen(ConnectionId closed) override;
 
   void Resume(Instant /*now*/) override { Ready(size()); }
   void OnGrant(Instant now, uint64_t until) override;
@@ -75,7 +75,7 @@ class WriteCall final : public Outflow, public Call {
 
   Flow& flow() override { return *this; }
   void OnRoom(Instant now, Dialled& connection) override;
-  void RetryIfUnseen(Instant connected_at) override;
+  void RetryIfUnseen(ConnectionId closed) override;
 
   void Resume(Instant now) override;
   void OnGrant(Instant now, uint64_t until) override;

@@ -142,14 +142,25 @@ void Connection::Review(Instant now) {
     heard_at_ = payload_at_ = now;
     flow->Heard(now, nullptr);
   }
+  if (!outbound_.idle() || outbound_.departing()) outbound_.NoteDepartures(now);
   if (Stalled(now)) return HangUp();
   for (Flow* flow : Flows()) flow->Review(now);
+}
+
+bool Connection::NoteDepartures(Instant now, Duration patience) {
+  if (outbound_.NoteDepartures(now)) departed_at_ = now;
+  departing_ = outbound_.departing() && now - departed_at_ < patience;
+  return departing_;
 }
 
 void Connection::Flush(Instant now) {
   touched_ = false;
   if (hung_up_) return CancelReview();
   outbound_.Send();
+  if (outbound_.departing() && !std::exchange(departing_, true)) {
+    hub_.departing.push_back(id_);
+    departed_at_ = now;
+  }
   if (!needs_review()) return CancelReview();
   // At a multiple of the period, so that one wake-up serves every connection.
   const Duration period = hub_.review_period();

@@ -44,8 +44,9 @@ class Connection {
   void Review(Instant now);
   // The last step of a Poll in which it was touched.
   virtual void Flush(Instant now);
-  // As in Outbound.
-  bool NoteDepartures(Instant now) { return outbound_.NoteDepartures(now); }
+  // As in Outbound. Returns whether it stays in Hub::departing, which it leaves after `patience` without
+  // progress.
+  bool NoteDepartures(Instant now, Duration patience);
 
   virtual bool same_host() const = 0;
   // How long the peer is left without word of a flow that has been kept waiting for so long.
@@ -58,7 +59,7 @@ class Connection {
   virtual bool ReceiveLast(Instant now, const wire::NodeMessage& frame) = 0;
   // Whether to hang up. It is asked at each review.
   virtual bool Stalled(Instant now) = 0;
-  virtual bool needs_review() const { return !idle(); }
+  virtual bool needs_review() const { return !idle() || outbound_.departing(); }
 
   Hub& hub() const { return hub_; }
   const Outbound& outbound() const { return outbound_; }
@@ -79,10 +80,12 @@ class Connection {
   absl::btree_map<uint64_t, Flow*> flows_;
   Outbound outbound_{hub_, id_};
   bool touched_ = false;
+  bool departing_ = false;
   bool hung_up_ = false;
   bool receiving_ = false;       // An intake is out.
   uint64_t forsaken_bytes_ = 0;  // Pulled for flows that have ended, and yet to be announced.
   Instant review_at_ = kNever;
+  Instant departed_at_;
   Instant heard_at_;
   Instant payload_at_ = Instant::min();
   Instant payload_awaited_since_ = kNever;

@@ -27,14 +27,15 @@ wire::Data& Outbound::AddData(const Range& range, Cargo cargo, std::shared_ptr<S
   wire::Data& data = *Frame().add_data();
   data.set_flow(range.number);
   data.set_length(range.bytes);
+  next_.payload_bytes += range.bytes;
   if (hold && cargo.lent) {
     data.set_wants_receipt(true);
     frame_wants_receipt_ = true;
-    if (!KVTARN_MUTANT("loan_ends_when_sent")) loans_.emplace(std::pair(range.number, range.until), hold);
+    if (!KVTARN_MUTANT("loan_ends_when_sent"))
+      loans_.emplace(std::pair(range.number, range.until), Loan{hold, sent_bytes_ + next_.payload_bytes});
   }
   if (hold) next_.holds.push_back(std::move(hold));
   cargo_.push_back(std::move(cargo));
-  next_.payload_bytes += range.bytes;
   departures_.push_back({.range = range, .ends_at = next_.payload_bytes});
   return data;
 }
@@ -60,7 +61,6 @@ void Outbound::Send() {
 
   for (Departure& departure : std::span(departures_).last(cargo_.size()))
     departure.ends_at += sent_bytes_ + header.size();
-  if (!cargo_.empty() && !std::exchange(departing_, true)) hub_.departing.push_back(connection_);
   header_bytes_ += header.size();
   next_.header_bytes = header.size();
   parcels_.push_back(std::exchange(next_, {}));
@@ -78,28 +78,28 @@ bool Outbound::Sent() {
   return parcel.payload_bytes > 0;
 }
 
-uint64_t Outbound::DepartedBytes() const {
-  return sent_bytes_ - std::min(sent_bytes_, hub_.carrier.QueuedBytes(connection_));
+bool Outbound::HasLoanWithin(uint64_t bytes) const {
+  return std::ranges::any_of(loans_, [&](const auto& loan) { return loan.second.ends_at <= bytes; });
 }
 
 bool Outbound::NoteDepartures(Instant now) {
-  const uint64_t departed = DepartedBytes();
+  const uint64_t departed =
+      std::max(departed_bytes_, sent_bytes_ - std::min(sent_bytes_, hub_.carrier.QueuedBytes(connection_)));
   const auto sent_end = departures_.end() - std::ssize(cargo_);
   auto next = departures_.begin();
   for (; next != sent_end && next->ends_at <= departed; ++next) {
     hub_.sender->Through(now, next->range.flow, next->range.until);
     if (next->last) hub_.sender->Remove(now, next->range.flow);
   }
-  departing_ = next != sent_end;
-  if (departing_ && next->ends_at - departed < next->range.bytes)
+  if (next != sent_end && next->ends_at - departed < next->range.bytes)
     hub_.sender->Through(now, next->range.flow, next->range.until - (next->ends_at - departed));
   departures_.erase(departures_.begin(), next);
-  return departing_;
+  return std::exchange(departed_bytes_, departed) < departed;
 }
 
 void Outbound::Close(Instant now) {
-  for (const auto& [range, hold] : loans_) {
-    if (!KVTARN_MUTANT("broken_loan_is_not_exposed")) hold->Expose();
+  for (const auto& [range, loan] : loans_) {
+    if (!KVTARN_MUTANT("broken_loan_is_not_exposed")) loan.hold->Expose();
   }
   for (const Departure& departure : departures_) {
     if (departure.last) hub_.sender->Remove(now, departure.range.flow);

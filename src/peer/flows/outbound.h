@@ -38,14 +38,18 @@ class Outbound {
   void Send();
   // The oldest parcel is back. Returns whether it had payload.
   bool Sent();
-  // Tells the sender what has left this machine. Returns whether it stays in Hub::departing.
+  // Tells the sender what has left this machine. That costs system calls. Returns whether more has left since
+  // the last call.
   bool NoteDepartures(Instant now);
   void Close(Instant now);
 
   bool idle() const { return !frame_ && parcels_.empty() && loans_.empty(); }
   bool frame_wants_receipt() const { return frame_wants_receipt_; }
-  // Of all that it has sent. Asking costs system calls.
-  uint64_t DepartedBytes() const;
+  // These two are as of the latest NoteDepartures.
+  bool departing() const { return !departures_.empty(); }
+  uint64_t departed_bytes() const { return departed_bytes_; }
+  // Whether a loan lies within so many of the connection's first bytes.
+  bool HasLoanWithin(uint64_t bytes) const;
   // It keeps far more than it would for any peer that reads what it is sent.
   bool overdrawn() const;
 
@@ -55,6 +59,10 @@ class Outbound {
     uint64_t payload_bytes = 0;
     std::vector<std::shared_ptr<Store::Hold>> holds;
     std::vector<FlowId> wakes;
+  };
+  struct Loan {
+    std::shared_ptr<Store::Hold> hold;
+    uint64_t ends_at = 0;  // In the connection's stream, but for its frame's header.
   };
   struct Departure {
     Range range;
@@ -75,9 +83,8 @@ class Outbound {
   size_t header_bytes_ = 0;  // Of those.
   uint64_t sent_bytes_ = 0;
   std::vector<Departure> departures_;  // Its last are those of `cargo_`.
-  bool departing_ = false;
-  absl::btree_map<std::pair<uint64_t, uint64_t>, std::shared_ptr<Store::Hold>>
-      loans_;  // By number and `until`.
+  uint64_t departed_bytes_ = 0;
+  absl::btree_multimap<std::pair<uint64_t, uint64_t>, Loan> loans_;  // By number and `until`.
 };
 
 }  // namespace kvtarn::flows

@@ -56,8 +56,8 @@ void Dialled::AbandonProbe() {
   HangUp();
 }
 
-void Dialled::Connected(Instant now, bool same_host) {
-  connected_at_ = now;
+void Dialled::Connected(bool same_host) {
+  connected_ = true;
   same_host_ = same_host;
   Touch();
   if (probe_) std::exchange(probe_, nullptr)(wire::OK, same_host);
@@ -74,7 +74,7 @@ void Dialled::Closed(Instant now, wire::TransferStatus why) {
   }
   Retire();
   if (!hung_up() && why == wire::BROKEN) {
-    for (Flow* flow : Flows()) dynamic_cast<Call&>(*flow).RetryIfUnseen(connected_at_);
+    for (Flow* flow : Flows()) dynamic_cast<Call&>(*flow).RetryIfUnseen(id());
   }
   Connection::Closed(now, why);
 }
@@ -92,10 +92,11 @@ bool Dialled::ReceiveLast(Instant now, const wire::NodeMessage& frame) {
   });
 }
 
-// A dial that hangs is given up once nobody waits for it. Until then it is for the transfers' owners to
-// judge.
+// A dial or a retired connection that hangs is given up once nobody waits for it. Until then it is for the
+// transfers' owners to judge.
 bool Dialled::Stalled(Instant now) {
-  if (connected() || peer_ == nullptr || now - dialled_at_ < hub().review_period()) return false;
+  if (peer_ == nullptr) return flow_count() == 0 && now - heard_at() >= kLongestSilence;
+  if (connected() || now - dialled_at_ < hub().review_period()) return false;
   if (peer_->connections.size() == 1) return FirstWaiting(hub(), *peer_) == nullptr;
   return now - dialled_at_ >= kLongestSilence;
 }

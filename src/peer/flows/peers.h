@@ -18,9 +18,9 @@ class Call {
   virtual Flow& flow() = 0;
   // Ends a wait that Peers::Await began: this connection has room for it.
   virtual void OnRoom(Instant now, Dialled& connection) = 0;
-  // Its connection, which was made at `connected_at`, has closed. It goes back in line if the node may have
-  // closed that as idle, before it saw the flow.
-  virtual void RetryIfUnseen(Instant connected_at) = 0;
+  // Its connection has closed. It goes back in line if the node may have closed that as idle before it saw
+  // the flow, which takes a connection that is older than the transfer.
+  virtual void RetryIfUnseen(ConnectionId closed) = 0;
 };
 
 // One node.
@@ -45,7 +45,7 @@ class Dialled final : public Connection {
   Dialled(Hub& hub, Instant now, Peers& peers, Peer* peer, Probe probe)
       : Connection(hub, now), peers_(peers), peer_(peer), probe_(std::move(probe)), dialled_at_(now) {}
 
-  bool connected() const { return connected_at_ != kNever; }
+  bool connected() const { return connected_; }
   Instant dialled_at() const { return dialled_at_; }
   Peer* peer() const { return peer_; }
   // How many bytes a new flow would share it with.
@@ -58,7 +58,7 @@ class Dialled final : public Connection {
   void Retire();
   void AbandonProbe();
 
-  void Connected(Instant now, bool same_host);
+  void Connected(bool same_host);
   void Closed(Instant now, wire::TransferStatus why) override;
   void Detach(Flow& flow) override;
   void Flush(Instant now) override;
@@ -69,13 +69,15 @@ class Dialled final : public Connection {
   bool ReceiveFirst(Instant now, const wire::NodeMessage& frame) override;
   bool ReceiveLast(Instant now, const wire::NodeMessage& frame) override;
   bool Stalled(Instant now) override;
-  bool needs_review() const override { return !idle() || (!connected() && peer_ != nullptr); }
+  bool needs_review() const override {
+    return Connection::needs_review() || (!connected() && peer_ != nullptr);
+  }
 
   Peers& peers_;
   Peer* peer_;  // Null once it is retired.
   Probe probe_;
   const Instant dialled_at_;
-  Instant connected_at_ = kNever;
+  bool connected_ = false;
   bool same_host_ = false;
   uint64_t last_number_ = 0;
   // The sizes of its open flows.

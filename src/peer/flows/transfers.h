@@ -31,6 +31,8 @@ class Transfers {
   void Cancel(TransferId id);
   TransferProgress ProgressOf(TransferId id) const;
 
+  // A connection has closed.
+  void NoteRoom() { needs_poll_ = true; }
   bool needs_poll() const { return needs_poll_; }
   void Poll(Instant now);
   // The part's result is final. The last one destroys the errand.

@@ -105,15 +105,22 @@ bool Visit::ServesRestoreFrom(Instant time, Instant now) const {
   });
 }
 
-// The visitor has stalled if it takes none of what it is sent, or if it owes a move and says nothing.
+// The visitor has stalled if it takes none of what it is sent, sits on a loan, or owes a move and says
+// nothing.
 bool Visit::Stalled(Instant now) {
-  const uint64_t departed = outbound().DepartedBytes();
-  if (std::exchange(departed_bytes_, departed) != departed || outbound().idle()) stuck_since_ = kNever;
-  if (!outbound().idle()) stuck_since_ = std::min(stuck_since_, now);
-  if (stuck_since_ <= now - kLongestSilence) return true;
+  const Mark mark{now, outbound().departed_bytes()};
+  const bool sending = !outbound().idle() || outbound().departing();
+  if (!sending || mark.departed_bytes != moved_.departed_bytes ||
+      now - reviewed_at_ > 2 * hub().review_period())
+    moved_ = mark;
+  reviewed_at_ = now;
+  if (now - moved_.at >= kLongestSilence) return true;
+  if (now - audited_.at >= kLongestSilence &&
+      outbound().HasLoanWithin(std::exchange(audited_, mark).departed_bytes))
+    return true;
 
   // Over a slow link it may have nothing to say until bytes that are still on their way have come.
-  if (heard_at() > now - kLongestSilence || stuck_since_ != kNever) return false;
+  if (heard_at() > now - kLongestSilence || sending) return false;
   return receiving() || std::ranges::any_of(Flows(), [&](const Flow* flow) {
            return flow->awaited_since() <= now - kLongestSilence;
          });

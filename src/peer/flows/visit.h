@@ -24,6 +24,11 @@ class Visit final : public Connection {
   }
 
  private:
+  struct Mark {
+    Instant at;
+    uint64_t departed_bytes = 0;
+  };
+
   bool ReceiveFirst(Instant now, const wire::NodeMessage& frame) override;
   bool ReceiveLast(Instant now, const wire::NodeMessage& frame) override;
   bool MayOpen(uint64_t number) const;
@@ -39,9 +44,9 @@ class Visit final : public Connection {
   Instant restore_began_at_ = kNever;
   Instant restore_asked_at_;
   Instant read_at_;
-  // As of the latest review, and since when that has been so although the visitor owed a move.
-  uint64_t departed_bytes_ = 0;
-  Instant stuck_since_ = kNever;
+  Instant reviewed_at_;
+  Mark moved_;    // The latest review that found progress, or nothing to send.
+  Mark audited_;  // The loans that had left by then must have ended by the next audit.
 };
 
 }  // namespace kvtarn::flows
