@@ -1,13 +1,10 @@
 // One call of the client's API, as a state machine, and what all calls share.
 #pragma once
 
-#include <atomic>
-
 #include "base/probe.h"
 #include "client/counters.h"
 #include "client/known_nodes.h"
 #include "client/pending_requests.h"
-#include "peer/link_queue.h"
 #include "peer/watched_transfer.h"
 
 namespace kvtarn::client {
@@ -17,7 +14,6 @@ struct Settings {
   Whereabouts pool;  // If it is known already.
   int replicas = 0;
   std::string local_node;
-  uint64_t unscheduled_bytes = kUnscheduledBytes;  // Only tests change it.
   Timing timing;
 };
 
@@ -25,23 +21,10 @@ struct Context {
   const Settings settings;
   Random& random;
   Mover& mover;
-  LinkQueues& links;
   Counters& counters;
   PendingRequests pending_requests;
   KnownNodes nodes;
-  std::atomic<bool> woken = false;  // Some call has been, since the actor last looked.
-};
-
-// A transfer, and what it tells of its node.
-struct Watched : WatchedTransfer {
-  Watched(Instant now, KnownNode& its_node)
-      : WatchedTransfer{.history = {.asked_at = now}}, node(&its_node) {}
-
-  void Update(Instant now, Mover& mover, const Timing& timing) {
-    if (Observe(now, mover, timing)) node->heard_at = now;
-  }
-
-  KnownNode* node;
+  bool woken = false;  // Some call has been, since the actor last looked.
 };
 
 // A call's events (answers, finished transfers) only record what happened and Wake it. Advance then decides.
@@ -74,7 +57,6 @@ class Call {
   virtual void Expire(StopReason why) = 0;
   virtual Instant Advance(Instant now) = 0;
 
-  // From any thread. Only the client's own can count on being polled for it.
   void Wake() { woken_ = context_.woken = true; }
   void End() { ended_ = true; }
   // Never before the last Poll, so the time that is left cannot overflow.
@@ -86,7 +68,7 @@ class Call {
  private:
   Instant deadline_;
   Instant wake_at_ = Instant::min();
-  std::atomic<bool> woken_ = false;
+  bool woken_ = false;
   StopReason why_expired_ = StopReason::kTimeout;
   bool given_up_ = false;
   bool expired_ = false;

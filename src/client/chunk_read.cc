@@ -215,10 +215,9 @@ void ChunkRead::Mark(const Range& range, uint32_t from_block, Block state) {
 }
 
 ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
-  // Equal ranges, and no sliver at the end. This server's own relay takes the turns on the link itself.
-  const uint64_t shares = range.relay && range.local
-                              ? 1
-                              : std::max<uint64_t>(1, (BytesOf(range) + target_bytes / 2) / target_bytes);
+  // Equal ranges, and no sliver at the end. A relay fetches a whole piece, however little is asked of it.
+  const uint64_t shares =
+      range.relay ? 1 : std::max<uint64_t>(1, (BytesOf(range) + target_bytes / 2) / target_bytes);
   range.blocks = static_cast<uint32_t>((range.blocks + shares - 1) / shares);
   KVTARN_INVARIANT(AllAre(std::span(pieces_[range.piece].blocks).subspan(range.first_block, range.blocks),
                           Block::kWanted));

@@ -32,12 +32,10 @@ ReadResult Overloaded(size_t keys) { return Summarise(std::vector(keys, StopReas
 
 }  // namespace
 
-ClientActor::ClientActor(const Settings& settings, Random& random, Mover& mover, LinkQueues& links,
-                         Counters& counters)
+ClientActor::ClientActor(const Settings& settings, Random& random, Mover& mover, Counters& counters)
     : context_{settings,
                random,
                mover,
-               links,
                counters,
                PendingRequests(settings.seeds, settings.timing, random, outbox()),
                KnownNodes(settings.timing)} {
@@ -167,7 +165,7 @@ Instant ClientActor::Poll(Instant now) {
   if (calls_.empty()) context_.nodes.Trim();
   wake = std::min(wake, prober_.Poll(now));
   wake = std::min(wake, context_.pending_requests.Poll(now));
-  // A restore that leaves the link's queue wakes the next, whose turn in the loop above may have passed.
+  // A request that has just been given up wakes its call, whose turn in the loop above has passed.
   return context_.woken ? now : wake;
 }
 

@@ -18,7 +18,7 @@ struct CallStart {
 // directly.
 class ClientActor final : public Actor {
  public:
-  ClientActor(const Settings& settings, Random& random, Mover& mover, LinkQueues& links, Counters& counters);
+  ClientActor(const Settings& settings, Random& random, Mover& mover, Counters& counters);
 
   void Lookup(CallStart start, const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done);
   void Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done);

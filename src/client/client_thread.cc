@@ -20,7 +20,7 @@ ClientThread::ClientThread(const Settings& settings, const net::Identity& identi
       loop_(identity),
       workers_(std::make_unique<net::Workers>(options.threads, net::Workers::Bursts::kLong)),
       mover_(loop_, *workers_, link_, identity, options.max_connections),
-      logic_(settings, random_, mover_, link_.queues(), counters_),
+      logic_(settings, random_, mover_, counters_),
       thread_([this] {
         const net::OwnThread own;
         pthread_setname_np(pthread_self(), "kvtarn-client");

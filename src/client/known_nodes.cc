@@ -12,8 +12,7 @@ constexpr size_t kMostFailed = 32;
 
 KnownNode& KnownNodes::operator[](const Address& address) {
   const auto [it, added] = nodes_.try_emplace(address);
-  // Of other addresses, the first transfer tells.
-  if (added) it->second = {.address = address, .same_host = address.starts_with("127.")};
+  if (added) it->second = {.address = address};
   return it->second;
 }
 

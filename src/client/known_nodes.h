@@ -12,7 +12,6 @@ namespace kvtarn::client {
 
 struct KnownNode {
   Address address;
-  bool same_host = false;  // As the client, so its bytes cross no link.
   // When bytes or a reminder last came from it.
   Instant heard_at = Instant::min();
   // When a range from it was last overdue, unless one has come in time since. Readers prefer other sources.

@@ -20,9 +20,12 @@ Instant Prober::Poll(Instant now) {
   for (auto& [address, probe] : probes_) {
     if (now >= probe.give_up_at) {
       // One that has had no connection of this process's yet says nothing of its node.
-      const bool queued = mover_.Queued(probe.transfer);
-      probe.give_up_at = queued ? now + timing_.node_absent : kNever;
-      if (!queued) mover_.Cancel(probe.transfer);
+      const Instant dialled_at = std::min(mover_.ProgressOf(probe.transfer).awaited_since, now);
+      probe.give_up_at = dialled_at + timing_.node_absent;
+    }
+    if (now >= probe.give_up_at) {
+      probe.give_up_at = kNever;
+      mover_.Cancel(probe.transfer);
     }
     wake = std::min(wake, probe.give_up_at);
   }

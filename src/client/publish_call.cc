@@ -1,21 +1,19 @@
 #include "client/publish_call.h"
 
+#include <numeric>
+
 namespace kvtarn::client {
 namespace {
 
-// Most of these wait, for a turn on this server's link or on the node's. There are enough that a node which
-// is busy does not hold up the copies for the others.
-constexpr size_t kStreams = 12;
-constexpr size_t kStreamsAtANode = 3;
-// But the others go only this many Puts further, since sealed copies hold space and are of no use by
-// themselves.
-constexpr size_t kLookahead = 16;
 // Each claim is renewed four times a term. With too many at once, that takes longer than a term, and all
 // lapse.
 constexpr size_t kMostOpenPuts = 1'024;
-// Small objects for one node share a transfer, up to these bounds.
-constexpr uint64_t kStreamBytes = 1 << 20;
-constexpr size_t kMaxCopiesPerStream = 128;
+// It keeps on offer what it writes in this time, which covers a write's two round trips and the nodes' lines.
+// With much more, replicas would hold space long before the rest of their object had any.
+constexpr Duration kOfferedAhead = 16ms;
+// Small replicas for one node share a transfer, up to these bounds.
+constexpr uint64_t kMostSharedBytes = 1 << 20;
+constexpr size_t kMostSharedParts = 128;
 
 }  // namespace
 
@@ -23,127 +21,174 @@ PublishCall::PublishCall(Context& context, PromptMemory& prompts, Instant now, I
                          PublishRequest request, std::function<void(std::vector<PutResult>)> done)
     : Call(context, deadline),
       done_(std::move(done)),
+      job_{.id = context.random.Next(),
+           .kind = wire::Job::PUT,
+           .began_at = now,
+           .deadline = deadline,
+           .optional = true},
       search_(context.pending_requests, prompts, request.position,
               request.keys.empty() ? Key{} : request.keys.back().key, now,
               now + std::min(timing().resend, (deadline - now) / 10), [this] { Wake(); }),
-      started_at_(now),
-      begin_by_(now + (deadline - now) / 4 * 3) {
+      shed_from_(request.keys.size()) {
   for (size_t i = 0; i < request.keys.size(); ++i) {
     const auto depth = static_cast<uint32_t>(request.position.depth + i);
+    accounts_.push_back({SizeOf(request.buffers[i])});
+    unoffered_bytes_ += accounts_.back().unoffered_bytes;
     puts_.emplace_back(context, request.keys[i], depth, search_.group(), std::move(request.buffers[i]),
-                       [this] { Wake(); });
+                       [this, i] {
+                         agenda_.Add(i);
+                         Wake();
+                       });
   }
 }
 
 void PublishCall::Expire(StopReason /*why*/) {
-  for (Put& put : puts_) put.GiveUp();
+  for (size_t put = settled_; put < puts_.size(); ++put) {
+    puts_[put].GiveUp();
+    Review(put);
+  }
 }
 
 Instant PublishCall::Advance(Instant now) {
-  // The chunks behind a hole are of no use to anybody.
-  bool shed = false;
-  for (size_t i = ended_puts_; i < puts_.size(); ++i) {
-    shed |= puts_[i].shed();
-    if (shed) puts_[i].GiveUpIfUnsent();
-  }
-  while (streams_.size() < kStreams && StartStream(now)) {
-  }
-  bool advancing = false;
-  for (Stream& stream : streams_) {
-    Watch(now, stream);
-    advancing |= !stream.transfer.cancelled;
-  }
-  Instant wake = streams_.empty() ? kNever : now + timing().resend / 2;
-  wake = std::min(wake, search_.Poll(now));
-  for (size_t i = ended_puts_, open = 0; i < puts_.size() && open < kMostOpenPuts; ++i) {
-    wake = std::min(wake, puts_[i].Poll(now, advancing, deadline() - timing().claim_term));
-    open += !puts_[i].result();
-    if (i > ended_puts_ || !puts_[i].result()) continue;
-    ++ended_puts_;
-    // The rest would each wait as long to learn that the pool is out of reach.
-    unanswered_in_a_row_ = puts_[i].unanswered() ? unanswered_in_a_row_ + 1 : 0;
-    if (unanswered_in_a_row_ == kMostOpenPuts) Expire(StopReason::kUnavailable);
-  }
+  const Instant search_at = search_.Poll(now);
+  if (now >= watch_at_) Watch(now);
 
-  if (ended_puts_ == puts_.size() && streams_.empty()) {
+  std::vector<size_t> changed;
+  while (const std::optional<size_t> put = agenda_.Take(now)) Review(changed.emplace_back(*put));
+  Settle();
+  while (search_.group() && opened_ < std::min(puts_.size(), ended_count_ + kMostOpenPuts))
+    changed.push_back(opened_++);
+  MakeOffers(now);
+  if (std::exchange(advancing_, live_offers_ > 0) != (live_offers_ > 0)) {
+    changed.resize(opened_ - std::min(settled_, opened_));
+    std::iota(changed.begin(), changed.end(), settled_);
+  }
+  for (const size_t put : changed)
+    agenda_.Add(put, puts_[put].Poll(now, advancing_, deadline() - timing().claim_term));
+
+  if (settled_ == puts_.size() && offers_.empty()) {
     std::vector<PutResult> results;
+    results.reserve(puts_.size());
     for (const Put& put : puts_) results.push_back(*put.result());
     End();
     done_(std::move(results));
   }
-  return wake;
+  return std::min({search_at, agenda_.next_at(), offers_.empty() ? kNever : watch_at_});
 }
 
-void PublishCall::Watch(Instant now, Stream& stream) {
-  Watched& transfer = stream.transfer;
-  transfer.Update(now, context_.mover, timing());
-  if (transfer.cancelled) return;
-  // Nodes are often cut off together, and the call must have time to find out about them all. So after the
-  // first, they get less patience. One that is used although it has failed is a last resort, and keeps it.
-  const bool wary = met_stall_ && !transfer.node->unreachable;
-  const bool stalled =
-      Judge(now, transfer.history, {.patience = wary ? kWary : 1}, timing()) == Lateness::kDead;
-  if (stalled) {
+void PublishCall::Review(size_t put) {
+  // The chunks behind a hole are of no use to anybody.
+  if (put > shed_from_) puts_[put].GiveUpIfUnsent();
+  while (puts_[put].shed() && shed_from_ > put) agenda_.Add(--shed_from_);
+
+  Account& account = accounts_[put];
+  const auto wanted = [&](const Part& part) { return puts_[part.put].Wants(part.copy); };
+  for (Offer* offer : account.offers) {
+    if (std::ranges::none_of(offer->parts, wanted)) Cancel(*offer);
+  }
+  if (!puts_[put].UnsentCopies().empty()) offering_.insert(put);
+  if (!puts_[put].result() || std::exchange(account.ended, true)) return;
+  ++ended_count_;
+  unoffered_bytes_ -= std::exchange(account.unoffered_bytes, 0);
+}
+
+void PublishCall::Settle() {
+  for (; settled_ < puts_.size() && accounts_[settled_].ended; ++settled_) {
+    // The rest would each wait as long to learn that the pool is out of reach.
+    unanswered_in_a_row_ = puts_[settled_].unanswered() ? unanswered_in_a_row_ + 1 : 0;
+    if (unanswered_in_a_row_ == kMostOpenPuts) Expire(StopReason::kUnavailable);
+  }
+}
+
+void PublishCall::Cancel(Offer& offer) {
+  live_offers_ -= !offer.transfer.cancelled;
+  offer.transfer.Cancel(context_.mover);
+}
+
+void PublishCall::Watch(Instant now) {
+  watch_at_ = now + timing().resend / 2;
+  for (Offer& offer : offers_) {
+    if (offer.transfer.cancelled) continue;
+    KnownNode& node = *offer.node;
+    offer.transfer.Observe(now, context_.mover, timing());
+    node.heard_at = std::max(node.heard_at, offer.transfer.history.progress.heard_at);
+    // Nodes are often cut off together, and the call must have time to find out about them all. So after the
+    // first, they get less patience. One that is used although it has failed is a last resort, and keeps it.
+    const double patience = met_stall_ && !node.unreachable ? kWary : 1;
+    if (Judge(now, offer.transfer.history, {.patience = patience}, timing()) != Lateness::kDead) continue;
     met_stall_ = true;
-    context_.nodes.NoteFailure(now, *transfer.node);
-    for (size_t i = ended_puts_; i < puts_.size(); ++i) puts_[i].Avoid(now, transfer.node->address);
-    Wake();
-  }
-  const auto wanted = [](const auto& entry) { return entry.first->Wants(entry.second); };
-  if (stalled || std::ranges::none_of(stream.copies, wanted)) transfer.Cancel(context_.mover);
-}
-
-// Takes the earliest copy whose node has room for another stream. If that is too small to take turns, it also
-// takes as many later small ones for the same node as make a full load.
-bool PublishCall::StartStream(Instant now) {
-  const auto has_room = [&](const Address& node) {
-    const auto there = [&](const Stream& stream) { return stream.transfer.node->address == node; };
-    return std::cmp_less(std::ranges::count_if(streams_, there), kStreamsAtANode);
-  };
-  Transfer transfer{.began_at = started_at_, .begin_by = begin_by_};
-  std::vector<std::pair<Put*, Put::Copy>> copies;
-  uint64_t bytes = 0;
-  size_t passed = 0;
-  for (size_t i = ended_puts_; i < puts_.size() && passed < kLookahead; ++i) {
-    Put& put = puts_[i];
-    const bool small = put.copy_bytes() < kUnscheduledBytes;
-    if (!copies.empty() && !small) continue;
-    const auto unsent = put.UnsentCopies();
-    for (const auto& [node, copy] : unsent) {
-      if (copies.empty() ? !has_room(node) : node != transfer.node) continue;
-      transfer.node = node;
-      transfer.writes.push_back(put.Take(copy));
-      copies.emplace_back(&put, copy);
-      bytes += small ? put.copy_bytes() : kStreamBytes;
-      break;
+    context_.nodes.NoteFailure(now, node);
+    for (size_t put = settled_; put < opened_; ++put) {
+      puts_[put].Avoid(now, node.address);
+      agenda_.Add(put);
     }
-    if (bytes >= kStreamBytes || copies.size() == kMaxCopiesPerStream) break;
-    passed += copies.empty() && !unsent.empty();
+    for (Offer& other : offers_) {
+      if (other.node == &node) Cancel(other);
+    }
   }
-  if (copies.empty()) return false;
-
-  const auto stream =
-      streams_.insert(streams_.end(), Stream{{now, context_.nodes[transfer.node]}, std::move(copies)});
-  for (const WritePart& part : transfer.writes) stream->transfer.history.bytes += SizeOf(part.from);
-  stream->transfer.id = context_.mover.Start(
-      std::move(transfer), [this, stream](Instant then, const std::vector<PartResult>& results) {
-        Finish(then, stream, results);
-      });
-  return true;
 }
 
-void PublishCall::Finish(Instant now, std::list<Stream>::iterator stream,
-                         const std::vector<PartResult>& results) {
+void PublishCall::MakeOffers(Instant now) {
+  const double pace = static_cast<double>(written_bytes_) / ToSeconds(now - job_.began_at + 1us);
+  const auto enough_bytes = static_cast<uint64_t>(pace * ToSeconds(kOfferedAhead));
+  if (!backlog_.IsLow(enough_bytes)) return;
+  Draft draft;
+  for (auto it = offering_.begin(); it != offering_.end() && backlog_.HasRoom(enough_bytes);
+       it = offering_.erase(it))
+    TakeCopies(*it, draft);
+
+  if (offers_.empty()) watch_at_ = now + timing().resend / 2;
+  while (!draft.offers.empty()) {
+    const auto offer = draft.offers.begin();
+    offers_.splice(offers_.end(), draft.offers, offer);
+    ++live_offers_;
+    Transfer transfer{.node = offer->node->address, .writes = std::move(offer->unstarted), .job = job_};
+    transfer.job.lacking_bytes = backlog_.bytes() + unoffered_bytes_;
+    offer->transfer.id = context_.mover.Start(
+        std::move(transfer), [this, offer](Instant then, const std::vector<PartResult>& results) {
+          Finish(then, offer, results);
+        });
+  }
+}
+
+// An object's pieces end only together (StripeSums). So all are taken at once, and none shares a transfer
+// with another Put's, which would keep it from being cancelled.
+void PublishCall::TakeCopies(size_t put, Draft& draft) {
+  for (const auto& [address, copy] : puts_[put].UnsentCopies()) {
+    KnownNode* node = &context_.nodes[address];
+    WritePart part = puts_[put].Take(copy);
+    const uint64_t bytes = SizeOf(part.from);
+    Offer* alone = nullptr;
+    Offer*& offer = part.stripe ? alone : draft.shared[node];
+    if (offer == nullptr || offer->transfer.history.bytes + bytes > kMostSharedBytes ||
+        offer->parts.size() == kMostSharedParts)
+      offer = &draft.offers.emplace_back(Offer{node});
+    offer->parts.push_back({put, copy, bytes});
+    offer->unstarted.push_back(std::move(part));
+    offer->transfer.history.bytes += bytes;
+    backlog_.Add(bytes);
+    accounts_[put].offers.push_back(offer);
+    unoffered_bytes_ -= std::exchange(accounts_[put].unoffered_bytes, 0);
+  }
+}
+
+void PublishCall::Finish(Instant now, Offers::iterator offer, const std::vector<PartResult>& results) {
+  const bool has_time = now - job_.began_at < deadline() - now;
   for (size_t i = 0; i < results.size(); ++i) {
-    const auto& [put, copy] = stream->copies[i];
-    put->Finish(now, copy, results[i], /*may_retry=*/now - started_at_ < deadline() - now);
+    const Part& part = offer->parts[i];
+    puts_[part.put].Finish(now, part.copy, results[i], /*may_retry=*/has_time && !results[i].by_own_link);
     context_.counters.bytes_written += results[i].bytes;
+    written_bytes_ += results[i].bytes;
+    backlog_.Remove(part.bytes);
+    std::erase(accounts_[part.put].offers, &*offer);
+    agenda_.Add(part.put);
   }
-  if (results.back().status == wire::BROKEN && !stream->transfer.cancelled) {
+  if (!offer->transfer.cancelled && std::ranges::count(results, wire::BROKEN, &PartResult::status) > 0) {
     ++context_.counters.broken_transfers;
-    context_.nodes.NoteFailure(now, *stream->transfer.node);
+    context_.nodes.NoteFailure(now, *offer->node);
   }
-  streams_.erase(stream);
+  live_offers_ -= !offer->transfer.cancelled;
+  offers_.erase(offer);
   Wake();
 }
 

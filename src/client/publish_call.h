@@ -1,9 +1,14 @@
-// Publish: a batch of Puts that share a few streams. A Put that has its ticket never waits for another's.
+// Publish: a batch of Puts, whose replicas are offered to their nodes in order and well ahead. A Put that has
+// its ticket never waits for another's.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <list>
 
+#include "client/agenda.h"
+#include "client/backlog.h"
 #include "client/prompt_group.h"
 #include "client/put.h"
 
@@ -21,27 +26,67 @@ class PublishCall final : public Call {
               std::function<void(std::vector<PutResult>)> done);
 
  private:
-  struct Stream {
-    Watched transfer;
-    std::vector<std::pair<Put*, Put::Copy>> copies;
+  struct Part {
+    size_t put;
+    Put::Copy copy;
+    uint64_t bytes;
+  };
+
+  // One transfer: a replica, or several small ones for one node.
+  struct Offer {
+    KnownNode* node;
+    WatchedTransfer transfer = {};
+    std::vector<Part> parts = {};
+    std::vector<WritePart> unstarted = {};
+  };
+  using Offers = std::list<Offer>;
+
+  // The offers that are being put together.
+  struct Draft {
+    Offers offers;
+    absl::flat_hash_map<const KnownNode*, Offer*> shared;  // The latest that small replicas may join.
+  };
+
+  // What the call keeps for each Put.
+  struct Account {
+    uint64_t unoffered_bytes;  // Its size, until it is first offered or ends.
+    std::vector<Offer*> offers = {};
+    bool ended = false;
   };
 
   void Expire(StopReason why) override;
   Instant Advance(Instant now) override;
 
-  void Watch(Instant now, Stream& stream);
-  bool StartStream(Instant now);
-  void Finish(Instant now, std::list<Stream>::iterator stream, const std::vector<PartResult>& results);
+  void Watch(Instant now);
+  void Review(size_t put);
+  void Settle();
+  void Cancel(Offer& offer);
+  void MakeOffers(Instant now);
+  void TakeCopies(size_t put, Draft& draft);
+  void Finish(Instant now, Offers::iterator offer, const std::vector<PartResult>& results);
 
   std::function<void(std::vector<PutResult>)> done_;
+  const Job job_;
   GroupSearch search_;
   std::deque<Put> puts_;
-  size_t ended_puts_ = 0;           // The Puts before this one have their result.
-  size_t unanswered_in_a_row_ = 0;  // The last of those.
-  std::list<Stream> streams_;
+  std::vector<Account> accounts_;
+  Agenda agenda_;  // Whoever changes a Put adds it here.
+
+  size_t opened_ = 0;               // The Puts before this one may claim their keys.
+  size_t settled_ = 0;              // The Puts before this one have their result.
+  size_t ended_count_ = 0;          // So many have, in all.
+  size_t unanswered_in_a_row_ = 0;  // Of the last that were settled.
+  size_t shed_from_;                // The pool had no time for this one.
+
+  absl::btree_set<size_t> offering_;  // The Puts that may have copies to send.
+  Offers offers_;
+  size_t live_offers_ = 0;  // Those that have not been cancelled.
+  bool advancing_ = false;  // There were some, when the Puts were last told.
+  Backlog backlog_;
+  uint64_t unoffered_bytes_ = 0;
+  uint64_t written_bytes_ = 0;
+  Instant watch_at_ = kNever;
   bool met_stall_ = false;
-  const Instant started_at_;  // Its place in every queue, here and at the nodes.
-  const Instant begin_by_;    // A copy that has not had its turn by then is not sent.
 };
 
 }  // namespace kvtarn::client

@@ -1,10 +1,8 @@
-// Restore: look up a prompt's chunks, keep them leased, and ask for the cached prefix a range at a time, as
-// the server's link has turns for it (peer/link_queue.h).
+// Restore: look up a prompt's chunks, keep them leased, have the cached prefix read (range_reads.h), and
+// report the chunks as they become ready, in order.
 #pragma once
 
-#include <list>
-
-#include "client/chunk_read.h"
+#include "client/range_reads.h"
 
 namespace kvtarn::client {
 
@@ -23,79 +21,33 @@ class RestoreCall final : public Call {
               std::function<void(ReadResult)> done);
 
  private:
-  struct Chunk {
-    ChunkRead read;
-    Tag lookup{};
-  };
-  using ChunkRange = std::pair<size_t, ChunkRead::Range>;
-
-  // One transfer: a range, or several small ones that one node holds.
-  struct Request {
-    Watched transfer;
-    LinkQueue& queue;
-    std::optional<LinkQueue::Turn> turn = {};
-    std::vector<ChunkRange> ranges = {};
-    uint64_t bytes = 0;
-    bool from_ssd = false;
-    bool relayed = false;
-    bool relay_stalled = false;
-    bool late = false;
-  };
-
-  // Its place in one of the two queues: for bytes that cross the link, or for those from this host.
-  struct Line {
-    LinkQueue::Place place;
-    bool waiting = false;  // It has a range to ask for, and no turn.
-    uint64_t arrived_bytes = 0;
-  };
-
-  // What is left to ask for.
-  struct Remainder {
-    size_t end = 0;  // Of the chunks that may be read now.
-    uint64_t bytes = 0;
-  };
-
   void Expire(StopReason why) override;
   Instant Advance(Instant now) override;
 
+  void Review(Instant now, size_t chunk);
+  void FailFrom(size_t first, StopReason why);
   void Settle();
-  Instant KeepLeased(Instant now);
-  void LookUp(Instant now, Chunk& chunk, Duration term);
-
-  Instant AskForRanges(Instant now);
-  Remainder Measure() const;
-  std::optional<ChunkRange> Choose(Instant now, size_t end);
-  // Holds for its wait here and at the nodes together.
-  Instant BeginBy() const;
-  size_t RequestsAt(const KnownNode& node) const;
-  Line& LineFor(const KnownNode& node) { return lines_[node.same_host]; }
-  uint64_t Ask(Instant now, ChunkRange first, const Remainder& remainder,
-               std::optional<LinkQueue::Turn> turn);
-  void Watch(Instant now, Request& request);
-  void Finish(Instant now, std::list<Request>::iterator request, const std::vector<PartResult>& results);
+  void RenewLeases(Instant now);
+  Duration LeaseTerm(Instant now) const;
+  void LookUp(Instant now, size_t chunk, Duration term);
   void Report(Instant now);
 
   const Instant started_at_;
   const uint64_t buffer_bytes_;
   const bool past_gaps_;
-  const bool optional_;
   std::function<void(ReadResult)> done_;
   std::function<void(size_t count)> on_ready_;
-  std::vector<Chunk> chunks_;
-  size_t ready_ = 0;    // The chunks before this one are verified.
-  size_t settled_ = 0;  // The chunks before this one have their outcome.
-  Instant renew_at_ = Instant::min();
 
-  Instant due_;  // Its place in every queue, here and at the nodes.
-  std::array<Line, 2> lines_;
-  std::list<Request> requests_;
-  size_t sized_chunks_ = 0;  // On how many `due_` is based.
-  uint64_t asked_bytes_ = 0;
-  uint64_t finished_bytes_ = 0;  // Of those, in transfers that have ended, well or not.
-  uint64_t arrived_bytes_ = 0;
-  uint64_t lacking_bytes_ = 0;
-  size_t relays_given_up_ = 0;
-  bool out_of_time_ = false;  // The next chunk could not arrive before the deadline.
+  std::vector<ChunkRead> chunks_;
+  std::vector<Tag> lookups_;  // For each chunk, the one that is unanswered.
+  Agenda agenda_;             // Whoever changes a chunk adds it here.
+  RangeReads reads_;
+
+  size_t ready_ = 0;     // The chunks before this one are verified.
+  size_t settled_ = 0;   // The chunks before this one have their outcome.
+  size_t readable_ = 0;  // The chunks before this one cannot turn out to lie behind a miss.
+  size_t failed_from_;   // The chunks from this one on have their outcome too.
+  Instant renew_at_ = Instant::min();
 };
 
 }  // namespace kvtarn::client

@@ -1,32 +1,54 @@
 #include "peer/lateness.h"
 
 namespace kvtarn {
+namespace {
+
+// A sound node that shares its cores is often a few horizons late.
+constexpr int kLeewayHorizons = 6;
+
+Lateness JudgePace(Instant now, const TransferHistory& history, const Expectation& expected,
+                   const Timing& timing) {
+  const uint64_t moved = history.progress.moved_bytes;
+  if (history.flowing_since >= now || moved <= history.earlier_bytes) return Lateness::kOnTime;
+  const Duration flowing = now - history.flowing_since;
+  const double pace = static_cast<double>(moved - history.earlier_bytes) / ToSeconds(flowing);
+  const auto rest = static_cast<double>(history.bytes - moved);
+  if (flowing > timing.claim_term / 2 && rest / pace > ToSeconds(expected.deadline - now) / 2)
+    return Lateness::kHopeless;
+
+  // A sound node would bring these within a horizon. To move the transfer costs its last block and a place in
+  // another line, so the gain must be twice the leeway.
+  const double half_window =
+      static_cast<double>(expected.link.bytes_per_s) * ToSeconds(expected.link.horizon) / 2;
+  const double owed =
+      std::min(rest, std::max(half_window, static_cast<double>(history.progress.awaited_bytes)));
+  const Duration leeway = Leeway(expected.link, timing);
+  return flowing > leeway && owed / pace > ToSeconds(2 * leeway) ? Lateness::kTrickling : Lateness::kOnTime;
+}
+
+}  // namespace
+
+Duration Leeway(const InboundLink& link, const Timing& timing) {
+  // Until its link has been measured, an asker cannot tell a pause from a link that is slow.
+  return std::max(kLeewayHorizons * link.horizon, link.bytes_per_s > 0 ? 0s : timing.claim_term / 4);
+}
 
 Lateness Judge(Instant now, const TransferHistory& history, const Expectation& expected,
                const Timing& timing) {
-  const Duration quiet = now - history.heard_at;
+  const TransferProgress& progress = history.progress;
+  if (progress.awaited_since == kNever) return Lateness::kOnTime;
+  const Duration quiet = history.QuietFor(now);
   if (quiet > timing.node_absent * expected.patience) return Lateness::kDead;
 
-  // Until its link has been measured, an asker cannot tell a pause from a link that is slow.
-  const Duration lapse =
-      expected.bytes_per_s > 0 ? expected.lapse : std::max(expected.lapse, timing.claim_term / 2);
-  if (history.waiting) {
-    const Duration reminder = timing.ReminderAfter(history.heard_at - history.asked_at);
-    if (quiet - 2 * reminder > lapse / 2) return Lateness::kSilent;
-    const bool slow_link =
-        history.node_bytes_per_s > 0 && history.node_bytes_per_s < expected.bytes_per_s / kSlowLinkDivisor;
-    return slow_link && now - history.asked_at > lapse / 2 ? Lateness::kSlowLink : Lateness::kWaiting;
-  }
-  if (quiet > lapse / 2) return Lateness::kSilent;
-  if (history.flowing_since >= now || history.moved_bytes <= history.earlier_bytes) return Lateness::kOnTime;
+  const Duration leeway = Leeway(expected.link, timing);
+  const Duration awaited = now - progress.awaited_since;
+  const Duration next_reminder = progress.waiting ? timing.ReminderAfter(awaited - quiet) : 0s;
+  if (quiet > 2 * next_reminder + leeway) return Lateness::kSilent;
 
-  const Duration flowing = now - history.flowing_since;
-  const double seconds_left = ToSeconds(flowing) * static_cast<double>(history.bytes - history.moved_bytes) /
-                              static_cast<double>(history.moved_bytes - history.earlier_bytes);
-  if (flowing > timing.claim_term / 2 && seconds_left > ToSeconds(expected.deadline - now) / 2)
-    return Lateness::kHopeless;
-  // To move it costs its last block and a place in another line, so the gain must be as long again.
-  return flowing > lapse / 2 && seconds_left > ToSeconds(lapse) ? Lateness::kTrickling : Lateness::kOnTime;
+  const bool slow_link = awaited > leeway && progress.node_bytes_per_s > 0 &&
+                         progress.node_bytes_per_s < expected.link.bytes_per_s / kSlowLinkDivisor;
+  return std::max(JudgePace(now, history, expected, timing),
+                  slow_link ? Lateness::kSlowLink : Lateness::kOnTime);
 }
 
 }  // namespace kvtarn

@@ -1,34 +1,32 @@
 // Whether a transfer is late, and in what way. This is the only place that decides so: readers, writers and
 // relays differ only in what they do about it (docs/transfers.md).
 //
-// Waiting is not lateness. A node says when it keeps a request waiting, and repeats that, so a line can be
-// told from a pause however long it is. Every limit is a multiple of the asker's own link's times or of the
-// pool's heartbeat, and so means the same on any link and in a pool of any size.
+// Waiting is not lateness. Time counts only while the next move is the node's. A node says when it keeps a
+// request waiting, and repeats that, so a line can be told from a pause however long it is. Every limit is a
+// multiple of the asker's own link's horizon or of the pool's heartbeat, and so means the same on any link
+// and in a pool of any size.
 #pragma once
 
-#include <cstdint>
-
 #include "base/timing.h"
+#include "peer/mover.h"
 
 namespace kvtarn {
 
 // What an asker has seen of one transfer.
 struct TransferHistory {
   uint64_t bytes = 0;  // In all.
-  uint64_t moved_bytes = 0;
-  Instant asked_at;
-  Instant heard_at = asked_at;  // When bytes or a reminder last came.
-  // The last thing that came was a reminder, in which the node may have said how fast its link is.
-  bool waiting = false;
-  uint64_t node_bytes_per_s = 0;
-  // When bytes began to come, after the last reminder if there was one; and how many had come before.
+  TransferProgress progress = {};
+  // Since when the asker has listened for the node in vain. kNever while the node owes it nothing.
+  Instant quiet_since = kNever;
+  // Since when bytes have been coming, with no reminder and no break in asking; and how many had come before.
   Instant flowing_since = kNever;
   uint64_t earlier_bytes = 0;
+
+  Duration QuietFor(Instant now) const { return now - std::min(quiet_since, now); }
 };
 
 struct Expectation {
-  Duration lapse = Duration::max();  // How long a step may take on the asker's link, when that is full.
-  uint64_t bytes_per_s = 0;          // Of the asker's link. Zero if unknown.
+  InboundLink link = {};  // The asker's.
   Instant deadline = kNever;
   double patience = 1;  // For silence, before the node is taken for dead: times Timing::node_absent.
 };
@@ -41,14 +39,17 @@ inline double PatienceAfter(size_t given_up) { return 1 << std::min<size_t>(give
 
 // From the best to the worst.
 enum class Lateness {
-  kOnTime,
-  kWaiting,    // In the line of a node whose link is about as fast as the asker's, or for a relay's source.
-  kSlowLink,   // In the line of a node that says that its link is far slower.
+  kOnTime,     // Or in a line: the asker's own, a relay's source's, or that of a node about as fast as the
+               // asker.
+  kSlowLink,   // Kept waiting by a node that says that its link is far slower.
   kTrickling,  // Bytes come, but far more slowly than a share of a full link would bring them.
   kHopeless,   // So slowly that the rest would take over half of the time that is left.
   kSilent,     // Nothing has come for a while. Another source would be quicker.
   kDead,       // Nothing has come for so long that nothing is expected.
 };
+
+// No transfer is late until its node has owed it bytes for this long.
+Duration Leeway(const InboundLink& link, const Timing& timing);
 
 Lateness Judge(Instant now, const TransferHistory& history, const Expectation& expected,
                const Timing& timing);

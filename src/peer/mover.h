@@ -134,7 +134,7 @@ class Mover {
   // Makes `done` come promptly, whatever the node does. Ignores a transfer that has ended.
   virtual void Cancel(TransferId transfer) = 0;
   // Payload bytes sent or received so far.
-  virtual uint64_t BytesMoved(TransferId transfer) const = 0;
+  virtual uint64_t BytesMoved(TransferId /*transfer*/) const { return 0; }
   // It is waiting for one of this process's connections, or for a turn on this server's link.
   virtual bool Queued(TransferId /*transfer*/) { return false; }
   virtual Reminders RemindersOf(TransferId /*transfer*/) const { return {}; }

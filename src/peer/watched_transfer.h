@@ -4,34 +4,32 @@
 #include <utility>
 
 #include "peer/lateness.h"
-#include "peer/mover.h"
 
 namespace kvtarn {
 
 struct WatchedTransfer {
-  // Returns whether its node has been heard from since the last call.
-  bool Observe(Instant now, Mover& mover, const Timing& timing) {
+  // Returns whether its node has been silent since the last call, although the next move was its own.
+  bool Observe(Instant now, const Mover& mover, const Timing& timing) {
+    const TransferProgress before = std::exchange(history.progress, mover.ProgressOf(id));
+    const TransferProgress& progress = history.progress;
+    const Instant last_observed_at = std::exchange(observed_at, now);
+
     // Silence counts only while this process is listening. If it was paused or starved, the news is still
     // unread.
-    const Duration gap = now - std::max(std::exchange(observed_at, now), history.asked_at);
-    if (gap > timing.node_heartbeat) history.heard_at += gap - timing.node_heartbeat;
-    if (mover.Queued(id)) history.asked_at = history.heard_at = now;
-    const uint64_t moved = mover.BytesMoved(id);
-    const Reminders reminders = mover.RemindersOf(id);
-    const bool advanced = moved > history.moved_bytes;
-    const bool reminded = std::exchange(reminders_seen, reminders.count) != reminders.count;
-    if (reminded) {
-      history.flowing_since = kNever;
-      history.node_bytes_per_s = reminders.link_bytes_per_s;
-    }
-    if (advanced && history.flowing_since == kNever) {
+    const Instant news_at = std::max(progress.awaited_since, progress.heard_at);
+    const bool no_news = news_at != kNever && news_at == std::max(before.awaited_since, before.heard_at);
+    if (!no_news) history.quiet_since = news_at;
+    const Duration deaf = history.QuietFor(now) == 0s
+                              ? 0s
+                              : now - std::max(last_observed_at, history.quiet_since) - timing.node_heartbeat;
+    if (deaf > 0s) history.quiet_since += deaf;
+
+    if (progress.waiting || progress.awaited_since != before.awaited_since) history.flowing_since = kNever;
+    if (!progress.waiting && progress.moved_bytes > before.moved_bytes && history.flowing_since == kNever) {
       history.flowing_since = now;
-      history.earlier_bytes = history.moved_bytes;
+      history.earlier_bytes = before.moved_bytes;
     }
-    history.moved_bytes = moved;
-    history.waiting = reminders.waiting;
-    if (advanced || reminded) history.heard_at = now;
-    return advanced || reminded;
+    return no_news;
   }
 
   void Cancel(Mover& mover) {
@@ -39,9 +37,8 @@ struct WatchedTransfer {
   }
 
   TransferId id{};
-  TransferHistory history;
+  TransferHistory history = {};
   Instant observed_at = {};
-  uint32_t reminders_seen = 0;
   bool cancelled = false;
 };
 

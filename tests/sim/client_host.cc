@@ -16,14 +16,11 @@ std::vector<HashedKey> KeysOf(const ClientHost::Items& items) {
 
 ClientHost::ClientHost(Stage& stage, const Address& address)
     : Process(stage.scheduler, stage.network, address),
-      settings{.seeds = stage.MetaAddresses(),
-               .unscheduled_bytes = stage.settings.unscheduled_bytes,
-               .timing = stage.settings.timing},
+      settings{.seeds = stage.MetaAddresses(), .timing = stage.settings.timing},
       stage_(stage) {}
 
 Actor& ClientHost::Boot() {
-  return client_.emplace(settings, random_.emplace(scheduler_.random().Next()), mover_, links_.emplace(),
-                         counters_.emplace());
+  return client_.emplace(settings, random_.emplace(scheduler_.random().Next()), mover_, counters_.emplace());
 }
 
 void ClientHost::Destroy() {

@@ -53,7 +53,6 @@ class ClientHost final : public Process {
   SimMover mover_{stage_, *this};
   std::optional<Random> random_;
   std::optional<client::Counters> counters_;
-  std::optional<LinkQueues> links_;
   std::optional<client::ClientActor> client_;
   uint64_t last_call_ = 0;
   std::map<CallId, Call> calls_;

@@ -2,18 +2,11 @@
 
 #include "base/parity.h"
 #include "base/probe.h"
-#include "peer/link_queue.h"
 
 namespace kvtarn::node {
 namespace {
 
 constexpr size_t kMostCopies = 1024;
-// Puts and repairs share what restores leave of a link, and the oldest goes first. When Puts are offered
-// faster than the link can take them, each waits in line for most of its timeout, and so would every step of
-// a repair. But a repair protects what has been saved, and a Put may be refused. So a node's repairs go
-// before every Put that has not begun, as long as they leave Puts half of the turns.
-constexpr ptrdiff_t kRepairsBeforePuts = LinkQueue::kBackgroundTurns / 2;
-constexpr Duration kHeadStart = 10min;  // Longer than any Put waits in a line.
 
 const wire::Location& SourceOf(const wire::CopyOrder& order, size_t index) {
   return index == 0 ? order.source() : order.xor_with(static_cast<int>(index - 1));
@@ -126,8 +119,7 @@ bool Copier::Step(Instant now, Copy& copy, bool routine_waits) {
   }
   if (now >= copy.next_report) {
     // A disk that stalls is for DiskHealth to judge.
-    if (copy.on_disk ||
-        (copy.transfer && (copy.transfer->Observe(now, mover_, timing_) || mover_.Queued(copy.transfer->id))))
+    if (copy.on_disk || (copy.transfer && !copy.transfer->Observe(now, mover_, timing_)))
       copy.reservation->Advanced(now);
     Report(copy.order, wire::CopyProgress::ADVANCING);
     copy.next_report = now + timing_.claim_term / 4;
@@ -170,15 +162,13 @@ void Copier::Fetch(Copy& copy) {
   *part.request.mutable_key() = order.object().key();
   part.request.set_replica(source.replica());
   part.request.set_length(PieceBytesOf(order.object()));
-  part.request.set_background(true);
 
-  if (!copy.goes_first) {
-    const auto goes_first = [](const auto& other) {
-      return other.second.goes_first && other.second.transfer;
-    };
-    copy.goes_first = std::ranges::count_if(copies_, goes_first) < kRepairsBeforePuts;
-  }
-  Transfer transfer{.node = source.node(), .began_at = copy.ordered_at - (copy.goes_first ? kHeadStart : 0s)};
+  const uint64_t sources_left = 1 + order.xor_with().size() - copy.fetched_sums.size();
+  Transfer transfer{.node = source.node(),
+                    .job = {.id = order.replica(),
+                            .kind = wire::Job::REPAIR,
+                            .began_at = copy.ordered_at,
+                            .lacking_bytes = sources_left * part.request.length()}};
   transfer.reads.push_back(std::move(part));
   copy.transfer.emplace().id = mover_.Start(
       std::move(transfer),

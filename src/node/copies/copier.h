@@ -42,7 +42,6 @@ class Copier {
   struct Copy {
     wire::CopyOrder order;
     Instant ordered_at;
-    bool goes_first = false;  // A repair that is ahead of the Puts on its links.
     // Until it is sealed, or has failed and its transfer has ended.
     std::unique_ptr<Reservation> reservation;
     std::optional<WatchedTransfer> transfer;

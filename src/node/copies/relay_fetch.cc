@@ -1,9 +1,14 @@
 #include "node/copies/relay_fetch.h"
 
 #include "base/probe.h"
-#include "peer/link_queue.h"
 
 namespace kvtarn::node {
+namespace {
+
+// About so many of a restore's pieces share a link at a time.
+constexpr uint64_t kPiecesAtOnce = 8;
+
+}  // namespace
 
 RelayFetch::RelayFetch(Context& context, wire::CopyOrder order, std::unique_ptr<Reservation> reservation,
                        wire::Read cause, Instant caused_at)
@@ -13,8 +18,8 @@ RelayFetch::RelayFetch(Context& context, wire::CopyOrder order, std::unique_ptr<
       cause_(std::move(cause)),
       caused_at_(caused_at) {}
 
-wire::TransferStatus RelayFetch::Poll(Instant now) {
-  if (status_ != wire::WAIT) return status_;
+std::optional<wire::TransferStatus> RelayFetch::Poll(Instant now) {
+  if (status_) return status_;
   if (reservation_->state() == Reservation::State::kEnded) {
     if (!transfer_) return wire::BUSY;
     transfer_->Cancel(context_.mover);  // The space stays pinned until the mover has let go of it.
@@ -24,7 +29,7 @@ wire::TransferStatus RelayFetch::Poll(Instant now) {
     if (next_source_ > order_.further_sources_size()) return wire::NO_REPLICA;
     Ask(now);
   }
-  return wire::WAIT;
+  return std::nullopt;
 }
 
 void RelayFetch::Ask(Instant now) {
@@ -36,20 +41,7 @@ void RelayFetch::Ask(Instant now) {
   request.set_offset(fetched_bytes_);
   request.set_length(bytes);
   request.set_depth(cause_.depth());
-  request.set_time_left_us(cause_.time_left_us());
   request.set_relay(source().relay());
-
-  // A copy that others wait for goes first on this node's link, where it is a small part of the whole, and at
-  // a replica, whose own readers it will relieve. At a relay it is one of a few alike.
-  const Duration head_start = order_.passes_on() ? context_.timing.max_lease : 0s;
-  const Duration bound = context_.timing.longest_restart;
-  const auto bound_us = static_cast<int64_t>(ToMicros(bound));
-  const Instant due =
-      caused_at_ + std::chrono::microseconds(std::clamp(cause_.due_us(), -bound_us, bound_us));
-  const Duration due_in = due - now - (source().relay() ? 0s : head_start);
-  request.set_due_us(std::chrono::duration_cast<std::chrono::microseconds>(due_in).count());
-  request.set_waited_us(cause_.waited_us() + ToMicros(now - caused_at_));
-  if (source().relay() || !order_.passes_on()) request.set_lacking_bytes(cause_.lacking_bytes());
 
   // Whole blocks only, since another source may send the rest of one again. The last waits for the seal.
   // Relayed bytes may be unverified, which is safe since every reader verifies them for itself.
@@ -62,13 +54,26 @@ void RelayFetch::Ask(Instant now) {
     context_.more_is_readable(replica.id);
   };
 
-  Transfer transfer{.node = source().node(), .due = due - head_start};
+  Transfer transfer{.node = source().node(), .job = JobFor(bytes)};
   transfer.reads.push_back(std::move(part));
   reservation_->Advanced(now);
-  transfer_ = {.history = {.bytes = bytes, .asked_at = now}};
+  transfer_ = {.history = {.bytes = bytes}};
   transfer_->id = context_.mover.Start(
       std::move(transfer),
       [this](Instant then, std::vector<PartResult> results) { Answered(then, results.front()); });
+}
+
+// A copy that others wait for goes first on this node's link, where it is a small part of the whole, and at
+// its source, whose other readers it will relieve.
+Job RelayFetch::JobFor(uint64_t bytes) const {
+  const Timing& timing = context_.timing;
+  const Duration head_start = order_.passes_on() ? timing.max_lease : 0s;
+  const auto bound_us = static_cast<int64_t>(ToMicros(timing.longest_restart));
+  const std::chrono::microseconds due_in(std::clamp(cause_.job().due_us(), -bound_us, bound_us));
+  return {.id = order_.replica(),
+          .began_at = caused_at_ - std::min(FromMicros(cause_.job().waited_us()), timing.longest_restart),
+          .lacking_bytes = bytes,
+          .due = caused_at_ + due_in - head_start};
 }
 
 void RelayFetch::Watch(Instant now) {
@@ -78,13 +83,15 @@ void RelayFetch::Watch(Instant now) {
   const Timing& timing = context_.timing;
   // If the rest of its restore came at this piece's pace, several at a time, the piece would have this much
   // of the time. The copy is for other readers too, so one that is in a hurry counts as usual.
-  const Duration time_left = std::max(
-      FromMicros(std::min(cause_.time_left_us(), ToMicros(timing.LongestPlan()))), timing.max_lease / 2);
+  const Duration time_left =
+      std::max(FromMicros(std::min(cause_.job().time_left_us(), ToMicros(timing.LongestPlan()))),
+               timing.max_lease / 2);
   const uint64_t bytes = PieceBytesOf(order_.object());
-  const double share =
-      static_cast<double>(bytes) /
-      static_cast<double>(std::max(bytes, cause_.lacking_bytes() / LinkQueue::kRestoreTurns));
-  const Expectation expected{timing.claim_term, context_.link_bytes_per_s,
+  const double share = static_cast<double>(bytes) /
+                       static_cast<double>(std::max(bytes, cause_.job().lacking_bytes() / kPiecesAtOnce));
+  // A crowd waits behind this copy, and would follow it to the next source. So it has a far longer leeway
+  // than a reader has.
+  const Expectation expected{{.bytes_per_s = context_.link_bytes_per_s, .horizon = timing.claim_term / 12},
                              now + std::chrono::duration_cast<Duration>(time_left * share),
                              PatienceAfter(context_.shunned.size())};
   const Lateness lateness = Judge(now, transfer_->history, expected, timing);

@@ -13,7 +13,7 @@
 
 namespace kvtarn::node {
 
-// Its transfer points into it, so it must be kept until Poll has returned something other than WAIT.
+// Its transfer points into it, so it must be kept until Poll has returned a status.
 class RelayFetch {
  public:
   // What all of a node's fetches share.
@@ -36,9 +36,9 @@ class RelayFetch {
              wire::Read cause, Instant caused_at);
   RelayFetch(const RelayFetch&) = delete;
 
-  // WAIT while it goes on, and OK once the copy is sealed. NO_REPLICA means that the replicas have failed, so
-  // that no other relay could do better. BUSY means that another might.
-  wire::TransferStatus Poll(Instant now);
+  // Nothing while it goes on, and OK once the copy is sealed. NO_REPLICA means that the replicas have failed,
+  // so that no other relay could do better. BUSY means that another might.
+  std::optional<wire::TransferStatus> Poll(Instant now);
   // Several times in each heartbeat.
   void Watch(Instant now);
 
@@ -47,6 +47,7 @@ class RelayFetch {
     return next_source_ == 0 ? order_.source() : order_.further_sources(next_source_ - 1);
   }
   void Ask(Instant now);
+  Job JobFor(uint64_t bytes) const;
   void Answered(Instant now, const PartResult& result);
   void Verify(const Checksum& stored_sum);
   void Complain();
@@ -61,7 +62,7 @@ class RelayFetch {
   uint64_t fetched_bytes_ = 0;
   Checksum fetched_sum_;
   bool one_source_ = true;  // All its bytes have come from the present one.
-  wire::TransferStatus status_ = wire::WAIT;
+  std::optional<wire::TransferStatus> status_;
 };
 
 }  // namespace kvtarn::node

@@ -96,8 +96,8 @@ void Relays::Poll(Instant now, bool draining) {
   needs_poll_ = false;
   for (auto it = fetching_.begin(); it != fetching_.end();) {
     Copy& copy = it->second;
-    const wire::TransferStatus status = copy.fetch->Poll(now);
-    if (status == wire::WAIT) {
+    const std::optional<wire::TransferStatus> status = copy.fetch->Poll(now);
+    if (!status) {
       ++it;
       continue;
     }
@@ -110,7 +110,7 @@ void Relays::Poll(Instant now, bool draining) {
       sealed_.push_back(std::move(copy));
     } else {
       Release(copy);
-      if (HasReaders(copy.id)) Fail(now, copy.id, status);
+      if (HasReaders(copy.id)) Fail(now, copy.id, *status);
     }
     it = fetching_.erase(it);
   }

@@ -8,6 +8,11 @@ namespace {
 constexpr size_t kMostTrials = 64;
 constexpr Duration kPatience = 5s;
 
+// A trial asks whether payload moves at all, so it must not fail for waiting in a line. It is due long ago.
+Job JobOf(Instant now, const wire::TrialOrder& order) {
+  return {.id = order.id(), .began_at = now, .lacking_bytes = SampleBytes(), .due = now - 1min};
+}
+
 }  // namespace
 
 void Examiner::Begin(Instant now, const wire::TrialOrder& order) {
@@ -16,21 +21,20 @@ void Examiner::Begin(Instant now, const wire::TrialOrder& order) {
   trial.bytes.resize(SampleBytes());
   trial.give_up_at = now + kPatience;
 
-  Transfer transfer{.node = order.node(), .began_at = now};
+  Transfer transfer{.node = order.node(), .job = JobOf(now, order)};
   ReadPart& read = transfer.reads.emplace_back();
   read.request.set_trial(true);
   read.request.set_length(SampleBytes());
-  read.request.set_background(true);
   read.into = {trial.bytes};
   trial.transfer =
-      mover_.Start(std::move(transfer), [this, order](Instant, const std::vector<PartResult>& results) {
-        results.front().status == wire::OK ? WriteBack(order) : void(trials_.erase(order.id()));
+      mover_.Start(std::move(transfer), [this, order](Instant then, const std::vector<PartResult>& results) {
+        results.front().status == wire::OK ? WriteBack(then, order) : void(trials_.erase(order.id()));
       });
 }
 
-void Examiner::WriteBack(const wire::TrialOrder& order) {
+void Examiner::WriteBack(Instant now, const wire::TrialOrder& order) {
   Trial& trial = trials_.at(order.id());
-  Transfer transfer{.node = order.node()};
+  Transfer transfer{.node = order.node(), .job = JobOf(now, order)};
   WritePart& write = transfer.writes.emplace_back();
   write.request.set_trial(order.id());
   write.from = {trial.bytes};

@@ -25,7 +25,7 @@ class Examiner {
     Instant give_up_at;
   };
 
-  void WriteBack(const wire::TrialOrder& order);
+  void WriteBack(Instant now, const wire::TrialOrder& order);
 
   Mover& mover_;
   absl::btree_map<uint64_t, Trial> trials_;  // By id. Each has a transfer under way.

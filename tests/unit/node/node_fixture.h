@@ -15,18 +15,20 @@ class HandMover final : public Mover {
     Transfer transfer;
     Done done;
     bool cancelled = false;
-    Reminders reminders = {};
-    uint64_t moved_bytes = 0;
+    TransferProgress progress = {};
   };
+
+  explicit FakeMover(const Instant& clock) : now(clock) {}
 
   TransferId Start(Transfer transfer, Done done) override {
     started.push_back({std::move(transfer), std::move(done)});
+    started.back().progress.awaited_since = now;
     return TransferId{started.size() - 1};
   }
   void Cancel(TransferId id) override { started[Raw(id)].cancelled = true; }
-  uint64_t BytesMoved(TransferId id) const override { return started[Raw(id)].moved_bytes; }
-  Reminders RemindersOf(TransferId id) const override { return started[Raw(id)].reminders; }
+  TransferProgress ProgressOf(TransferId id) const override { return started[Raw(id)].progress; }
 
+  const Instant& now;
   std::vector<Started> started;
 };
 

@@ -64,7 +64,7 @@ TEST_F(RelayTest, FetchesOnlyWhatIsReadAndOnceForAllItsReaders) {
   const auto late = Ask(1);
   ASSERT_EQ(mover_.started.size(), 1);
   EXPECT_EQ(Latest().transfer.node, "parent");
-  EXPECT_TRUE(Latest().transfer.due) << "it takes its turns among the restores";
+  EXPECT_TRUE(Latest().transfer.job.due) << "it takes its place among the restores";
   End(wire::OK, 1, kQuarter);
   EXPECT_EQ(SizeOf(early->Next(now_).bytes), kQuarter);
   EXPECT_EQ(SizeOf(late->Next(now_).bytes), kQuarter);
@@ -91,7 +91,8 @@ TEST_F(RelayTest, WaitsForAParentForAsLongAsThatSaysThatItWaits) {
   Plan(1);
   const auto reading = Ask(1);
   for (uint32_t i = 1; i < 80; ++i) {
-    Latest().reminders = {.count = i, .waiting = true};
+    Latest().progress.heard_at = now_;
+    Latest().progress.waiting = true;
     Pass(timing_.node_heartbeat);
     ASSERT_TRUE(reading->Next(now_).awaits_source);
   }
@@ -228,7 +229,11 @@ TEST_F(RelayTest, AHolderThatTricklesIsLeftAndReportedOnlyIfThereIsParity) {
       order.clear_further_sources();
     });
     readings.push_back(Ask(pieces, kBlock));
-    for (int i = 0; i < 10; ++i, ++Latest().moved_bytes) Pass(timing_.resend);
+    for (int i = 0; i < 10; ++i) {
+      Pass(timing_.resend);
+      ++Latest().progress.moved_bytes;
+      Latest().progress.heard_at = now_;
+    }
     EXPECT_EQ(Latest().cancelled, pieces > 1);
   }
   End(wire::BROKEN);

@@ -1,0 +1,86 @@
+// The transfers of one restore. It hands the mover its chunks' ranges in order and well ahead, and takes back
+// those that are late. When their bytes move, and whether they are turned away, is for the mover to say.
+#pragma once
+
+#include <list>
+
+#include "client/agenda.h"
+#include "client/backlog.h"
+#include "client/chunk_read.h"
+
+namespace kvtarn::client {
+
+// Its transfers point into it and into the chunks, so both must be kept until it is idle.
+class RangeReads {
+ public:
+  // It calls `changed` for each chunk that it has changed other than by asking for it.
+  RangeReads(Context& context, std::vector<ChunkRead>& chunks, const Job& job,
+             std::function<void(size_t chunk)> changed)
+      : context_(context), chunks_(chunks), job_(job), changed_(std::move(changed)) {}
+
+  // Call this for each chunk that has changed or has rested, before the next Ask.
+  void Review(size_t chunk);
+  // Stops the transfers that nobody needs any more, and starts those that are due of the chunks before `end`.
+  void Ask(Instant now, size_t end);
+  // Does nothing before `watch_at`.
+  void Watch(Instant now);
+
+  Instant watch_at() const { return idle() ? kNever : watch_at_; }
+  bool idle() const { return requests_.empty(); }
+  // Of the chunks that have been found.
+  uint64_t lacking_bytes() const { return wanted_bytes_ + backlog_.bytes(); }
+
+ private:
+  struct Part {
+    size_t chunk;
+    ChunkRead::Range range;
+    uint64_t bytes;
+  };
+
+  // One transfer: a range, or several small ones from one node. All are from relays, or none is.
+  struct Request {
+    KnownNode& node() const { return *parts.front().range.node; }
+    bool relayed() const { return parts.front().range.relay; }
+
+    WatchedTransfer transfer;
+    std::vector<Part> parts;
+    std::vector<ReadPart> unstarted;
+    bool from_ssd = false;
+    bool relay_stalled = false;
+    bool late = false;
+  };
+  using Requests = std::list<Request>;
+
+  // The requests that one Ask is putting together.
+  struct Draft;
+
+  void Recount(size_t chunk);
+  void CancelUnneeded();
+  void TakeOffers(Instant now, size_t chunk, Draft& draft);
+  void Start(Requests::iterator request);
+  Duration WatchPeriod(const InboundLink& link) const;
+  void Watch(Instant now, Request& request, const InboundLink& link);
+  void FailLostChunks(const Request& request);
+  void NoteLate(Instant now, Request& request, Lateness lateness);
+  void Finish(Instant now, Requests::iterator position, const std::vector<PartResult>& results);
+  void LeaveRelaysAt(const KnownNode& node);
+  const Timing& timing() const { return context_.settings.timing; }
+
+  Context& context_;
+  std::vector<ChunkRead>& chunks_;
+  const Job job_;
+  const std::function<void(size_t chunk)> changed_;
+
+  absl::btree_set<size_t> offering_;       // The chunks that may have a range to ask for.
+  size_t begun_ = 0;                       // No chunk from this one on has been asked for.
+  std::vector<uint64_t> wanted_by_chunk_;  // As last counted.
+  uint64_t wanted_bytes_ = 0;              // Their sum.
+  bool some_failed_ = false;               // Since the last Ask.
+
+  Requests requests_;
+  Backlog backlog_;
+  Instant watch_at_ = kNever;
+  size_t relays_given_up_ = 0;
+};
+
+}  // namespace kvtarn::client
