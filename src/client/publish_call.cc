@@ -151,15 +151,13 @@ void PublishCall::MakeOffers(Instant now) {
   }
 }
 
-// An object's pieces end only together (StripeSums). So all are taken at once, and none shares a transfer
-// with another Put's, which would keep it from being cancelled.
+// An object's pieces share their sums (StripeSums), so all are taken at once.
 void PublishCall::TakeCopies(size_t put, Draft& draft) {
   for (const auto& [address, copy] : puts_[put].UnsentCopies()) {
     KnownNode* node = &context_.nodes[address];
     WritePart part = puts_[put].Take(copy);
     const uint64_t bytes = SizeOf(part.from);
-    Offer* alone = nullptr;
-    Offer*& offer = part.stripe ? alone : draft.shared[node];
+    Offer*& offer = draft.shared[node];
     if (offer == nullptr || offer->transfer.history.bytes + bytes > kMostSharedBytes ||
         offer->parts.size() == kMostSharedParts)
       offer = &draft.offers.emplace_back(Offer{node});

@@ -18,7 +18,7 @@ class HandMover final : public Mover {
     TransferProgress progress = {};
   };
 
-  explicit FakeMover(const Instant& clock) : now(clock) {}
+  explicit HandMover(const Instant& clock) : now(clock) {}
 
   TransferId Start(Transfer transfer, Done done) override {
     started.push_back({std::move(transfer), std::move(done)});
@@ -204,7 +204,7 @@ class NodeTest : public testing::Test {
   const Timing timing_;
   Instant now_ = Instant() + 1h;
   std::vector<std::byte> memory_{kMemoryBytes};
-  HandMover mover_;
+  HandMover mover_{now_};
   StorageNode node_;
   uint64_t incarnation_ = 0;
   uint64_t epoch_ = 1;
