@@ -15,18 +15,20 @@ class HandMover final : public Mover {
     Transfer transfer;
     Done done;
     bool cancelled = false;
-    Reminders reminders = {};
-    uint64_t moved_bytes = 0;
+    TransferProgress progress = {};
   };
+
+  explicit HandMover(const Instant& clock) : now(clock) {}
 
   TransferId Start(Transfer transfer, Done done) override {
     started.push_back({std::move(transfer), std::move(done)});
+    started.back().progress.awaited_since = now;
     return TransferId{started.size() - 1};
   }
   void Cancel(TransferId id) override { started[Raw(id)].cancelled = true; }
-  uint64_t BytesMoved(TransferId id) const override { return started[Raw(id)].moved_bytes; }
-  Reminders RemindersOf(TransferId id) const override { return started[Raw(id)].reminders; }
+  TransferProgress ProgressOf(TransferId id) const override { return started[Raw(id)].progress; }
 
+  const Instant& now;
   std::vector<Started> started;
 };
 
@@ -206,7 +208,7 @@ class NodeTest : public testing::Test {
   const Timing timing_;
   Instant now_ = Instant() + 1h;
   std::vector<std::byte> memory_{kMemoryBytes};
-  HandMover mover_;
+  HandMover mover_{now_};
   StorageNode node_;
   uint64_t incarnation_ = 0;
   uint64_t epoch_ = 1;
