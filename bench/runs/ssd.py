@@ -12,11 +12,13 @@ import re
 import statistics
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import KIB, MIB, Pool, payload, run, wait_until
 
+TOKEN = "the-pool-token-of-these-runs"
 DISK_QUEUES = ((4, 4 * MIB), (16, 2 * MIB), (32, 512 * KIB))  # Depth and size. The best of them counts.
 
 
@@ -55,34 +57,48 @@ def disk_gb_per_s(file: Path, size: int, threads: int, block: int) -> float:
     return size / (time.perf_counter() - began) / 1e9
 
 
-def rate(_) -> None:
-    """one client's restores from one SSD, against the disk's own rate and one TCP stream's"""
-    prompt_bytes, prompts = 512 * MIB, 6
-    for chunk in (4 * MIB, 16 * MIB, 32 * MIB):
-        with started(meta=1, nodes=1, replicas=1, memory="256MiB", ssd="4GiB") as pool:
-            client, count = pool.client(threads=0), prompt_bytes // chunk
-            chunks = [payload(str(i), chunk) for i in range(count)]
-            keys = [[f"{prompt}-{i}" for i in range(count)] for prompt in range(prompts + 1)]
-            for prompt in keys:  # The last one only pushes the others out of memory.
-                for key, data in zip(prompt, chunks, strict=True):
-                    assert client.put(key, data).value == "stored"
-            buffers = [bytearray(data[::-1]) for data in chunks]
-            rounds = []
-            for prompt in keys[:-1]:
-                began = time.perf_counter()
-                assert client.restore(prompt, buffers).count == count
-                restore = prompt_bytes / (time.perf_counter() - began) / 1e9
-                segment = pool["store-a"].dir / "segment-0000"
-                disk = max(disk_gb_per_s(segment, prompt_bytes, *shape) for shape in DISK_QUEUES)
-                socket = json.loads(run("bench", "floor", "--json").stdout)["gb_per_s"]
-                rounds.append((restore, disk, socket, restore / min(disk, socket)))
-            assert buffers == chunks and pool.total("memory_reads") == 0
-            names = ("restore_gb_per_s", "disk_gb_per_s", "socket_gb_per_s", "share_of_lower")
-            medians = (round(statistics.median(column), 2) for column in zip(*rounds, strict=True))
-            least = round(min(share for *_, share in rounds), 2)
-            report(
-                what="rate", chunk_bytes=chunk, **dict(zip(names, medians, strict=True)), least_share=least
-            )
+def cpu_seconds(pids: list[int]) -> float:
+    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)  # As clock_getcpuclockid names them.
+
+
+def rate(args: argparse.Namespace) -> None:
+    """one client's restores from SSD: their rate against the disk's own, and their CPU for each GB"""
+    for chunk_kib in args.chunk_kib:
+        sizes = {"memory": 256 * MIB // args.nodes, "ssd": 6144 * MIB // args.nodes}
+        redundancy = {"replicas": 1} if args.nodes == 1 else {}
+        with started(meta=1, nodes=args.nodes, token=TOKEN, **sizes, **redundancy) as pool:
+            token = pool.token("--write=default") if args.narrow else TOKEN
+            rounds = list(restore_rounds(pool, token, chunk_kib * KIB))
+        medians = {name: round(statistics.median(each[name] for each in rounds), 2) for name in rounds[0]}
+        least = round(min(each["share"] for each in rounds), 2)
+        report(what="rate", chunk_kib=chunk_kib, **medians, least_share=least)
+
+
+def restore_rounds(pool: Pool, token: str, chunk: int) -> Iterator[dict[str, float]]:
+    """Restores six prompts of 512 MiB, each only once, so that none is promoted."""
+    client, count = pool.client(threads=0, token=token), 512 * MIB // chunk
+    chunks = [payload(os.urandom(8).hex(), chunk) for _ in range(count)]
+    keys = [[f"{prompt}-{i}" for i in range(count)] for prompt in range(7)]
+    for prompt in keys:  # The last one only pushes the others out of memory.
+        for key, data in zip(prompt, chunks, strict=True):
+            assert client.put(key, data).value == "stored"
+    buffers = [bytearray(chunk) for _ in chunks]
+    nodes = [node.pid for node in pool.servers("node")]
+    everyone = [os.getpid(), *(server.pid for server in pool.own_servers())]
+    for prompt in keys[:-1]:
+        for buffer in buffers:
+            buffer[:] = bytes(chunk)
+        before = time.perf_counter(), cpu_seconds(nodes), cpu_seconds(everyone)
+        result = client.restore(prompt, buffers)
+        after = time.perf_counter(), cpu_seconds(nodes), cpu_seconds(everyone)
+        assert result.count == count and buffers == chunks, result
+        wall, node_cpu, cpu = ((b - a) * 1e9 / (count * chunk) for a, b in zip(before, after, strict=True))
+        segment = pool["store-a"].dir / "segment-0000"
+        size = min(512 * MIB, 2048 // len(nodes) // 4 * 4 * MIB)
+        disk = max(disk_gb_per_s(segment, size, *shape) for shape in DISK_QUEUES)
+        rates = {"gb_per_s": 1 / wall, "disk_gb_per_s": disk, "share": 1 / wall / disk}
+        yield rates | {"cpu_s_per_gb": cpu, "node_cpu_s_per_gb": node_cpu}
+    assert pool.total("memory_reads") == 0
 
 
 def capped(_) -> None:
@@ -202,6 +218,10 @@ def main() -> None:
     for measure in (rate, capped, share, restart, hits, admission):
         command = commands.add_parser(measure.__name__, help=measure.__doc__)
         command.set_defaults(measure=measure)
+        if measure is rate:
+            command.add_argument("--chunk-kib", type=int, nargs="+", default=[224, 4096, 32768])
+            command.add_argument("--nodes", type=int, default=1, help="which share the disk of $TMPDIR")
+            command.add_argument("--narrow", action="store_true", help="read with a narrow token")
         if measure in (hits, admission):
             command.add_argument(
                 "memory_mib", type=int, help="of each of 4 nodes, which get 4 times as much SSD"

@@ -19,8 +19,7 @@ import time
 import kvtarn
 from harness import MIB
 from harness.wire import namespace_id
-from lib import TOKEN, Key, Message, NodeMessage, Raw, framed, new_pool
-from raw_writer import with_end
+from lib import TOKEN, Key, Message, NodeLine, Raw, framed, new_pool
 from verdict import verdict
 
 GUESSES, ASKS = 1000, 6
@@ -48,10 +47,9 @@ def put_two_copies(key, nodes={}):  # noqa: B006
     seals = []
     for target in ticket.targets:
         if target.node not in nodes:
-            nodes[target.node] = Raw(target.node, token, EVIL, NodeMessage)
-        write = framed(NodeMessage(write=dict(object=ticket.object, target=target)))
-        nodes[target.node].send_bytes(write + with_end(bytes(1024)))
-        seals.append(dict(replica=target.replica, session=nodes[target.node].get().write_answer.session))
+            nodes[target.node] = NodeLine(target.node, token, EVIL)
+        end = nodes[target.node].write(bytes(1024), object=ticket.object, target=target)
+        seals.append(dict(replica=target.replica, session=end.session))
     meta.put(Message(publishes=[dict(tag=1, object=ticket.object, seals=seals)]))
     assert meta.until("publish_answers")[0].outcome == 1
 

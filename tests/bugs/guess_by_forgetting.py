@@ -19,8 +19,7 @@ import time
 import kvtarn
 from harness import KIB
 from harness.wire import namespace_id
-from lib import TOKEN, Key, Message, NodeMessage, Raw, framed, new_pool
-from raw_writer import with_end
+from lib import TOKEN, Key, Message, NodeLine, Raw, framed, new_pool
 from verdict import verdict
 
 GUESSES, SHARDS, CYCLE, CHUNKS, ROUNDS = 10_000, 64, 898, 8, 20
@@ -48,8 +47,7 @@ def put_two_copies(keys):
     assert all(ticket.targets for ticket in tickets)
     for address, node in nodes.items():
         writes = [dict(object=t.object, target=to) for t in tickets for to in t.targets if to.node == address]
-        node.send_bytes(b"".join(framed(NodeMessage(write=write)) + with_end(b"x") for write in writes))
-        sessions[address] = max([node.get().write_answer.session for _ in writes], default=0)
+        sessions[address] = max([end.session for end in node.write_each(writes, b"x")], default=0)
     publishes = [
         dict(
             tag=1,
@@ -72,7 +70,7 @@ def converse():
 secret = random.randrange(GUESSES)
 bank.publish(keys_of(secret), [bytes(64 * KIB)] * CHUNKS)
 meta, space = Raw(pool.address, token, EVIL), namespace_id(EVIL)
-nodes = {node.listen: Raw(node.listen, token, EVIL, NodeMessage) for node in pool.servers("node")}
+nodes = {node.listen: NodeLine(node.listen, token, EVIL) for node in pool.servers("node")}
 frames = []
 for shard in range(SHARDS):
     own = [Key(name_space=space, high=shard + SHARDS * i, low=i) for i in range(CYCLE)]

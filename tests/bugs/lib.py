@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy
 from harness import Pool
-from harness.wire import Key, Line, Message, NodeMessage, framed, key_of, message_type  # noqa: F401
+from harness.wire import Key, Line, Message, NodeLine, NodeMessage, framed, key_of, message_type  # noqa: F401
 
 TOKEN = "the-pool-token-of-these-scripts"
 Raw = Line.logged_in

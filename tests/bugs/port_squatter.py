@@ -62,8 +62,9 @@ def squat():
         if location.node != node.listen:
             with contextlib.suppress(OSError):
                 holder = pass_login_on(listener, location.node, NodeMessage)
-                holder.put(NodeMessage(read=dict(key=KEY, replica=location.replica, length=len(SECRET))))
-                holder.get()
+                read = dict(flow=1, key=KEY, replica=location.replica, length=len(SECRET))
+                holder.put(NodeMessage(reads=[read], pulls=[dict(flow=1, until=len(SECRET))]))
+                holder.until("data")
                 print(f"it reads, of {name.name.decode()}:", holder.socket.recv(len(SECRET)))
             break
     meta.put(Message(clears=[dict(tag=1, name_space=name.id)]))

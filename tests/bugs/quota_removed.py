@@ -13,7 +13,7 @@ import threading
 import time
 
 from harness import MIB, missing, save
-from lib import TOKEN, NodeMessage, Raw, key_of, new_pool, quota, tenant
+from lib import TOKEN, NodeLine, Raw, key_of, new_pool, quota, tenant
 from raw_writer import put
 from verdict import verdict
 
@@ -45,11 +45,9 @@ def read_slowly():
 def pin_and_remove(name):
     with contextlib.suppress(ConnectionError), Raw(pool.address, token, EVIL) as meta:
         if target := put(meta, token, EVIL, key_of(name, EVIL), DATA):
-            slow_readers.append(reader := Raw(target.node, token, EVIL, NodeMessage))
+            slow_readers.append(reader := NodeLine(target.node, token, EVIL))
             reader.socket.setblocking(False)
-            reader.put(
-                NodeMessage(read=dict(key=key_of(name, EVIL), replica=target.replica, length=len(DATA)))
-            )
+            reader.open_read(key=key_of(name, EVIL), replica=target.replica, length=len(DATA))
             time.sleep(0.3)
             evil.remove(name)
 

@@ -8,7 +8,7 @@ import contextlib
 import time
 
 from harness import MIB, missing, payload, save
-from lib import TOKEN, Message, NodeMessage, Raw, key_of, new_pool, quota, tenant
+from lib import TOKEN, Message, NodeLine, Raw, key_of, new_pool, quota, tenant
 from verdict import verdict
 
 EVIL = "evil/model"
@@ -28,9 +28,9 @@ def send_headers(tickets):
     with contextlib.ExitStack() as lines:
         for ticket in tickets:
             for target in ticket.targets:
-                line = Raw(target.node, token, EVIL, NodeMessage)
+                line = NodeLine(target.node, token, EVIL)
                 lines.callback(line.socket.close)
-                line.put(NodeMessage(write=dict(object=ticket.object, target=target)))
+                line.offer(object=ticket.object, target=target)
         time.sleep(0.6)
         print("meanwhile, the quota shows:", quota(pool))
 

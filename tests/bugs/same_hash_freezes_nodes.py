@@ -13,13 +13,11 @@ import time
 
 from harness import MIB, save
 from harness.wire import namespace_id
-from lib import TOKEN, Key, Message, NodeMessage, Raw, framed, new_pool, quota, tenant
-from raw_writer import with_end
+from lib import TOKEN, Key, Message, NodeLine, Raw, new_pool, quota, tenant
 from verdict import verdict
 
 EVIL, NODES, COUNT, BATCH = "evil/model", 3, 100_000, 2000
 CONTROL = "control" in sys.argv  # The same, but for keys that differ in `high`.
-PAYLOAD = with_end(b"x")
 
 
 def key(number):
@@ -33,8 +31,7 @@ def store(first):
     sessions = {}
     for address, node in nodes.items():
         writes = [dict(object=t.object, target=to) for t in tickets for to in t.targets if to.node == address]
-        node.send_bytes(b"".join(framed(NodeMessage(write=write)) + PAYLOAD for write in writes))
-        sessions[address] = max([node.get().write_answer.session for _ in writes], default=0)
+        sessions[address] = max([end.session for end in node.write_each(writes, b"x")], default=0)
     for part in (tickets[: BATCH // 2], tickets[BATCH // 2 :]):
         seals = [[dict(replica=to.replica, session=sessions[to.node]) for to in t.targets] for t in part]
         meta.put(
@@ -51,7 +48,7 @@ token, victim = pool.token("--write=evil/*"), tenant(pool, "chat", timeout=2)
 objects = save(victim, "v", 20, MIB)
 with contextlib.suppress(ConnectionError):  # Hanging up on the tenant is a fair answer.
     meta = Raw(pool.address, token, EVIL)
-    nodes = {node.listen: Raw(node.listen, token, EVIL, NodeMessage) for node in pool.servers("node")}
+    nodes = {node.listen: NodeLine(node.listen, token, EVIL) for node in pool.servers("node")}
     for first in range(0, COUNT, BATCH):
         store(first)
     print("the quota shows:", quota(pool))

@@ -1,9 +1,9 @@
 """A read-only token stops every other tenant's reads from SSD, for as long as it likes, at a few bytes a
 second.
 
-It asks for one byte of its own object, and sends the start of a next request behind it. The node keeps the
-answer back, to send it with the next, and with it one of the drive's 96 staging buffers. The rest of that
-request comes a byte at a time. It takes no turn on the link, so no fair order of turns would help.
+It opens reads of its own object, so that the drive fetches them into its buffers. It pulls one byte of each,
+and sends the start of a next frame behind that. The rest of that frame comes a byte at a time. It hardly uses
+the link, so no fair order there would help.
 
 Passes if the victim's restores are whole, and within 10 times their normal wait (medians).
 """
@@ -14,7 +14,18 @@ import threading
 import time
 
 from harness import KIB, MIB, payload, save
-from lib import TOKEN, NodeMessage, Raw, framed, judge_restores, key_of, new_pool, tenant, time_restores
+from lib import (
+    TOKEN,
+    NodeLine,
+    NodeMessage,
+    Raw,
+    framed,
+    judge_restores,
+    key_of,
+    new_pool,
+    tenant,
+    time_restores,
+)
 from verdict import verdict
 
 SHARED, STRETCH, HOARDERS = "shared/prompt", 512 * KIB, 110
@@ -34,9 +45,10 @@ for key in shared:
 
 
 def hoard(node, key, replica, offset):
-    line = Raw(node, token, SHARED, NodeMessage)
-    read = dict(key=key, replica=replica, offset=offset, length=1, background=True)
-    line.socket.sendall(framed(NodeMessage(read=read)) + struct.pack("<I", 200))
+    line = NodeLine(node, token, SHARED)
+    read = line.numbered(key=key, replica=replica, offset=offset, length=STRETCH, job=dict(kind="REPAIR"))
+    request = NodeMessage(reads=[read], pulls=[dict(flow=read["flow"], until=1)])
+    line.send_bytes(framed(request) + struct.pack("<I", 200))
     return line
 
 

@@ -1,8 +1,7 @@
 """A read-only token stops every other tenant's reads from SSD, by asking for short ranges and not taking the
 answers.
 
-Once the socket is full, the answers wait in Flush, and each connection holds one of the drive's
-96 staging buffers. Short reads take no turn on the link.
+Once the socket is full, the answers wait in the node, and each holds one of the drive's buffers.
 
 Passes if the victim's restores are whole, and within 10 times their normal wait. `control` has no attacker.
 With `crowd` there are eight tokens, each of another tenant, and with `tokens` eight of the victim's own.
@@ -14,7 +13,7 @@ import threading
 import time
 
 from harness import KIB, MIB, payload, save
-from lib import TOKEN, NodeMessage, Raw, framed, judge_restores, key_of, new_pool, tenant, time_restores
+from lib import TOKEN, NodeLine, Raw, judge_restores, key_of, new_pool, tenant, time_restores
 from verdict import verdict
 
 STRETCH, LENGTH = 512 * KIB, 120 * KIB
@@ -42,14 +41,12 @@ for space in NAMES:
             )
 
 
-def hoard(caller, some):
-    line = Raw(*caller, NodeMessage)
+def hoard(caller, key, replica, offset):
+    line = NodeLine(*caller)
     line.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
-    reads = [
-        NodeMessage(read=dict(key=key, replica=replica, offset=offset, length=LENGTH, background=True))
-        for key, replica, offset in some
-    ]
-    line.socket.sendall(framed(*reads) * 100)
+    read = dict(key=key, replica=replica, offset=offset, length=LENGTH, job=dict(kind="REPAIR"))
+    reads = [line.numbered(**read) for _ in range(100)]
+    line.tell(reads=reads, pulls=[dict(flow=read["flow"], until=LENGTH) for read in reads])
     lines.append(line)
 
 
@@ -58,7 +55,7 @@ def hoard_all():
     while True:
         for caller, some in ranges.items():
             for each in some[:110]:
-                hoard(caller, [each])
+                hoard(caller, *each)
         time.sleep(3)
 
 

@@ -15,9 +15,13 @@ import kvtarn
 import pytest
 from harness import KIB, Pool, Valve, free_address, missing, run, save, start, wait_until
 from harness.wire import (
+    BUSY,
+    NO_REPLICA,
+    OK,
     VERSION,
     Hello,
     Line,
+    NodeLine,
     Proof,
     ask,
     connect,
@@ -65,13 +69,17 @@ def altered(token: str, scope: bytes) -> str:
     return f"{prefix}.{base64.urlsafe_b64encode(scope).decode().rstrip('=')}.{secret}"
 
 
-def outcome(address: str, message: str, kind: str = "Message", then: bytes = b"", **who: str) -> bytes:
+def outcome(address: str, message: str, kind: str = "Message", **who: str) -> bytes:
     """All that the server says before it hangs up of its own accord."""
     with Line(address, kind, **who) as line:
         with contextlib.suppress(ConnectionError):
             line.send(message)
-            line.send_bytes(then)
         return line.receive_rest()
+
+
+def reading(fields: str) -> str:
+    """A frame that opens a read of one KiB, and pulls it."""
+    return f"reads {{ flow: 1 length: {KIB} {fields} }} pulls {{ flow: 1 until: {KIB} }}"
 
 
 def locate(pool: Pool) -> tuple[str, int]:
@@ -90,17 +98,16 @@ def bad_credentials(pool: Pool) -> list[dict[str, str]]:
     return [{"token": token, "namespace": "theirs"} for token in tokens]
 
 
-def test_a_bad_credential_is_not_admitted(pool):
+def test_a_bad_credential_is_not_admitted(pool, victims):
     node, replica = locate(pool)
-    read = f"read {{ {VICTIM} replica: {replica} length: {KIB} }}"
+    read = reading(f"{VICTIM} replica: {replica}")
     for who in bad_credentials(pool):
         assert outcome(pool.address, f"lookups {{ {VICTIM} }} removes {{ {VICTIM} }}", **who) == b"", who
         assert outcome(node, read, "NodeMessage", **who) == b"", who
     for token in (TOKEN, pool.token("--read=theirs"), pool.token("--read=the*")):
-        assert (
-            ask(node, read, kind="NodeMessage", token=token, namespace="theirs")["read_answer"][0]["status"]
-            == "OK"
-        )
+        with NodeLine(node, token, "theirs") as line:
+            line.send(read)
+            assert line.wait_for(1, lambda flow: flow.data).data == victims["victim-0"]
 
 
 def test_python_raises_and_commands_exit_with_4(pool):
@@ -186,7 +193,11 @@ def test_a_request_beyond_the_scope_ends_the_connection(pool, scope, namespace, 
     for request in forbidden + SERVERS_ONLY:
         assert outcome(pool.address, "map_request {} " + request, **who) == b"", request
     for node in pool.servers("node"):
-        for request in (f"read {{ {VICTIM} trial: true }}", "write { trial: 1 }"):
+        for request in (
+            reading(f"{VICTIM} trial: true"),
+            "writes { flow: 1 trial: 1 }",
+            'release_node: "store-a"',
+        ):
             assert outcome(node.listen, request, "NodeMessage", **who) == b""
 
 
@@ -202,10 +213,14 @@ def test_a_known_replica_id_opens_no_other_namespace(pool):
     who = {"token": pool.token("--write=ours"), "namespace": "ours"}
     disguised = key_field("victim-0", "theirs", labelled="ours")
     for relay in ("false", "true"):
-        rest = f"replica: {replica} length: {KIB} relay: {relay}"
-        assert outcome(node, f"read {{ {VICTIM} {rest} }}", "NodeMessage", **who) == b""
-        answer = ask(node, f"read {{ {disguised} {rest} }}", kind="NodeMessage", **who)
-        assert answer["read_answer"] in ([{"status": "NO_REPLICA"}], [{"status": "BUSY"}])
+        rest = f"replica: {replica} relay: {relay}"
+        forbidden, own = reading(f"{VICTIM} {rest}"), f"reads {{ flow: 2 {disguised} length: 1 }}"
+        for request in (forbidden, f"{own} {forbidden}", f"{forbidden} {own}"):
+            assert outcome(node, request, "NodeMessage", **who) == b""
+        with NodeLine(node, **who) as line:
+            line.send(reading(f"{disguised} {rest}"))
+            heard = line.wait_for(1)
+        assert heard.end.status in (NO_REPLICA, BUSY) and not heard.data
     assert ask(pool.address, f"lookups {{ tag: 1 {disguised} }}", **who) == {"lookup_answers": [{"tag": 1}]}
     complaint = f"complaints {{ {disguised} replica: {replica} wrong_object: true }}"
     assert "cutoffs" in ask(pool.address, f"removes {{ {disguised} }} {complaint}", **who)
@@ -226,11 +241,10 @@ def test_a_write_needs_the_very_ticket(pool):
     (answer,) = ask(pool.address, claim, **who)["claim_answers"]
     ticket = {"generation": 0, "data_pieces": 0} | answer["object"][0] | answer["targets"][0] | {"key": key}
     other_node = next(node.listen for node in pool.servers("node") if node.listen != ticket["node"])
-    payload_and_end = bytes(8) + frame(field(4, b""))
 
     def write(**changes: object) -> str:
         return (
-            "write {{ object {{ {key} generation: {generation} id: {id} size_bytes: {size_bytes} "
+            "writes {{ flow: 1 object {{ {key} generation: {generation} id: {id} size_bytes: {size_bytes} "
             "wanted_replicas: {wanted_replicas} epoch: {epoch} data_pieces: {data_pieces} group: {group} }} "
             'target {{ node: "{node}" replica: {replica} stamp: {stamp} proof: "{proof}" }} }}'
         ).format(**ticket | changes)
@@ -239,20 +253,20 @@ def test_a_write_needs_the_very_ticket(pool):
     forgeries += [{"generation": 1}, {"id": 1}, {"size_bytes": 7}, {"wanted_replicas": 3}, {"replica": 1}]
     forgeries += [{"epoch": 1 << 39}, {"data_pieces": 2}, {"group": 1}, {"stamp": 0}, {"stamp": 1}]
     for changes in forgeries:
-        assert outcome(ticket["node"], write(**changes), "NodeMessage", payload_and_end, **who) == b"", (
-            changes
-        )
+        assert outcome(ticket["node"], write(**changes), "NodeMessage", **who) == b"", changes
     for named in (ticket["node"], other_node):
-        assert outcome(other_node, write(node=named), "NodeMessage", payload_and_end, **who) == b""
+        assert outcome(other_node, write(node=named), "NodeMessage", **who) == b""
     for thief in (
         {**who, "token": pool.token("--read=ours")},
         {"token": pool.token("--write=x"), "namespace": "x"},
     ):
-        assert outcome(ticket["node"], write(), "NodeMessage", payload_and_end, **thief) == b""
-    with Line(ticket["node"], "NodeMessage", **who) as line:
+        assert outcome(ticket["node"], write(), "NodeMessage", **thief) == b""
+    second = write(replica=1).replace("flow: 1", "flow: 2")
+    assert outcome(ticket["node"], f"{write()} {second}", "NodeMessage", **who) == b""
+    with NodeLine(ticket["node"], **who) as line:
         line.send(write())
-        line.send_bytes(payload_and_end)
-        assert "write_answer" in line.receive()
+        line.supply(1, bytes(8))
+        assert line.finish(1, bytes(8)).status in (OK, BUSY)  # The claim may have lapsed by now.
 
 
 @pytest.mark.parametrize("role", ["meta", "node"])

@@ -1,10 +1,11 @@
 """Nodes and writers lend their pages to the kernel. What is later stored in those pages must stay unseen."""
 
 import pytest
-from harness import MIB, payload, save
-from harness.wire import Line, ask, key_field
+from harness import MIB, payload, save, wait_until
+from harness.wire import Line, NodeLine, ask, key_field, key_of
 
 SIZE = MIB
+TOKEN = "the-pool-token-of-these-tests"
 
 
 @pytest.mark.parametrize("hangs_up", [True, False])
@@ -16,19 +17,57 @@ def test_a_reader_that_dawdles_never_sees_what_took_its_objects_place(make_pool,
     lookup = f"lookups {{ tag: 1 {key_field(key)} term_us: 1000 }}"
     (location,) = ask(pool.address, lookup)["lookup_answers"][0]["locations"]
 
-    with Line(location["node"], "NodeMessage") as line:
-        line.send(f"read {{ {key_field(key)} replica: {location['replica']} length: {SIZE} }}")
-        assert line.receive()["read_answer"][0]["lent"] == "true"
+    with NodeLine(location["node"]) as line:
+        flow = line.open_read(key=key_of(key, "default"), replica=location["replica"], length=SIZE)
+        assert line.peek_data().wants_receipt
         if hangs_up:
             line.stop_sending()  # The node gives up the pin, and the pages are still in this socket.
         assert client.remove(key)
         save(client, "later", 64, SIZE)
         if not hangs_up:
             line.stop_sending()
-        received = line.receive_rest()
+        received = line.hear_rest(flow)
 
     assert len(received) > 16384
     assert data.startswith(received)
+
+
+@pytest.mark.parametrize("hangs_up", [True, False])
+def test_a_slow_reader_of_an_ssd_never_sees_what_its_buffer_holds_next(make_pool, hangs_up):
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="16MiB", ssd="256MiB")
+    client = pool.client()
+    ((key, data),) = save(client, "first", 1, SIZE).items()
+    later = save(client, "later", 150, SIZE)  # Three times the drive's buffers.
+    with Line(pool.address) as meta:
+        ((location,),) = meta.locations([key_of(key, "default")])
+
+    with NodeLine(location.node) as line:
+        flow = line.open_read(key=key_of(key, "default"), replica=location.replica, length=SIZE)
+        assert line.peek_data().wants_receipt
+        wait_until(lambda: pool.total("ssd_reads") == 1, "the read to count as the SSD's")
+        if hangs_up:
+            line.stop_sending()
+        assert not missing(client, later)
+        if not hangs_up:
+            line.stop_sending()
+        received = line.hear_rest(flow)
+
+    assert len(received) > 16384
+    assert data.startswith(received)
+
+
+def test_a_narrow_token_is_lent_nothing_from_either_tier(make_pool):
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="16MiB", ssd="256MiB", token=TOKEN)
+    objects = save(pool.client(), "key", 32, SIZE)
+    for token in (TOKEN, pool.token("--read=default")):
+        for key in ("key-0" if token == TOKEN else "key-1", "key-31"):
+            with Line.logged_in(pool.address, token, "default") as meta:
+                location = meta.locations([key_of(key, "default")])[0][0]
+            with NodeLine(location.node, token, "default") as line:
+                flow = line.open_read(key=key_of(key, "default"), replica=location.replica, length=SIZE)
+                heard = line.wait_for(flow, lambda heard: len(heard.data) == SIZE)
+            assert heard.data == objects[key] and heard.lent == (token == TOKEN)
+    wait_until(lambda: pool.total("ssd_reads") == pool.total("memory_reads") == 2, "both tiers to be counted")
 
 
 @pytest.mark.parametrize("misalignment", [0, 1, 4095])

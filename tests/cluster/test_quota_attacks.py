@@ -7,11 +7,11 @@ import time
 
 import pytest
 from harness import KIB, MIB, Pool, missing, payload, save, wait_until
-from harness.wire import Line, Message, NodeMessage, key_of
+from harness.wire import BUSY, Line, Message, NodeLine, key_of
 
 TOKEN = "the-pool-token-of-these-tests"
 EVIL = "evil/model"
-GRANTED, OK, BUSY, SEND = 1, 1, 3, 8
+GRANTED, PULLED = 1, -1
 
 
 def tenant(pool: Pool, name: str, **options):
@@ -36,10 +36,11 @@ class Siege:
         self.victim = tenant(self.pool, "chat")
         self.objects = save(self.victim, "v", 30, 2 * MIB)
         self.lines = contextlib.ExitStack()
-        self.meta = self.connect(self.pool["meta-a"].listen, Message)  # For a pool that has only that one.
+        # For a pool that has only that server.
+        self.meta = self.lines.enter_context(Line.logged_in(self.pool["meta-a"].listen, self.token, EVIL))
 
-    def connect(self, address: str, kind) -> Line:
-        return self.lines.enter_context(Line.logged_in(address, self.token, EVIL, kind))
+    def connect(self, address: str) -> NodeLine:
+        return self.lines.enter_context(NodeLine(address, self.token, EVIL))
 
     def claim(self, keys: list[str], size: int, replicas: int = 6) -> list:
         """The tickets that are granted at once."""
@@ -51,25 +52,23 @@ class Siege:
     def abandon(self, tickets: list) -> None:
         self.meta.put(Message(abandons=[{"key": ticket.object.key, "attempt": 1} for ticket in tickets]))
 
-    def send_headers(self, tickets: list) -> list[Line]:
+    def send_headers(self, tickets: list) -> list[NodeLine]:
         """Begins each write, and sends none of its bytes."""
         lines = []
         for ticket in tickets:
             for target in ticket.targets:
-                write = {"object": ticket.object, "target": target, "in_steps": True, "patience_us": 10**6}
-                lines.append(self.connect(target.node, NodeMessage))
-                lines[-1].put(NodeMessage(write=write))
+                lines.append(self.connect(target.node))
+                lines[-1].offer(object=ticket.object, target=target)
         return lines
 
     def lost(self) -> int:
         return len(missing(self.victim, self.objects))
 
 
-def first_answer(line: Line) -> int:
-    """To a write in steps: SEND if the node has made room for it."""
-    while (status := line.get().write_answer.status) not in (SEND, BUSY):
-        pass
-    return status
+def first_answer(line: NodeLine) -> int:
+    """To the line's one write: PULLED if the node has made room for it."""
+    heard = line.wait_for(1, lambda flow: flow.pulled)
+    return PULLED if heard.pulled else heard.end.status
 
 
 @pytest.fixture
@@ -144,7 +143,7 @@ def test_write_headers_with_no_payload(siege):
     answers = [
         first_answer(line) for line in under.send_headers(under.claim(list("abcdefghijklmnop"), 2 * MIB))
     ]
-    assert SEND in answers and under.lost() == 0
+    assert PULLED in answers and under.lost() == 0
 
 
 def test_one_ticket_that_is_larger_than_the_quota(siege):
@@ -185,14 +184,14 @@ def test_an_old_ticket_works_while_its_claim_is_renewed(siege):
     while time.monotonic() < began + 1.2:
         assert under.claim(["slow"], MIB)[0].object == tickets[0].object
         time.sleep(0.1)
-    assert [first_answer(line) for line in under.send_headers(tickets)] == [SEND] * 6
+    assert [first_answer(line) for line in under.send_headers(tickets)] == [PULLED] * 6
 
 
 def test_a_ticket_works_once(siege):
     under = siege()
     tickets = under.claim(["once"], MIB, replicas=1)
     (line,) = under.send_headers(tickets)
-    assert first_answer(line) == SEND
+    assert first_answer(line) == PULLED
     line.socket.close()
     wait_until(lambda: under.pool.total("replicas") == 30 * 5, "the node to give the space back")
     assert first_answer(under.send_headers(tickets)[0]) == BUSY
@@ -218,14 +217,10 @@ def test_objects_that_are_evicted_while_a_reader_pins_them(siege):
             break
         under.meta.put(Message(lookups=[{"tag": 1, "key": key_of(key, EVIL), "term_us": 1}]))
         where = under.meta.until("lookup_answers", 1)[0].locations[0]
-        reader = under.connect(where.node, NodeMessage)
+        reader = under.connect(where.node)
         reader.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 * KIB)
-        reader.put(
-            NodeMessage(
-                read={"key": key_of(key, EVIL), "replica": where.replica, "length": len(data), "relay": True}
-            )
-        )
-        assert reader.get().read_answer.status == OK
+        flow = reader.open_read(key=key_of(key, EVIL), replica=where.replica, length=len(data), relay=True)
+        assert reader.until("data")[0].flow == flow
     assert number >= 4 and under.lost() == 0
 
 

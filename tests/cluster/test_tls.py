@@ -12,7 +12,7 @@ from pathlib import Path
 import kvtarn
 import pytest
 from harness import KIB, MIB, Pool, Valve, missing, payload, run, save, wait_until
-from harness.wire import Line, connect, field, frame
+from harness.wire import BUSY, NodeLine, connect
 
 TOKEN = "the-pool-token-of-these-tests"
 
@@ -74,11 +74,10 @@ def test_the_main_job_survives_deaths_and_shows_nothing_on_the_wire(make_pool):
 
 def test_a_refused_write_leaves_the_connection_in_step(make_pool):
     pool = make_pool(meta=1, nodes=1, memory="8MiB", tls=True)
-    with Line(pool["store-a"].listen, "NodeMessage", tls=trusting(pool.dir / "tls")) as line:
+    with NodeLine(pool["store-a"].listen, tls=trusting(pool.dir / "tls")) as line:
         for size in (1, 16 * KIB + 1, 3 * MIB + 7):
-            line.send(f"write {{ object {{ size_bytes: {size} }} }}")  # It names no replica.
-            line.send_bytes(payload("refused", size) + frame(field(4, b"")))
-            assert line.receive() == {"write_answer": [{"status": "BUSY"}]}
+            # It names no replica.
+            assert line.write(payload("refused", size), object={"size_bytes": size}, target={}).status == BUSY
         line.send("status_request {}")
         assert line.receive()["node_status"][0]["name"] == "store-a"
     client = pool.client()

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from harness import BINARY, KIB, MIB, SANITIZED, free_address, missing, run, save, wait_until
 from harness.program import peak_memory
-from harness.wire import Line, ask, key_field
+from harness.wire import NodeLine, ask, key_field, key_of
 
 NODE = "store-a"
 
@@ -90,14 +90,14 @@ def test_pages_that_the_old_process_lent_are_not_reused_by_the_new(lone):
     ((key, data),) = save(client, "first", 1, MIB).items()
     lookup = f"lookups {{ tag: 1 {key_field(key)} term_us: 1000 }}"
     (location,) = ask(lone.address, lookup)["lookup_answers"][0]["locations"]
-    with Line(location["node"], "NodeMessage") as line:
-        line.send(f"read {{ {key_field(key)} replica: {location['replica']} length: {MIB} }}")
-        assert line.receive()["read_answer"][0]["lent"] == "true"
+    with NodeLine(location["node"]) as line:
+        flow = line.open_read(key=key_of(key, "default"), replica=location["replica"], length=MIB)
+        assert line.peek_data().wants_receipt
         start(lone)
         assert client.get(key) == data
         assert client.remove(key)
         save(client, "later", 64, MIB)
-        received = line.receive_rest()
+        received = line.hear_rest(flow)
     assert len(received) > 16384
     assert data.startswith(received)
 

@@ -7,6 +7,7 @@ import ctypes
 import functools
 import hashlib
 import hmac
+import io
 import itertools
 import os
 import re
@@ -324,6 +325,28 @@ class NodeLine(Line):
         while self.flows[flow].end is None and not enough(self.flows[flow]):
             self.hear()
         return self.flows[flow]
+
+    def peek_data(self) -> Any:
+        """Waits for a frame with payload, and returns its first Data. That frame stays in the socket."""
+        while True:
+            size = 4 + int.from_bytes(self._peek(4), "little")
+            if data := NodeMessage.FromString(self._peek(size)[4:]).data:
+                return data[0]
+            self.hear()
+
+    def _peek(self, size: int) -> bytes:
+        while len(seen := self.socket.recv(size, socket.MSG_PEEK)) < size:
+            if not seen:
+                raise ConnectionError("the server hung up")
+        return seen
+
+    def hear_rest(self, flow: int) -> bytes:
+        """A flow's payload from the next frame on, until the connection ends in any way. It sends nothing."""
+        rest, payload = io.BytesIO(self.receive_rest()), b""
+        while (size := int.from_bytes(rest.read(4), "little")) and len(header := rest.read(size)) == size:
+            for data in NodeMessage.FromString(header).data:
+                payload += rest.read(data.length) * (data.flow == flow)
+        return payload
 
     def open_read(self, *, pull: bool = True, **read: Any) -> int:
         """Sends a Read, and unless told otherwise pulls all of it. Returns its flow."""

@@ -1,5 +1,6 @@
 #include "node/shell/disk/file_disk.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -238,6 +239,39 @@ TEST(Staging, ANodeThatSeldomReadsUsesFewBuffers) {
   }
   EXPECT_LE(used.size(), 5);
   EXPECT_TRUE(staging->Find({ReplicaId{199}, 0}, now));
+}
+
+TEST(Staging, ABufferThatWasExposedGetsNewPages) {
+  const auto staging = std::make_shared<Staging>(1);
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const net::Fd out(ends[0]);
+  const net::Fd in(ends[1]);
+  Staging::Buffer buffer = staging->Take();
+  const iovec page{buffer->data(), kSectorBytes};
+  *buffer->data() = std::byte{1};
+  ASSERT_EQ(vmsplice(in.get(), &page, 1, 0), kSectorBytes);
+  std::exchange(buffer, nullptr)->Expose();
+
+  buffer = staging->Take();
+  ASSERT_EQ(buffer->data(), page.iov_base);
+  *buffer->data() = std::byte{2};
+  std::byte seen{};
+  ASSERT_EQ(read(out.get(), &seen, 1), 1);
+  EXPECT_EQ(seen, std::byte{1});
+}
+
+TEST(Staging, MakesAsManyBuffersAsAreHeldAndKeepsTheMemoryOfOnlyItsOwnNumber) {
+  const auto staging = std::make_shared<Staging>(4);
+  std::vector<Staging::Buffer> held;
+  std::set<const std::byte*> used;
+  for (int i = 0; i < 10; ++i) {
+    used.insert(held.emplace_back(staging->Take())->data());
+    *held.back()->data() = std::byte{1};
+  }
+  held.clear();
+  EXPECT_EQ(used.size(), 10);
+  EXPECT_EQ(std::ranges::count(used, std::byte{1}, [](const std::byte* first) { return *first; }), 4);
 }
 
 TEST(Staging, ABufferIsFoundByItsLabelUntilItIsReusedOldFailedOrForgotten) {
