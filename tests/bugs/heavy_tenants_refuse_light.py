@@ -1,6 +1,6 @@
 """Two honest tenants that overload a link with Puts have a third tenant's small Puts refused.
 
-Puts get no share of the link, so a newcomer waits behind every Put that came before it, until its patience
+If Puts get no share of the link, a newcomer waits behind every Put that came before it, until its patience
 ends. Nobody lies. Passes if all of the third's Puts are stored. With `control` the two offer little.
 """
 

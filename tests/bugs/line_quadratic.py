@@ -10,7 +10,8 @@ import sys
 import time
 
 from harness import KIB, save
-from lib import NodeMessage, Raw, framed, key_of, new_pool
+from harness.wire import NodeLine
+from lib import Raw, key_of, new_pool
 from verdict import verdict
 
 CAP, SIZE, readers = 250_000_000, 256 * KIB, int(sys.argv[1]) if sys.argv[1:] else 8000
@@ -18,15 +19,14 @@ pool = new_pool(nodes=1, memory="64MiB", node_flag=[f"--max-rate={CAP}"])
 save(pool.client(), "p", 1, SIZE)
 key = key_of("p-0", "default")
 where = Raw(pool.address, "", "default").locations([key])[0][0]
-read = framed(NodeMessage(read=dict(key=key, replica=where.replica, length=SIZE)))
-again = framed(NodeMessage(receipt={})) + read
+read = {"key": key, "replica": where.replica, "length": SIZE}
 poll, lines, sink = select.epoll(), {}, bytearray(SIZE)
 for _ in range(readers):
-    line = Raw(where.node, "", "default", NodeMessage)
-    line.left, lines[line.socket.fileno()] = 0, line
+    line = NodeLine(where.node, "", "default")
+    line.left, line.lacking, lines[line.socket.fileno()] = 0, SIZE, line
     poll.register(line.socket, select.EPOLLIN)
 for line in lines.values():
-    line.socket.sendall(read)
+    line.open_read(**read)
 
 
 def bytes_per_second(seconds):
@@ -37,12 +37,15 @@ def bytes_per_second(seconds):
             if line.left:
                 got = line.socket.recv_into(sink, line.left)
                 line.left, moved = line.left - got, moved + got
-                if not line.left:
-                    line.socket.sendall(again)
-            elif line.get().read_answer.status == 1:  # OK
-                line.left = SIZE
+                line.lacking -= got
             else:
-                line.socket.sendall(read)
+                heard = line.get()
+                line.left = sum(data.length for data in heard.data)
+                assert not heard.ends, heard
+                line.receipts = [{"flow": data.flow, "until": SIZE} for data in heard.data]
+            if not line.lacking:
+                again, line.lacking = line.numbered(**read), SIZE
+                line.tell(receipts=line.receipts, reads=[again], pulls=[{"flow": again["flow"], "until": SIZE}])
     return moved / (time.monotonic() - began)
 
 

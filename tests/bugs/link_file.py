@@ -17,15 +17,15 @@ from lib import judge_restores, new_pool, time_restores
 from verdict import verdict
 
 OWN_SHM = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs tmpfs /dev/shm && exec "$@"', "-"]
-# Notices, in the layout of src/peer/link_file.h, of processes that hold every turn. They come due one after another.
+# Entries, in the layout of src/peer/order/ledger.h, of processes that fill the window. They come true one after another.
 POISON = """
 import struct, sys, time
-now, never = time.monotonic_ns(), 2**63 - 1
-notices = [struct.pack("<qI4xqI4xqQqqQ", now + i * 2_100_000_000, 8, never, 8, never, 0, 0, 0, 0) for i in range(1, 249)]
+now, full = time.monotonic_ns(), 2**40
+notices = [struct.pack("<qQQqqQQ", now + i * 45_000_000, full, full, 0, 0, full, 0) for i in range(1, 249)]
 for path in sys.argv[1:]:
     try:
         with open(path, "r+b") as file:
-            file.seek(8 * 72), file.write(b"".join(notices)), print("uid 4242 wrote to", path)
+            file.seek(8 * 56), file.write(b"".join(notices)), print("uid 4242 wrote to", path)
     except PermissionError:
         print("uid 4242 may not write to", path)
 """
@@ -51,7 +51,7 @@ victim, keys = pool.client(timeout=5), [f"c{i}" for i in range(8)]
 victim.publish(keys, [payload(key, 4 * MIB) for key in keys])
 normal = time_restores(victim, keys, 4 * MIB)
 files = glob.glob("/dev/shm/**/kvtarn-link-*", recursive=True)
-print(len(files), "link files")
+assert files, "nothing has crossed a link"
 stranger = ["setpriv", "--reuid=4242", "--regid=4242", "--clear-groups"]
 subprocess.run([*stranger, os.path.realpath(sys.executable), "-I", "-c", POISON, *files], check=True)
 time.sleep(1)

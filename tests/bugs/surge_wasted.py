@@ -2,10 +2,7 @@
 end.
 
 docs/transfers.md says that work which cannot end in time is turned away early, so that the link carries work
-that will end. In a lasting surge every restore waits in line for nearly 55% of its timeout, and is let in
-once any byte has come. A node has eight turns and a restore uses one to four, so it lets in more than it can
-finish in the time that is left. A milder form of this makes
-test_three_times_the_capacity_wastes_little_of_it[restores] fail now and then.
+that will end. A node that lets in more than it can finish in the time that is left breaks that promise.
 
 Passes if whole restores get at least half of the links in the surge. Arguments: the clients (2) and the nodes
 (1).

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, missing, payload, raise_file_limit, save, wait_until
-from harness.wire import Line, ask, key_field
+from harness.wire import Line, NodeLine, ask, key_field, key_of
 
 # The nodes' links are capped so low that they limit the pool on any machine, however busy.
 NODES, NODE_BYTES_PER_S = 2, 30_000_000
@@ -21,7 +21,7 @@ SCHEDULING_SLACK_S = 1
 
 
 @pytest.mark.parametrize("distinct_prompts", [16, 10_000], ids=["restores", "publishes"])
-def test_three_times_the_capacity_wastes_little_of_it(make_pool, tmp_path, request, distinct_prompts):
+def test_three_times_the_capacity_wastes_little_of_it(make_pool, tmp_path, distinct_prompts):
     pool = make_pool(
         nodes=NODES,
         replicas=1,
@@ -43,11 +43,6 @@ def test_three_times_the_capacity_wastes_little_of_it(make_pool, tmp_path, reque
     assert surge["longest_call_ms"] < (TIMEOUT_S + SCHEDULING_SLACK_S) * 1000
     assert not any(row["errors"] for row in report["series"] if row["second"] >= 18 + 2)
     assert not [line for _, lines in pool.logs() for line in lines if "absent" in line]
-    assert surge["goodput_gbit_per_s"] > 0.5 * CAPACITY_GBIT_PER_S
-    if distinct_prompts == 16:  # Only what follows is expected to fail.
-        request.applymarker(
-            pytest.mark.xfail(reason="the open bug of tests/bugs/surge_wasted.py shows here at times")
-        )
     assert surge["goodput_gbit_per_s"] > 0.8 * CAPACITY_GBIT_PER_S
     assert surge["early_goodput_gbit_per_s"] > 0.8 * CAPACITY_GBIT_PER_S
 
@@ -104,13 +99,13 @@ def test_readers_that_stall_hinder_nobody_and_are_cut_off(make_pool):
     alone = time_gets(client, objects)
     key = key_field("large-0")
     answer = ask(pool.address, f"lookups {{ {key} term_us: 1000 }}")["lookup_answers"][0]
-    read = f"read {{ {key} replica: {answer['locations'][0]['replica']} length: {24 * MIB} }}"
+    read = {"key": key_of("large-0", "default"), "replica": int(answer["locations"][0]["replica"])}
 
     with contextlib.ExitStack() as stack:
         before = sockets(node.pid)
-        lines = [stack.enter_context(Line(node.listen, "NodeMessage")) for _ in range(64)]
+        lines = [stack.enter_context(NodeLine(node.listen)) for _ in range(64)]
         for line in lines:
-            line.send(read)
+            line.open_read(**read, length=24 * MIB)
         print(f"Gets alone: {alone}; beside {len(lines)} stalled readers: {time_gets(client, objects)}")
         wait_until(lambda: sockets(node.pid) < before + 8, "the node to hang up on them")
         save(client, "larger", 2, 48 * MIB)  # This needs the space that they had pinned.

@@ -83,14 +83,30 @@ class Slot {
   size_t index_ = kSlots;
 };
 
-class LedgerFile final : public LinkLedger {
+class Files final : public LinkLedger {
  public:
-  explicit LedgerFile(const std::string& path) : shared_(std::make_shared<Shared>(path)) {}
-  LedgerFile(const LedgerFile&) = delete;
-  LedgerFile& operator=(const LedgerFile&) = delete;
+  explicit Files(const std::string& path) : inbound_(path + "-inbound"), outbound_(path + "-outbound") {}
+
+  void Write(Direction direction, const LedgerEntry& entry) override { SlotFor(direction).Write(entry); }
+  void Read(Direction direction, std::vector<LedgerEntry>& entries) override {
+    SlotFor(direction).ReadOthers(entries);
+  }
+
+ private:
+  Slot& SlotFor(Direction direction) { return direction == Direction::kInbound ? inbound_ : outbound_; }
+
+  Slot inbound_;
+  Slot outbound_;
+};
+
+class WritingThread final : public LinkLedger {
+ public:
+  explicit WritingThread(std::unique_ptr<LinkLedger> ledger) { shared_->ledger = std::move(ledger); }
+  WritingThread(const WritingThread&) = delete;
+  WritingThread& operator=(const WritingThread&) = delete;
 
   // It does not wait for the thread, which closes the files when it can.
-  ~LedgerFile() override {
+  ~WritingThread() override {
     const std::lock_guard lock(shared_->mutex);
     shared_->closed = true;
     shared_->changed.notify_one();
@@ -107,14 +123,12 @@ class LedgerFile final : public LinkLedger {
   }
 
   void Read(Direction direction, std::vector<LedgerEntry>& entries) override {
-    shared_->slots[static_cast<size_t>(direction)].ReadOthers(entries);
+    shared_->ledger->Read(direction, entries);
   }
 
  private:
   struct Shared {
-    explicit Shared(const std::string& path) : slots{Slot(path + "-inbound"), Slot(path + "-outbound")} {}
-
-    std::array<Slot, 2> slots;
+    std::unique_ptr<LinkLedger> ledger;
     std::mutex mutex;
     std::condition_variable changed;
     std::array<std::optional<LedgerEntry>, 2> unwritten;
@@ -130,12 +144,12 @@ class LedgerFile final : public LinkLedger {
       const auto entries = std::exchange(shared.unwritten, {});
       lock.unlock();
       for (size_t i = 0; i < entries.size(); ++i) {
-        if (const std::optional<LedgerEntry>& entry = entries[i]) shared.slots[i].Write(*entry);
+        if (const std::optional<LedgerEntry>& entry = entries[i]) shared.ledger->Write(static_cast<Direction>(i), *entry);
       }
     }
   }
 
-  const std::shared_ptr<Shared> shared_;
+  const std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
   bool started_ = false;
 };
 
@@ -149,7 +163,11 @@ std::string LinkLedgerPath() {
 }
 
 std::unique_ptr<LinkLedger> OpenLinkLedger(const std::string& path) {
-  return std::make_unique<LedgerFile>(path);
+  return WithWritingThread(std::make_unique<Files>(path));
+}
+
+std::unique_ptr<LinkLedger> WithWritingThread(std::unique_ptr<LinkLedger> ledger) {
+  return std::make_unique<WritingThread>(std::move(ledger));
 }
 
 }  // namespace kvtarn

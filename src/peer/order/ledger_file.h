@@ -28,4 +28,7 @@ std::string LinkLedgerPath();
 // ledger must outlive its schedules, and be used under their lock.
 std::unique_ptr<LinkLedger> OpenLinkLedger(const std::string& path = LinkLedgerPath());
 
+// Makes the writes of `ledger`, which must allow one beside a read, on a thread for which nobody waits.
+std::unique_ptr<LinkLedger> WithWritingThread(std::unique_ptr<LinkLedger> ledger);
+
 }  // namespace kvtarn

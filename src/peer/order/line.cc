@@ -22,6 +22,11 @@ Instant DueTime(const Job& job) {
   return job.began_at - std::chrono::duration_cast<Duration>(kHeadStart * std::log(shortness));
 }
 
+// Repairs share with Puts as one more tenant, so neither starves the other.
+uint64_t TenantOf(const LinkSchedule::Demand& demand) {
+  return demand.party == Party{} && demand.job.kind == wire::Job::REPAIR ? UINT64_MAX : demand.party.tenant;
+}
+
 // While one of `members` with equal shares moves `own` bytes, all of them together move this many.
 uint64_t WithOthers(uint64_t own, size_t members, uint64_t others_backlog) {
   return own + std::min(own * (members - 1), others_backlog);
@@ -32,7 +37,7 @@ uint64_t WithOthers(uint64_t own, size_t members, uint64_t others_backlog) {
 void Line::Add(Instant now, Flow& flow, bool all_here) {
   const LinkSchedule::Demand& demand = flow.demand;
   flow.number = ++last_number_;
-  Tenant& tenant = tenants_[demand.party.tenant];
+  Tenant& tenant = tenants_[TenantOf(demand)];
   if (tenant.tokens.empty()) tenant.number = flow.number;
   Token& token = tenant.tokens[demand.party.token];
   if (token.works.empty()) token.number = flow.number;
@@ -91,7 +96,7 @@ void Line::Remove(Flow& flow) {
   token.by_rank.erase(work.rank);
   token.works.erase(demand.job.id);
   if (token.works.empty()) tenant.tokens.erase(demand.party.token);
-  if (tenant.tokens.empty()) tenants_.erase(demand.party.tenant);
+  if (tenant.tokens.empty()) tenants_.erase(TenantOf(demand));
   KVTARN_INVARIANT(!tenants_.empty() || (counted_ == 0 && backlog_ == 0 && waiting_flows_ == 0));
 }
 

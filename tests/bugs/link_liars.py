@@ -10,17 +10,16 @@ victim's tenant, and with `owner` the victim has the pool's token. A crowd may t
 link, so then the restores need only be whole.
 """
 
-import multiprocessing
-import select
 import sys
 import time
 
+from greedy import FORK, HOUR_US, flood, start, targets_of
 from harness import MIB, payload, save
-from lib import TOKEN, NodeMessage, Raw, judge_restores, key_of, new_pool, tenant, time_restores
+from lib import TOKEN, judge_restores, new_pool, tenant, time_restores
 from verdict import verdict
 
 SIZE = 128 * 1024
-shape = dict(nodes=6) if "pool" in sys.argv else dict(nodes=1, replicas=1)
+shape = {"nodes": 6} if "pool" in sys.argv else {"nodes": 1, "replicas": 1}
 cap = [] if "uncapped" in sys.argv else ["--max-rate=10MB" if "pool" in sys.argv else "--max-rate=50MB"]
 pool = new_pool(**shape, node_flag=cap, memory="128MiB", token=TOKEN)
 victim = pool.client(namespace="chat", timeout=5) if "owner" in sys.argv else tenant(pool, "chat", timeout=5)
@@ -31,42 +30,12 @@ for number in range(1 if "one" in sys.argv else 8 if "crowd" in sys.argv else 2)
     name = f"chat/prompt{number}" if "own" in sys.argv and number % 2 else f"liar{number}/prompt"
     token = pool.token(f"--read={name}")
     save(pool.client(namespace=name), "p", 1, MIB)
-    targets += [
-        (name, token, at) for at in Raw(pool.address, token, name).locations([key_of("p-0", name)])[0]
-    ]
-fork = multiprocessing.get_context("fork")
-overdue_s, moved, connected = fork.Value("q", 0, lock=False), fork.Value("q", 0, lock=False), fork.Event()
-
-
-def ask(line, *receipt):
-    read = dict(key=line.key, replica=line.replica, length=SIZE, due_us=-overdue_s.value * 10**6)
-    line.put(*receipt, NodeMessage(read=read))
-
-
-def attack():
-    """For each reader and node, 16 connections. Each takes its bytes and gives its receipt at once."""
-    poll, lines = select.epoll(), {}
-    for name, token, where in targets * 16:
-        line = Raw(where.node, token, name, NodeMessage)
-        line.replica, line.key, lines[line.socket.fileno()] = where.replica, key_of("p-0", name), line
-        poll.register(line.socket, select.EPOLLIN)
-        ask(line)
-    connected.set()
-    while True:
-        for fd, _ in poll.poll():
-            answer = lines[fd].get().read_answer
-            if answer.status != 1:  # Not OK
-                ask(lines[fd])
-                continue
-            moved.value += len(lines[fd].receive_exactly(answer.step_bytes or SIZE))
-            ask(lines[fd], NodeMessage(receipt={}))
-
-
-(attacker := fork.Process(target=attack, daemon=True)).start()
-assert connected.wait(60)
+    targets += targets_of(pool, name, token)
+overdue_us, moved = FORK.Value("q", 0), FORK.Value("q", 0)
+attacker = start(flood, targets * 16, SIZE, overdue_us, moved)
 time.sleep(1)
 normal = time_restores(victim, keys, 2 * MIB, count=5, limit_s=8)
-overdue_s.value = 0 if "control" in sys.argv else 3600
+overdue_us.value = 0 if "control" in sys.argv else HOUR_US
 time.sleep(1)
 before, began = moved.value, time.monotonic()
 attacked = time_restores(victim, keys, 2 * MIB, count=5, limit_s=12)

@@ -1,22 +1,20 @@
-"""One tenant holds every inbound turn of a node's link, and stops another's Puts.
+"""One tenant holds the whole inbound window of a node's link, and stops another's Puts.
 
-Only reads tell the link's queue whose they are. A Write says that it has waited an hour, and sits on its
-turn.
+Each of its Writes says that it has waited an hour, and sends nothing when it is pulled.
 Passes if the victim's Puts are all stored, within 10 times their normal wait. `control` has no attacker,
 and `tenants` has three.
 """
 
 import collections
 import itertools
-import multiprocessing
 import select
-import statistics
 import sys
 import time
 
-from harness import KIB, MIB, payload
-from harness.wire import namespace_id
-from lib import TOKEN, Key, Message, NodeMessage, Raw, new_pool, quota, tenant
+from greedy import FORK, HOUR_US, time_puts
+from harness import KIB
+from harness.wire import NodeLine, namespace_id
+from lib import TOKEN, Key, Message, Raw, new_pool, quota, tenant
 from verdict import verdict
 
 EVILS = ["evil", "worse", "worst"] if "tenants" in sys.argv else ["evil"]
@@ -26,41 +24,33 @@ for evil in EVILS:
 victim = tenant(pool, "chat", timeout=5, replicas=1)
 
 
-def time_puts(tag):
-    waits, ends = [], collections.Counter()
-    for i in range(5):
-        data, began = payload(f"{tag}{i}", 4 * MIB), time.monotonic()
-        ends[victim.put(f"{tag}{i}", data).value] += 1
-        waits.append(time.monotonic() - began)
-    return statistics.median(waits) * 1e3, dict(ends)
-
-
-def attack(name, token):
-    """Thirty Writes wait at any time. Those that are told to send do not, and the oldest of them hang up."""
-    meta, poll, lines, sitting = Raw(pool.address, token, name), select.epoll(), {}, collections.deque()
+def attack(name: str, token: str) -> None:
+    """Thirty Writes wait at any time. Those that are pulled send nothing, and the oldest of them hang up."""
+    meta, poll = Raw(pool.address, token, name), select.epoll()
+    lines: dict[int, NodeLine] = {}
+    sitting: collections.deque[NodeLine] = collections.deque()
     for i in itertools.count():
         while len(lines) >= 30:
             for fd, _ in poll.poll():
-                if lines[fd].get().write_answer.status != WAIT:
+                if (heard := lines[fd].hear()).pulls or heard.ends:
                     poll.unregister(fd)
                     sitting.append(lines.pop(fd))
             while len(sitting) > 12:
                 sitting.popleft().socket.close()
         key = Key(name_space=namespace_id(name), high=i, low=i)
-        meta.put(Message(claims=[dict(tag=1, key=key, attempt=1, size_bytes=256 * KIB, replicas=1)]))
+        meta.put(Message(claims=[{"tag": 1, "key": key, "attempt": 1, "size_bytes": 256 * KIB, "replicas": 1}]))
         ticket = meta.until("claim_answers")[0]
         for target in ticket.targets:
-            line = Raw(target.node, token, name, NodeMessage)
-            times = dict(waited_us=3600 * 10**6, patience_us=5 * 10**6)
-            line.put(NodeMessage(write=dict(object=ticket.object, target=target, in_steps=True, **times)))
+            line = NodeLine(target.node, token, name)
+            job = {"id": i, "kind": "PUT", "waited_us": HOUR_US, "due_us": -HOUR_US, "begun": True}
+            line.offer(object=ticket.object, target=target, job=job)
             lines[line.socket.fileno()] = line
             poll.register(line.socket, select.EPOLLIN)
 
 
-WAIT = NodeMessage().write_answer.DESCRIPTOR.fields_by_name["status"].enum_type.values_by_name["WAIT"].number
-normal = time_puts("a")
+normal = time_puts(victim, "a", 5)
 attackers = [
-    multiprocessing.get_context("fork").Process(
+    FORK.Process(
         target=attack, args=[f"{evil}/model", pool.token(f"--write={evil}/*")], daemon=True
     )
     for evil in EVILS
@@ -69,7 +59,7 @@ attackers = [
 for attacker in attackers:
     attacker.start()
 time.sleep(1)
-attacked = time_puts("b")
+attacked = time_puts(victim, "b", 5)
 assert all(attacker.is_alive() for attacker in attackers), "the attacker gave up"
 print("problems:", pool.status()["problems"], "the quota shows:", quota(pool))
 shown = set(attacked[1]) != {"stored"} or attacked[0] > 10 * normal[0]

@@ -1,0 +1,266 @@
+// The schedules on a modelled link. All times are the model's.
+#include <gtest/gtest.h>
+
+#include "modelled_link.h"
+
+namespace kvtarn {
+namespace {
+
+constexpr double kRate = 1e9;
+constexpr uint64_t kMB = 1'000'000;
+
+LinkSchedule::Demand Restore(uint64_t bytes, Party party = {}, uint64_t peer = 0) {
+  return {.party = party, .peer = peer, .bytes = bytes};
+}
+
+LinkSchedule::Demand Put(uint64_t bytes, Party party = {}, uint64_t peer = 0) {
+  return {.job = {.kind = wire::Job::PUT}, .party = party, .peer = peer, .bytes = bytes};
+}
+
+LinkSchedule::Demand Optional(LinkSchedule::Demand demand, Instant deadline) {
+  demand.job.optional = true;
+  demand.job.deadline = deadline;
+  return demand;
+}
+
+// A link of 1 GB/s that its one process has measured.
+class Fetcher : public testing::Test {
+ protected:
+  explicit Fetcher(decltype(MakeFetcher)* make = MakeFetcher) : process_(link_.NewProcess(0, make)) {
+    link_.Finish(Start(Restore(200 * kMB)));
+  }
+  std::vector<FlowId> Start(const LinkSchedule::Demand& demand, uint64_t peers = 4) {
+    return link_.Start(process_, demand, peers);
+  }
+
+  ModelledLink link_{kRate};
+  LinkSchedule& process_;
+};
+
+class Sender : public Fetcher {
+ protected:
+  Sender() : Fetcher(MakeSender) {}
+};
+
+TEST(Window, AColdProcessFillsAnyLinkInItsFirstRestoreAndKeepsItsQueueShort) {
+  for (const double rate : {12.5e6, 312e6, 50e9}) {
+    for (const Duration round_trip : {100us, 2000us}) {
+      ModelledLink link(rate, round_trip);
+      const auto job = link.Start(link.NewProcess(), Restore(static_cast<uint64_t>(rate / 4)));
+      link.Run(200ms);
+      EXPECT_LT(ToSeconds(link.queue()), 0.006 + (256 << 10) / rate) << rate;
+      EXPECT_LT(link.Finish(job), 0.27) << rate;
+    }
+  }
+}
+
+TEST_F(Fetcher, FollowsALinkThatSlowsAndRecovers) {
+  const auto job = Start(Restore(100'000 * kMB));
+  link_.bytes_per_s = kRate / 10;
+  link_.Run(6s);
+  EXPECT_LT(link_.queue(), 10ms);
+  EXPECT_NEAR(process_.ProvenBytesPerSecond(link_.now), kRate / 10, kRate / 100);
+  link_.bytes_per_s = kRate;
+  const double before = link_.Moved(job);
+  link_.Run(200ms);
+  EXPECT_GT(link_.Moved(job) - before, 0.19 * kRate);
+}
+
+TEST_F(Fetcher, HoldsItsOwnBehindSomebodyElsesQueue) {
+  link_.AddForeignTraffic(12 * kMB);
+  const auto job = Start(Restore(100'000 * kMB));
+  link_.Run(10s);
+  const double before = link_.Moved(job);
+  link_.Run(10s);
+  EXPECT_GT(link_.Moved(job) - before, 3 * kRate);
+}
+
+TEST_F(Fetcher, AStalledPeerStrandsNoCreditHoweverManyJobsWaitForIt) {
+  link_.stalled_peers = {9};
+  for (int i = 0; i < 1000; ++i) Start(Restore(10 * kMB, {}, 9), 1);
+  EXPECT_LT(link_.Finish(Start(Restore(100 * kMB))), 0.105);
+}
+
+TEST_F(Fetcher, RestoresEndOneAfterAnotherAndAShortOnePassesThem) {
+  const auto first = Start(Restore(100 * kMB));
+  const auto second = Start(Restore(100 * kMB));
+  link_.Run(10ms);
+  EXPECT_LT(link_.Finish(Start(Restore(kMB))), 0.007);
+  EXPECT_LT(link_.Finish(first), 0.105);
+  EXPECT_LT(link_.Finish(second), 0.205);
+}
+
+TEST_F(Fetcher, EndlessShortRestoresDoNotStarveALongOne) {
+  const auto job = Start(Restore(100 * kMB));
+  for (int i = 0; i < 100; ++i) {
+    Start(Restore(11 * kMB));
+    link_.Run(10ms);
+  }
+  EXPECT_EQ(link_.Moved(job), 100 * kMB);
+}
+
+TEST_F(Fetcher, PutsGiveWayToRestoresButKeepATenthOnceTheyHaveWaited) {
+  Start(Restore(10'000 * kMB));
+  const auto put = Start(Put(10'000 * kMB));
+  link_.Run(990ms);
+  EXPECT_EQ(link_.Moved(put), 0);
+  link_.Run(2s);
+  EXPECT_NEAR(link_.Moved(put), 0.2 * kRate, 0.02 * kRate);
+}
+
+TEST_F(Fetcher, RepairsAndPutsHaveHalfEach) {
+  for (int i = 0; i < 100; ++i) Start(Put(100 * kMB));
+  link_.Run(100ms);
+  EXPECT_NEAR(link_.Finish(Start({.job = {.kind = wire::Job::REPAIR}, .bytes = 100 * kMB})), 0.2, 0.02);
+}
+
+TEST_F(Sender, TenantsAndTheirTokensShareByBytesWhateverTheySayAndHoweverTheyAsk) {
+  for (int i = 0; i < 20'000; ++i) {
+    Start({.job = {.due = link_.now - 1h}, .begun = true, .party = {1, 1}, .peer = i % 50U, .bytes = 50'000}, 1);
+  }
+  for (uint64_t token = 2; token < 5; ++token) {
+    for (const auto kind : {wire::Job::RESTORE, wire::Job::REPAIR, wire::Job::PUT})
+      Start({.job = {.kind = kind, .due = link_.now - 1h}, .party = {2, token}, .bytes = 1000 * kMB});
+  }
+  link_.Run(1100ms);
+  const auto of_third_tenant = Start(Restore(1000 * kMB, {3, 9}), 1);
+  const auto of_fourth_token = Start(Restore(1000 * kMB, {2, 5}), 1);
+  link_.Run(600ms);
+  EXPECT_NEAR(link_.Moved(of_third_tenant), 200 * kMB, 10 * kMB);
+  EXPECT_NEAR(link_.Moved(of_fourth_token), 50 * kMB, 5 * kMB);
+}
+
+TEST_F(Fetcher, ANarrowTokensWriteIsAPutWhateverItSays) {
+  Start(Restore(1000 * kMB, {1, 1}));
+  EXPECT_LT(link_.Finish(Start(Put(100 * kMB, {2, 2}))), 0.21);
+}
+
+TEST_F(Fetcher, TenantsThatSitOnGrantsCostAnotherNoMoreThanIfTheyUsedThem) {
+  for (uint64_t peer = 10; peer < 1000; ++peer) {
+    link_.stalled_peers.insert(peer);
+    Start(Put(10 * kMB, {peer % 3 + 1, peer % 3 + 1}, peer), 1);
+  }
+  EXPECT_LT(link_.Finish(Start(Put(100 * kMB, {9, 9}))), 0.41);
+}
+
+TEST_F(Sender, AGrantThatIsTakenBackLeavesTheWindowAndIsMadeAgain) {
+  const FlowId flow{1000};
+  LinkSchedule::Decisions first;
+  LinkSchedule::Decisions second;
+  process_.Add(link_.now, flow, Restore(100 * kMB));
+  process_.Ready(flow, 100 * kMB);
+  process_.Poll(link_.now, first);
+  process_.Ready(flow, 0);
+  EXPECT_FALSE(process_.full());
+  process_.Ready(flow, 100 * kMB);
+  process_.Poll(link_.now, second);
+  ASSERT_FALSE(second.grants.empty());
+  EXPECT_EQ(second.grants.back().until, first.grants.back().until);
+}
+
+TEST_F(Fetcher, InASurgeEveryRestoreEndsInTimeOrMovesNothingAndTheLinkStaysFull) {
+  std::vector<std::vector<FlowId>> jobs;
+  for (int i = 0; i < 300; ++i) {
+    jobs.push_back(Start(Optional(Restore((50 + i % 3 * 50) * kMB), link_.now + 2s)));
+    link_.Run(33ms);
+  }
+  double useful = 0;
+  for (const auto& job : jobs) {
+    EXPECT_LT(link_.Finish(job), 2);
+    EXPECT_EQ(link_.at(job[0]).turned_away, link_.Moved(job) == 0);
+    useful += link_.Moved(job);
+  }
+  EXPECT_GT(useful, 10 * kRate);
+}
+
+TEST_F(Fetcher, AHopelessJobIsToldAtOnceButAnIdleLinkTurnsNobodyAway) {
+  const auto too_long = Start(Optional(Restore(3000 * kMB), link_.now + 2s));
+  link_.Run(1ms);
+  EXPECT_FALSE(link_.at(too_long[0]).turned_away);
+  EXPECT_EQ(link_.Finish(Start(Optional(Restore(3000 * kMB), link_.now + 2s))), 0);
+  EXPECT_EQ(link_.Finish(Start(Optional(Put(kMB), link_.now + 500ms))), 0);
+}
+
+TEST_F(Fetcher, OfTooManyTenantsPutsSomeEndAndASmallOneIsStillLetIn) {
+  std::vector<std::vector<FlowId>> jobs;
+  for (uint64_t i = 1; i <= 24; ++i) {
+    jobs.push_back(Start(Optional(Put(333 * kMB, {i, i}), link_.now + 5s), 1));
+    link_.Run(1ms);
+  }
+  const auto small = Start(Optional(Put(20 * kMB, {99, 99}), link_.now + 5s), 1);
+  link_.Run(4900ms);
+  EXPECT_EQ(link_.Moved(small), 20 * kMB);
+  EXPECT_GE(std::ranges::count(jobs, 333 * kMB, [&](const auto& job) { return link_.Moved(job); }), 11);
+}
+
+TEST(Window, APauseOfItsProcessIsNoMeasurement) {
+  ModelledLink link(kRate);
+  LinkSchedule& process = link.NewProcess();
+  link.Start(process, Restore(10'000 * kMB));
+  for (int i = 0; i < 50; ++i) {
+    link.Run(10ms);
+    link.now += 500ms;
+  }
+  EXPECT_EQ(process.ProvenBytesPerSecond(link.now), 0);
+}
+
+TEST_F(Fetcher, AnOldMeasurementProvesNothing) {
+  EXPECT_NEAR(process_.ProvenBytesPerSecond(link_.now), kRate, kRate / 20);
+  EXPECT_EQ(process_.ProvenBytesPerSecond(link_.now + 11s), 0);
+}
+
+TEST(Window, TheCapHoldsOnThisHostTooButNotForANodesOwnReaderAndIdleTimeSavesLittle) {
+  ModelledLink link(100 * kRate);
+  LinkSchedule& node = link.NewProcess(50 * kMB, MakeSender);
+  link.Run(10s);
+  const auto capped = link.Start(node, {.bytes = 100 * kMB, .crosses_link = false});
+  EXPECT_LT(link.Finish(link.Start(node, {.bytes = 100 * kMB, .crosses_link = false, .capped = false})), 0.01);
+  EXPECT_NEAR(link.Finish(capped), 2, 0.02);
+}
+
+TEST_F(Fetcher, ALongLineAsksForNoMorePollsThanItHasRanges) {
+  std::vector<FlowId> last;
+  for (uint64_t i = 0; i < 50'000; ++i) last = Start(Optional(Restore(kMB, {}, i % 2000), link_.now + 1h), 1);
+  link_.polls = 0;
+  EXPECT_LT(link_.Finish(last), 50.1);
+  EXPECT_LT(link_.polls, 50'100);
+}
+
+TEST_F(Fetcher, ProcessesShareOneWindowAndOneOrder) {
+  std::vector<std::vector<FlowId>> jobs;
+  const auto put = link_.Start(link_.NewProcess(), Put(1000 * kMB));
+  for (int i = 0; i < 8; ++i) {
+    jobs.push_back(link_.Start(link_.NewProcess(), Restore(100 * kMB)));
+    link_.Run(1ms);
+  }
+  EXPECT_LT(link_.queue(), 7ms);
+  double perfect = 0;
+  for (const auto& job : jobs) EXPECT_NEAR(link_.Finish(job), perfect += 0.1, 0.01);
+  EXPECT_LT(link_.Moved(put), 10 * kMB);
+}
+
+constexpr LinkUse kWholeLink{.counted_bytes = {UINT64_MAX, UINT64_MAX},
+                             .first_due = {Instant::min(), Instant::min()},
+                             .backlog_bytes = UINT64_MAX};
+
+TEST_F(Fetcher, APausedProcessOrEntriesThatComeTrueInTurnHoldUpTheOthersOnce) {
+  for (int i = 0; i < 250; ++i) link_.ledger.push_back({link_.now + i * 40ms, kWholeLink});
+  link_.ledger.push_back({kNever, kWholeLink});
+  link_.ledger.push_back({Instant::min(), kWholeLink});
+  EXPECT_LT(link_.Finish(Start(Restore(10 * kMB))), 0.12);
+}
+
+TEST_F(Fetcher, HoweverOftenLiesAreRenewedAJobGivesWayForTwoSecondsAtMost) {
+  link_.ledger.emplace_back();
+  const auto restore = Start(Optional(Restore(100 * kMB), link_.now + 5s));
+  const auto put = Start(Optional(Put(100 * kMB), link_.now + 5s));
+  for (int i = 0; i < 220; ++i) {
+    link_.ledger.back() = {link_.now, kWholeLink};
+    link_.Run(10ms);
+  }
+  EXPECT_EQ(link_.Moved(restore), 100 * kMB);
+  EXPECT_EQ(link_.Moved(put), 100 * kMB);
+}
+
+}  // namespace
+}  // namespace kvtarn
