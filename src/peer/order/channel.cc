@@ -7,18 +7,18 @@ namespace {
 
 // The queue that a window aims for. The fetcher's is in the network, and covers peers that answer late. The
 // sender's is on this machine, and covers only its own late wake-ups.
-constexpr Duration kFetchersSlack = 4ms;
-constexpr Duration kSendersSlack = 2ms;
-constexpr Duration kBackgroundSlack = 2ms;
+const Duration kFetchersSlack = KVTARN_TRIAL_MS("in", 4);
+const Duration kSendersSlack = KVTARN_TRIAL_MS("out", 2);
+const Duration kBackgroundSlack = KVTARN_TRIAL_MS("put", 2);
 constexpr Duration kRangeTime = 1ms;
 constexpr uint64_t kMostRangeBytes = 2 << 20;
 // On the slowest links, timers go by this and not by a range's time.
 constexpr Duration kLongestRangeTime = 50ms;
 // A range leaves the window when it has taken so many times as long as a full window does.
-constexpr int kHorizonsToLapse = 2;
+const int kHorizonsToLapse = KVTARN_TRIAL("lapse", 2);
 // By priority: a job that is this old may have a range whatever else fills the window. Most bursts of
 // restores have passed by then.
-constexpr std::array<Duration, 2> kLongestGivingWay = {2s, 1s};
+const std::array<Duration, 2> kLongestGivingWay = {2s, KVTARN_TRIAL_MS("starved", 1000)};
 constexpr uint64_t kRangesPerStarvedRange = 9;
 // A capped link saves up this much while idle, which makes up for timers that fire late.
 constexpr Duration kCapsBurst = 10ms;
@@ -128,7 +128,7 @@ Channel::Sizes Channel::Measure() const {
     // A peer may keep one job waiting, for a drive or for its own source, and serve the next at once. But
     // what is sent to a peer leaves in order.
     sizes.peer[priority] = inbound()
-                               ? Line::PeerLimits{bytes_in(round_trip, slacks[priority] / 2), UINT64_MAX}
+                               ? Line::PeerLimits{bytes_in(round_trip, slacks[priority] * static_cast<int>(KVTARN_TRIAL("peer", 50)) / 100), UINT64_MAX}
                                : Line::PeerLimits{window, window};
   }
   sizes.horizon = round_trip +
@@ -177,8 +177,10 @@ Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisio
 Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
   Flow* restore = lines_[kRestores].First(sizes.peer[kRestores]);
   Flow* other = lines_[kBackground].First(sizes.peer[kBackground]);
-  const bool others_time = restore == nullptr || restored_bytes_ >= kRangesPerStarvedRange * sizes.range;
-  if (other != nullptr && others_time && IsStarved(now, *other)) return other;
+  // Unless other processes keep the restores waiting too.
+  const bool outranked = restore != nullptr && (lines_[kRestores].counted() > 0 || HasRoom(*restore, sizes));
+  const bool owed = !outranked || restored_bytes_ >= kRangesPerStarvedRange * sizes.range;
+  if (other != nullptr && owed && IsStarved(now, *other)) return other;
   if (restore != nullptr) return HasRoom(*restore, sizes) || IsStarved(now, *restore) ? restore : nullptr;
   return other != nullptr && HasRoom(*other, sizes) ? other : nullptr;
 }

@@ -14,7 +14,7 @@ constexpr Duration kPeriod = 2s;
 constexpr Duration kProofLasts = 10s;
 // If nothing moves for this long, it is this process or its peers that stand still, and not the link.
 constexpr Duration kLongestSilence = 250ms;
-constexpr double kMostGain = 8;
+const double kMostGain = KVTARN_TRIAL("gain", 8);
 
 }  // namespace
 

@@ -7,6 +7,7 @@
 #include <array>
 
 #include "base/time.h"
+#include "peer/order/trial.h"
 
 namespace kvtarn::order {
 

@@ -3,12 +3,13 @@
 #include <cmath>
 
 #include "base/probe.h"
+#include "peer/order/trial.h"
 
 namespace kvtarn::order {
 namespace {
 
 // A restore passes one that is e times as long, unless that has waited this much longer.
-constexpr Duration kHeadStart = 300ms;
+const Duration kHeadStart = KVTARN_TRIAL_MS("head", 300);
 // Restores of this size or more have no head start.
 constexpr double kLongBytes = 16e9;
 // No sum of jobs this large overflows.
@@ -142,7 +143,7 @@ void Line::Seat(Strand& strand, int64_t charge) {
 void Line::Seat(Token& token, Peer& peer, bool has_room, int64_t charge) {
   std::optional<Peer::Key> key;
   if (const Strand* first = peer.waiting.first(); first != nullptr && has_room)
-    key.emplace(first->work->rank, peer.owed, first->waiting.first()->number);
+    key.emplace(first->work->rank, KVTARN_TRIAL("spread", 1) ? peer.owed : 0, first->waiting.first()->number);
   token.waiting.Move(peer, key);
   Tenant& tenant = *token.tenant;
   tenant.waiting.Update(token, charge, token.waiting.first() != nullptr);
