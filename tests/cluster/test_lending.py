@@ -1,7 +1,7 @@
 """Nodes and writers lend their pages to the kernel. What is later stored in those pages must stay unseen."""
 
 import pytest
-from harness import MIB, payload, save, wait_until
+from harness import MIB, missing, payload, save, wait_until
 from harness.wire import Line, NodeLine, ask, key_field, key_of
 
 SIZE = MIB
