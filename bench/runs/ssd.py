@@ -80,8 +80,7 @@ def restore_rounds(pool: Pool, token: str, chunk: int) -> Iterator[dict[str, flo
     chunks = [payload(os.urandom(8).hex(), chunk) for _ in range(count)]
     keys = [[f"{prompt}-{i}" for i in range(count)] for prompt in range(7)]
     for prompt in keys:  # The last one only pushes the others out of memory.
-        for key, data in zip(prompt, chunks, strict=True):
-            assert client.put(key, data).value == "stored"
+        assert {result.value for result in client.publish(prompt, chunks, timeout=120)} == {"stored"}
     buffers = [bytearray(chunk) for _ in chunks]
     nodes = [node.pid for node in pool.servers("node")]
     everyone = [os.getpid(), *(server.pid for server in pool.own_servers())]
