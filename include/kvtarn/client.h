@@ -89,10 +89,11 @@ struct ClientOptions {
   // The storage node on this machine, through which hot chunks are relayed. It need be named only if it and
   // this client have different addresses.
   std::string local_node;
-  // Threads that move and verify bytes. Zero means one for each core, up to eight.
+  // The most threads that move and verify bytes; how many do follows the rate. Zero means one for each core.
   int threads = 0;
-  // Connections to storage nodes, however many nodes there are.
-  int max_connections = 256;
+  // The most connections to storage nodes, however many nodes there are. Zero means a quarter of the files
+  // that the process may open (RLIMIT_NOFILE).
+  int max_connections = 0;
 };
 
 struct CallOptions {

@@ -32,7 +32,7 @@ class Client:
         tls_dir: str | os.PathLike[str] | None = None,
         local_node: str | None = None,
         threads: int | None = None,
-        max_connections: int = 256,
+        max_connections: int | None = None,
     ) -> None:
         """Returns at once: connections are made, and remade, as they are needed.
 
@@ -46,11 +46,14 @@ class Client:
             tls_dir: If the pool uses TLS: a folder with ca.crt, which signed the servers' certificates.
             local_node: The storage node on this machine, through which hot chunks are relayed. It need be
                 named only if it and this client have different addresses.
-            threads: How many threads move and verify bytes. By default one for each core, up to eight.
-            max_connections: The most sockets to storage nodes, however many nodes there are.
+            threads: The most threads that move and verify bytes. By default one for each core.
+            max_connections: The most sockets to storage nodes, however many nodes there are. By default a
+                quarter of the files that the process may open.
         """
         if replicas is not None and replicas < 1:
             raise ValueError("replicas must be at least 1, or None for the pool's default")
+        if max_connections is not None and max_connections < 1:
+            raise ValueError("max_connections must be positive, or None for the default")
         self.address = address
         self.namespace = namespace
         self._connection = _native.Connection(
@@ -63,7 +66,7 @@ class Client:
             os.path.abspath(tls_dir) if tls_dir else "",
             local_node or "",
             threads or 0,
-            max_connections,
+            max_connections or 0,
         )
 
     def put(self, key: Key, data: Buffer, *, timeout: float | None = None) -> PutResult:

@@ -148,7 +148,7 @@ void AddNodeCommand(Command& kvtarn) {
   // with fewer, a byte takes 1.33 to 2 bytes of room, not 1.25 (docs/pieces.md). See journal/pieces.md.
   node.Add("--rack", flags.options.rack, "A label: objects outlive the loss of all nodes that share one");
   node.Add("--threads", flags.options.threads,
-           "Threads that move bytes; 0 is one a core, up to 4 (8 with TLS)", 0, 256);
+           "The most threads that move bytes; 0 is one a core", 0, 256);
   AddServerFlags(node, flags.server);
   node.Run([&flags, &node] {
     if (node.Given("--keep-memory")) flags.options.back_within = flags.options.keep_memory;

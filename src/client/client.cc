@@ -36,7 +36,7 @@ client::Settings Checked(const ClientOptions& options, client::Whereabouts pool)
           kMaxReplicas);
   Require(options.timeout > 0s, "the timeout must be positive");
   Require(options.threads >= 0 && options.threads <= 256, "threads must be from 1 to 256");
-  Require(options.max_connections > 0, "max_connections must be positive");
+  Require(options.max_connections >= 0, "max_connections must be positive, or zero for the default");
   return {.seeds = *seeds,
           .pool = std::move(pool),
           .replicas = options.replicas,

@@ -1,15 +1,24 @@
 #include "client/client_thread.h"
 
+#include <sys/resource.h>
+
 #include "base/log.h"
 #include "net/clock.h"
 #include "net/thread.h"
-#include "net/workers.h"
 
 namespace kvtarn::client {
 namespace {
 
 // Calls that are ending need what the reserve has just given up.
 constexpr Duration kRefillPause = 100ms;
+
+// By default most of the process's descriptors are left to the application.
+size_t MostConnections(const ClientOptions& options) {
+  if (options.max_connections > 0) return options.max_connections;
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  return std::max<size_t>(descriptors.rlim_cur / 4, 1);
+}
 
 }  // namespace
 
@@ -18,9 +27,8 @@ ClientThread::ClientThread(const Settings& settings, const net::Identity& identi
     : seeds_(settings.seeds),
       whereabouts_{settings.pool},
       loop_(identity),
-      workers_(std::make_unique<net::Workers>(options.threads, net::Workers::Bursts::kLong)),
-      mover_(loop_, *workers_, link_, identity, options.max_connections),
-      logic_(settings, random_, mover_, link_.queues(), counters_),
+      mover_({.most_connections = MostConnections(options)}, identity, options.threads, loop_),
+      logic_(settings, random_, mover_, counters_),
       thread_([this] {
         const net::OwnThread own;
         pthread_setname_np(pthread_self(), "kvtarn-client");
@@ -35,7 +43,7 @@ ClientThread::~ClientThread() {
   const OnNoMemory must_end(OnNoMemory::kDrawOrWait);
   loop_.Post([this](Instant) { closing_ = true; });
   thread_.join();
-  workers_->Stop();
+  mover_.Stop();
 }
 
 CallId ClientThread::Start(Duration timeout, std::function<void(ClientActor&, CallStart)> begin) {
@@ -82,6 +90,7 @@ void ClientThread::EndCallsAfterShortage(Instant now) {
 }
 
 Instant ClientThread::Poll(Instant now) {
+  mover_.RunReports(now);
   EndCallsAfterShortage(now);
   if (now >= refill_at_ && !MemoryReserveIsFull()) {
     refill_at_ = now + kRefillPause;
@@ -89,6 +98,7 @@ Instant ClientThread::Poll(Instant now) {
   }
   if (closing_) logic_.Close();
   const Instant wake = logic_.Poll(now);
+  mover_.EndTurn();
   outbox() = std::exchange(logic_.outbox(), {});
   if (closing_ && logic_.idle()) {
     // Behind any call that the last callback has started.

@@ -1,4 +1,4 @@
-// The client's shell: a ClientActor on its own thread, with sockets and the workers that move its bytes.
+// The client's shell: a ClientActor on its own thread, with sockets and the threads that move its bytes.
 #pragma once
 
 #include <list>
@@ -7,8 +7,8 @@
 
 #include "base/memory_reserve.h"
 #include "client/client_actor.h"
+#include "client/shared_mover.h"
 #include "net/actor_loop.h"
-#include "peer/socket_mover.h"
 
 namespace kvtarn::client {
 
@@ -47,9 +47,7 @@ class ClientThread : private Actor {
   std::list<Whereabouts> whereabouts_;  // One for each change of the pool's servers.
   std::atomic<const Whereabouts*> latest_whereabouts_ = &whereabouts_.back();
   net::ActorLoop loop_;
-  Link link_;
-  std::unique_ptr<net::Workers> workers_;
-  SocketMover mover_;
+  SharedMover mover_;
   ClientActor logic_;
   std::thread thread_;
 };

@@ -62,8 +62,6 @@ bool Refuses(std::string_view address, Duration patience);
 bool IsOwnAddress(const std::string& host);
 // Equal for the peers that have one address, within this process. Zero for loopback.
 uint64_t DigestOfPeerHost(const Fd& socket);
-// Bounds what each of the listener's connections may receive ahead of being read.
-void LimitReceiveBuffers(const Fd& listener, int bytes);
 
 // Before connecting or accepting: swaps BBR, whose pacing costs a bulk stream a third of its speed, for CUBIC
 // if the host allows it. Any other choice of the host's stands.

@@ -7,10 +7,8 @@
 
 #include <array>
 
-#include "base/check.h"
 #include "base/log.h"
 #include "base/memory_reserve.h"
-#include "net/clock.h"
 #include "net/connect_race.h"
 #include "wire/frame.h"
 
@@ -136,34 +134,15 @@ ssize_t Stream::ReadNow(std::span<std::byte> into) {
   return got;
 }
 
-[[gnu::noinline]] ssize_t Stream::DiscardNow(uint64_t max_bytes) {
-  const std::span<std::byte> sink = ThreadScratch().first(std::min<uint64_t>(max_bytes, kScratchBytes));
-  if (tls_) return tls_->Receive(sink);
-  // The kernel copies nothing, but the sanitizers believe that it does.
-  const ssize_t got = recv(socket_.get(), sink.data(), sink.size(), MSG_TRUNC | MSG_DONTWAIT);
-  return got >= 0 ? got : -errno;
-}
-
 Task<bool> Stream::Wait(asio::posix::descriptor_base::wait_type readiness) {
-  if (readiness == watch_.wait_read && std::exchange(low_water_bytes_, wake_at_bytes_) != wake_at_bytes_)
-    SetOption(socket_.get(), SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(wake_at_bytes_));
   asio::error_code error;
   if (!watch_.is_open()) watch_.assign(socket_.get(), error);
   if (error) co_return false;
-  waiting_since_.store(Now(), std::memory_order_relaxed);
   co_await watch_.async_wait(readiness, asio::redirect_error(asio::use_awaitable, error));
-  waiting_since_.store(kNever, std::memory_order_relaxed);
   co_return !error && !aborted_;
 }
 
-bool Stream::HasFrame(uint32_t max_bytes) const {
-  std::string_view unread = std::string_view(input_).substr(input_begin_);
-  std::string_view message;
-  return wire::TakeFrame(unread, max_bytes, message) != wire::FrameState::kIncomplete;
-}
-
 Task<bool> Stream::ReadFrame(google::protobuf::MessageLite& message, uint32_t max_bytes) {
-  WakeAt(1);
   while (!aborted_) {
     std::string_view unread = std::string_view(input_).substr(input_begin_);
     const wire::FrameState state = wire::TakeFrame(unread, max_bytes, message);
@@ -185,23 +164,6 @@ Task<bool> Stream::ReadFrame(google::protobuf::MessageLite& message, uint32_t ma
   co_return false;
 }
 
-Task<bool> Stream::Skip(uint64_t bytes) {
-  WakeAt(1);
-  const uint64_t buffered = std::min<uint64_t>(bytes, input_.size() - input_begin_);
-  input_begin_ += buffered;
-  for (bytes -= buffered; bytes > 0 && !aborted_;) {
-    const ssize_t got = DiscardNow(bytes);
-    if (got > 0) {
-      bytes -= got;
-      continue;
-    }
-    if (got != -EAGAIN) break;
-    const bool ready = co_await Wait(asio::posix::descriptor_base::wait_read);
-    if (!ready) break;
-  }
-  co_return bytes == 0;
-}
-
 Task<std::span<const std::byte>> Stream::ReadSome(size_t max_bytes, bool wait_first) {
   if (HasInput()) {
     const auto bytes = std::as_bytes(std::span(input_)).subspan(input_begin_);
@@ -218,24 +180,6 @@ Task<std::span<const std::byte>> Stream::ReadSome(size_t max_bytes, bool wait_fi
     if (!ready) break;
   }
   co_return std::span<const std::byte>();
-}
-
-Task<bool> Stream::Lend(Lender& lender, ConstPieces bytes) {
-  KVTARN_CHECK(!tls_);
-  const bool flushed = co_await Flush();
-  if (!flushed) co_return false;
-  for (auto rest = Advance(std::span(bytes), 0); !rest.empty();) {
-    if (aborted_) co_return false;
-    const ssize_t sent = lender.SendSome(socket_.get(), rest.front(), rest.size() > 1);
-    if (sent > 0) {
-      rest = Advance(rest, sent);
-      continue;
-    }
-    if (sent != -EAGAIN) co_return false;
-    const bool ready = co_await Wait(asio::posix::descriptor_base::wait_write);
-    if (!ready) co_return false;
-  }
-  co_return true;
 }
 
 void Stream::QueueFrame(const google::protobuf::MessageLite& message) { wire::AppendFrame(message, queued_); }
@@ -262,8 +206,6 @@ size_t Stream::WriteNow(std::string_view bytes) {
   const std::span<const std::byte> piece = std::as_bytes(std::span(bytes));
   return std::max<ssize_t>(SendNow({&piece, 1}), 0);
 }
-
-bool Stream::Spoiled() { return aborted_ || HasInput() || ReadAheadNow(1) != -EAGAIN; }
 
 void Stream::Abort() {
   const std::lock_guard lock(adoption_mutex_);

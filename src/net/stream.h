@@ -13,7 +13,6 @@
 
 #include "base/pieces.h"
 #include "base/time.h"
-#include "net/lender.h"
 #include "net/socket.h"
 #include "net/task.h"
 #include "net/tls.h"
@@ -48,17 +47,10 @@ class Stream {
   // thread's, and so in its cache, and are valid only until the caller next suspends.
   // If little is likely to have come, `wait_first` saves the system call that would find that out.
   Task<std::span<const std::byte>> ReadSome(size_t max_bytes, bool wait_first = false);
-  // Until ReadFrame or Skip, a read that has to wait sleeps until this much has come. The peer must be
-  // sending at least as much. It makes no difference under TLS.
-  void WakeAt(size_t bytes) { wake_at_bytes_ = tls_ ? 1 : std::max<size_t>(bytes, 1); }
-  // Discards the next `bytes`: on a plain connection, without copying them out of the kernel.
-  Task<bool> Skip(uint64_t bytes);
 
   // Adds a frame to those that the next Write or Flush sends first.
   void QueueFrame(const google::protobuf::MessageLite& message);
   Task<bool> Write(ConstPieces bytes);
-  // Write without a copy. Read lender.h for what that obliges the caller to. Not under TLS.
-  Task<bool> Lend(Lender& lender, ConstPieces bytes);
   // With nothing queued: sends what the socket takes at once, and says how much. The next Write must begin
   // with the rest, and shows any failure.
   size_t WriteNow(std::string_view bytes);
@@ -69,16 +61,8 @@ class Stream {
   ssize_t ReadNow(std::span<std::byte> into);
   ssize_t SendNow(std::span<const std::span<const std::byte>> pieces, bool more = false);
 
-  // Takes the socket off the event loop until an operation next has to wait. Otherwise every packet of a long
-  // transfer wakes an idle thread for nothing. No operation may be waiting.
-  void Unwatch() { watch_.release(); }
-
   // Whether the next read has bytes to start on without waiting.
   bool HasInput() const { return input_begin_ < input_.size(); }
-  // Whether ReadFrame would not have to wait.
-  bool HasFrame(uint32_t max_bytes) const;
-  // For an idle connection: whether the peer has hung up, or has sent what nobody asked for.
-  bool Spoiled();
 
   // It does not change once the stream is connected.
   const Fd& socket() const { return socket_; }
@@ -86,17 +70,15 @@ class Stream {
   // From any thread: makes every operation, present and future, fail promptly.
   void Abort();
   bool aborted() const { return aborted_; }
-  // From any thread: since when an operation has been waiting for the peer, or kNever.
-  Instant waiting_since() const { return waiting_since_.load(std::memory_order_relaxed); }
 
  private:
   Task<bool> Wait(asio::posix::descriptor_base::wait_type readiness);
+  void Unwatch() { watch_.release(); }
   bool Adopt(Fd socket);
   void SetRace(std::unique_ptr<ConnectRace> race);
   // These return a count, or minus the error.
   ssize_t ReceiveNow(std::span<std::byte> into);
   ssize_t ReadAheadNow(size_t max_bytes);
-  ssize_t DiscardNow(uint64_t max_bytes);
 
   std::mutex adoption_mutex_;  // Orders Abort against a change of socket.
   Fd socket_;
@@ -104,9 +86,6 @@ class Stream {
   std::unique_ptr<TlsSession> tls_;
   asio::posix::basic_stream_descriptor<asio::io_context::executor_type> watch_;  // Borrows the socket.
   std::atomic<bool> aborted_ = false;
-  std::atomic<Instant> waiting_since_ = kNever;
-  size_t wake_at_bytes_ = 1;
-  size_t low_water_bytes_ = 1;  // As the kernel was last told.
   std::string input_;
   size_t input_begin_ = 0;
   std::string queued_;

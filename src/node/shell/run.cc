@@ -15,14 +15,12 @@
 #include "node/shell/memory/host_memory.h"
 #include "node/shell/memory/image_folder.h"
 #include "node/shell/memory/memory_image.h"
-#include "peer/socket_mover.h"
 
 namespace kvtarn::node {
 namespace {
 
 // Repairs have what relays can never take.
 constexpr size_t kConnectionsToOtherNodes = Relays::kLevels * Relays::kFetchesPerLevel + 256;
-constexpr uint64_t kFastLinkBytesPerSecond = 100'000'000;
 constexpr Duration kTimeToFinishPuts = 3s;
 constexpr Duration kTimeToFinishTransfers = 3s;
 // For the drives to close: before the memory is saved, which must not depend on them, and then after it.
@@ -122,14 +120,6 @@ void FinishPuts(SharedNode& node, Duration back_within) {
 void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& drives,
            std::span<std::byte> memory, KeptMemory& kept, net::Fd listener,
            net::Window<wire::NodeStatus>& window, const std::function<Duration()>& wait_for_stop) {
-  // Megabytes in each socket would slip past a low cap, and then look like a stall to their writer. A fast
-  // link needs the kernel's own tuning more.
-  if (options.max_bytes_per_s > 0 && options.max_bytes_per_s < kFastLinkBytesPerSecond) {
-    net::LimitReceiveBuffers(listener, 128 << 10);
-  }
-  Link link(options.max_bytes_per_s);
-  const bool lends = options.identity.tls_dir.empty();
-  net::Workers workers(options.threads, lends ? net::Workers::Bursts::kShort : net::Workers::Bursts::kLong);
   net::ActorLoop loop(options.identity);
   loop.TuneDialled(net::RetransmitPromptly);  // They carry heartbeats, beside payload.
   SharedNode* shared = nullptr;
@@ -141,7 +131,9 @@ void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& driv
   drives.Attach(std::move(folders), options.ssd_bytes / std::max<size_t>(options.ssd_folders.size(), 1),
                 post);
   const std::vector<Disk*> disks = drives.disks();
-  SocketMover mover(loop, workers, link, options.identity, kConnectionsToOtherNodes);
+  SocketCarrier carrier(
+      {.link = {.cap_bytes_per_s = options.max_bytes_per_s}, .most_connections = kConnectionsToOtherNodes},
+      options.identity, options.threads, loop, [&shared] { return shared->needs_poll(); });
   SharedNode node({.name = options.name,
                    .address = options.address,
                    .rack = options.rack,
@@ -150,16 +142,16 @@ void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& driv
                    .ssd = options.ssd_policy,
                    .drives_failed_at_start = static_cast<uint32_t>(options.ssd_folders.size() - disks.size()),
                    .seed = FreshSeed()},
-                  memory, loop, mover, disks);
+                  memory, carrier, disks);
   shared = &node;
   node.With([&](StorageNode& logic, Instant) {
     logic.table().OnExposedSpaceFreed(Arena::ReplacePages);
     logic.RestoreMemory(std::move(kept));
   });
-  DataServer server(node, link, workers, options.identity, std::move(listener));
+  DataServer server(node, carrier, std::move(listener));
   std::jthread actor([&] { loop.Run(node); });
   KVTARN_LOG(kInfo, "node is serving", {"name", options.name}, {"address", options.address},
-             {"memory", FormatSize(options.memory_bytes)}, {"threads", workers.size()});
+             {"memory", FormatSize(options.memory_bytes)}, {"threads", carrier.loops().most_threads()});
 
   Duration back_within{};
   {
@@ -172,7 +164,7 @@ void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& driv
   server.Finish(kTimeToFinishTransfers);
   loop.Stop();
   actor.join();
-  workers.Stop();
+  carrier.Stop();
   drives.Detach();
   node.With([&](StorageNode& logic, Instant now) {
     for (size_t i = 0; i < disks.size(); ++i) {

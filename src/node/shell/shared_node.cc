@@ -2,45 +2,29 @@
 
 namespace kvtarn::node {
 
-// Every entry reads the clock anew, under the mutex, so that the logic never sees time run backwards.
-
-SharedNode::Turn::~Turn() {
-  const bool post = shared_.node_.needs_poll() && !std::exchange(shared_.poll_posted_, true);
-  shared_.mutex_.unlock();
-  if (post) shared_.loop_.Post([](Instant) {});
-}
+// Every entry reads the clock anew, under the lock, so that the logic never sees time run backwards.
 
 void SharedNode::Receive(Instant, const Address& from, const wire::Message& message) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(carrier_.mutex());
   node_.Receive(Now(), from, message);
 }
 
 void SharedNode::Disconnected(Instant, const Address& peer) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(carrier_.mutex());
   node_.Disconnected(Now(), peer);
 }
 
-Instant SharedNode::Poll(Instant) {
-  const std::lock_guard lock(mutex_);
-  poll_posted_ = false;
+Instant SharedNode::Poll(Instant now) {
+  const Duration period = Timing().node_heartbeat;
+  if (now >= chore_done_at_ + period * 3 / 4) {
+    chore_done_at_ = now;
+    chore_();
+  }
+  const SocketCarrier::Turn turn(carrier_);
+  for (const SocketCarrier::Event& report : carrier_.TakeReports()) report(Now());
   const Instant next = node_.Poll(Now());
   std::swap(outbox(), node_.outbox());
-  return next;
-}
-
-TransferId SharedNode::Start(Transfer transfer, Done done) {
-  for (ReadPart& part : transfer.reads) {
-    if (!part.on_bytes) continue;
-    part.on_bytes = [this, on_bytes = std::move(part.on_bytes)](uint64_t bytes, const Checksum& stored_sum) {
-      const std::lock_guard lock(mutex_);
-      on_bytes(bytes, stored_sum);
-    };
-  }
-  return mover_.Start(std::move(transfer),
-                      [this, done = std::move(done)](Instant, std::vector<PartResult> results) {
-                        const std::lock_guard lock(mutex_);
-                        done(Now(), std::move(results));
-                      });
+  return std::min(next, chore_done_at_ + period * 5 / 4);
 }
 
 }  // namespace kvtarn::node

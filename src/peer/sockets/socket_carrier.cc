@@ -75,6 +75,7 @@ void SocketCarrier::Dial(ConnectionId connection, const Address& node) {
 net::Task<void> SocketCarrier::Connect(ChannelPtr channel, Address node) {
   const absl::Status dialled = co_await net::Dial(*channel->stream, node, identity_);
   if (net::IsRefusal(dialled)) KVTARN_LOG(kError, "turned away", {"reason", std::string(dialled.message())});
+  channel->stream->MoveTo(loops_.side());  // Or each packet would still wake this thread.
   const bool open = dialled.ok() && loops_.Add(channel->stream->socket(), channel->id);
   const bool same_host = open && net::PeerIsThisHost(channel->stream->socket());
 
@@ -103,11 +104,13 @@ void SocketCarrier::HangUp(ConnectionId connection) {
   NoteChanged(channel);
 }
 
-void SocketCarrier::HangUpOnVisitorsIf(absl::FunctionRef<bool(const Rights&, bool)> condition) {
+bool SocketCarrier::IsIdle(ConnectionId visitor) const {
+  return !channels_.at(visitor)->taken && !stalled_since_.contains(visitor) && endpoint_.IsIdle(visitor);
+}
+
+void SocketCarrier::HangUpOnVisitorsIf(absl::FunctionRef<bool(ConnectionId, const Rights&)> condition) {
   for (const auto& [id, channel] : channels_) {
-    if (!channel->rights) continue;
-    const bool idle = !channel->taken && !stalled_since_.contains(id) && endpoint_.IsIdle(id);
-    if (condition(*channel->rights, idle)) HangUp(id);
+    if (channel->rights && condition(id, *channel->rights)) HangUp(id);
   }
 }
 

@@ -55,7 +55,8 @@ class SocketCarrier final : private Carrier {
   // The actor runs these at the start of each Poll.
   std::vector<Event> TakeReports();
   size_t visitors() const { return visitors_; }
-  void HangUpOnVisitorsIf(absl::FunctionRef<bool(const Rights& rights, bool idle)> condition);
+  bool IsIdle(ConnectionId visitor) const;
+  void HangUpOnVisitorsIf(absl::FunctionRef<bool(ConnectionId, const Rights&)> condition);
   // On those that have neither finished a frame nor sent more of it, or have taken nothing, since then.
   void HangUpOnVisitorsStalledSince(Instant time);
 

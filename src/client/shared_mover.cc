@@ -1,0 +1,40 @@
+#include "client/shared_mover.h"
+
+namespace kvtarn::client {
+
+void SharedMover::RunReports(Instant now) {
+  std::unique_lock lock(carrier_.mutex());
+  const std::vector<SocketCarrier::Event> reports = carrier_.TakeReports();
+  lock.unlock();
+  for (const SocketCarrier::Event& report : reports) report(now);
+}
+
+void SharedMover::EndTurn() {
+  followed_tokens_ = false;
+  const SocketCarrier::Turn turn(carrier_);
+}
+
+TransferId SharedMover::Start(Transfer transfer, Done done) {
+  const net::Identity& identity = carrier_.identity();
+  if (!identity.token_file.empty() && !std::exchange(followed_tokens_, true))
+    carrier_.FollowTokens(identity.RecentTokens());
+  const std::lock_guard lock(carrier_.mutex());
+  return endpoint_.Start(std::move(transfer), std::move(done));
+}
+
+void SharedMover::Cancel(TransferId transfer) {
+  const std::lock_guard lock(carrier_.mutex());
+  endpoint_.Cancel(transfer);
+}
+
+TransferProgress SharedMover::ProgressOf(TransferId transfer) const {
+  const std::lock_guard lock(carrier_.mutex());
+  return endpoint_.ProgressOf(transfer);
+}
+
+InboundLink SharedMover::inbound() const {
+  const std::lock_guard lock(carrier_.mutex());
+  return endpoint_.inbound();
+}
+
+}  // namespace kvtarn::client
