@@ -28,7 +28,7 @@ include(cmake/status_page.cmake)
 kvtarn_part(base absl::cleanup absl::statusor absl::strings absl::str_format absl::flat_hash_map absl::flat_hash_set absl::btree
             OpenSSL::Crypto PkgConfig::xxhash spdlog::spdlog)
 kvtarn_part(wire kvtarn_base protobuf::libprotobuf)
-kvtarn_part(net kvtarn_wire absl::statusor OpenSSL::SSL Threads::Threads)
+kvtarn_part(net kvtarn_wire absl::statusor OpenSSL::SSL Threads::Threads ${IPSEC_MB})
 # Asio then allocates with `new`, whose failures a client can handle (src/base/memory_reserve.h).
 target_compile_definitions(kvtarn_net PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 kvtarn_part(peer kvtarn_net)

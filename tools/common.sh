@@ -55,6 +55,7 @@ install_packages() {
 need_build_packages() {
   local packages
   mapfile -t packages < <(grep -v '^#' tools/packages.txt)
+  [[ $(uname -m) != x86_64 ]] || packages+=(libipsec-mb-dev)
   need_packages "${packages[@]}"
 }
 

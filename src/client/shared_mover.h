@@ -8,7 +8,8 @@ namespace kvtarn::client {
 // For the actor's thread. What is started in one of the actor's turns goes out together, at its end.
 class SharedMover final : public Mover {
  public:
-  SharedMover(const EndpointSettings& settings, const net::Identity& identity, int threads, net::ActorLoop& actor)
+  SharedMover(const EndpointSettings& settings, const net::Identity& identity, int threads,
+              net::ActorLoop& actor)
       : carrier_(settings, identity, threads, actor, [] { return false; }) {}
 
   // These two begin and end the actor's Poll.

@@ -12,6 +12,7 @@
 #include "base/files.h"
 #include "base/memory_reserve.h"
 #include "base/openssl_use.h"
+#include "net/wide_gcm.h"
 
 namespace kvtarn::net {
 namespace {
@@ -71,10 +72,12 @@ absl::StatusOr<TlsContext> LoadTls(const std::string& dir, TlsSide side) {
   const absl::StatusOr<std::string> pem = side == TlsSide::kCaller ? ReadFile(authority) : std::string();
   if (!pem.ok()) return pem.status();
   const OpenSslUse use;
-  const TlsContext owner(WithMemory([] { return SSL_CTX_new(TLS_method()); }), [](SSL_CTX* unused) {
-    const OpenSslUse last_use;
-    SSL_CTX_free(unused);
-  });
+  const TlsContext owner(
+      WithMemory([] { return SSL_CTX_new_ex(LibraryWithWideGcm(), kPreferWideGcm, TLS_method()); }),
+      [](SSL_CTX* unused) {
+        const OpenSslUse last_use;
+        SSL_CTX_free(unused);
+      });
   SSL_CTX* context = owner.get();
   KVTARN_CHECK(context != nullptr);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);

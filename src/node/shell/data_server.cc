@@ -65,11 +65,13 @@ void DataServer::Finish(Duration grace) {
       std::this_thread::sleep_for(5ms);
   };
   // A restore may ask for more, perhaps on a new connection, so all go on while one is under way.
-  wait_while([&](Instant now) { return now < deadline && carrier_.endpoint().ServesRestoreFrom(began, now); });
+  wait_while(
+      [&](Instant now) { return now < deadline && carrier_.endpoint().ServesRestoreFrom(began, now); });
   finishing_ = true;
   wait_while([&](Instant now) {
-    carrier_.HangUpOnVisitorsIf(
-        [&](ConnectionId connection, const Rights&) { return now >= deadline || carrier_.IsIdle(connection); });
+    carrier_.HangUpOnVisitorsIf([&](ConnectionId connection, const Rights&) {
+      return now >= deadline || carrier_.IsIdle(connection);
+    });
     return carrier_.visitors() > 0;
   });
 }

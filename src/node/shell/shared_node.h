@@ -13,7 +13,9 @@ class SharedNode final : public Actor {
  public:
   SharedNode(NodeConfig config, std::span<std::byte> memory, SocketCarrier& carrier,
              const std::vector<Disk*>& disks)
-      : address_(config.address), carrier_(carrier), node_(std::move(config), memory, carrier.endpoint(), disks) {}
+      : address_(config.address),
+        carrier_(carrier),
+        node_(std::move(config), memory, carrier.endpoint(), disks) {}
 
   // From any thread: calls `action(node, now)` under the lock, and then has the node polled if need be.
   template <typename Action>
