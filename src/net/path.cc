@@ -1,8 +1,6 @@
-// What the kernel knows of the path that a connection takes. Apart from socket.cc, since the kernel's header
-// for TCP clashes with the C library's.
+// What the kernel knows of the path that a connection takes.
 #include <linux/sock_diag.h>
 #include <linux/sockios.h>
-#include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 
@@ -40,14 +38,6 @@ uint64_t BytesYetToLeave(const Fd& socket) {
   socklen_t length = sizeof memory;
   getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
   return uint64_t{memory[SK_MEMINFO_WMEM_ALLOC]} + unsent;
-}
-
-std::optional<Duration> LeastRoundTrip(const Fd& socket) {
-  tcp_info info{};
-  socklen_t length = sizeof info;
-  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
-  if (info.tcpi_min_rtt == 0 || info.tcpi_min_rtt == UINT32_MAX) return std::nullopt;
-  return FromMicros(info.tcpi_min_rtt);
 }
 
 }  // namespace kvtarn::net

@@ -87,7 +87,5 @@ void GrowFileTable();
 bool PeerIsThisHost(const Fd& socket);
 // Of what a connection has taken, about how much is unsent or in the queue of a network card.
 uint64_t BytesYetToLeave(const Fd& socket);
-// The shortest that the kernel has timed on a connection.
-std::optional<Duration> LeastRoundTrip(const Fd& socket);
 
 }  // namespace kvtarn::net

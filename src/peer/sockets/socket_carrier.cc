@@ -5,6 +5,7 @@
 #include <asio/post.hpp>
 
 #include "base/log.h"
+#include "peer/order/ledger_file.h"
 #include "peer/sockets/channel.h"
 
 namespace kvtarn {
@@ -12,6 +13,11 @@ namespace {
 
 // Copying this much costs less than waking a loop to do it.
 constexpr uint64_t kSmallBytes = 32 << 10;
+
+EndpointSettings WithLedger(EndpointSettings settings, LinkLedger* ledger) {
+  settings.link.ledger = ledger;
+  return settings;
+}
 
 }  // namespace
 
@@ -29,7 +35,8 @@ SocketCarrier::SocketCarrier(const EndpointSettings& settings, net::Identity ide
       actor_(actor),
       actor_needs_poll_(std::move(actor_needs_poll)),
       loops_(threads, {std::bind_front(&SocketCarrier::Serve, this), [this] { Ring(); }}),
-      endpoint_(settings, *this) {}
+      ledger_(OpenLinkLedger()),
+      endpoint_(WithLedger(settings, ledger_.get()), *this) {}
 
 SocketCarrier::~SocketCarrier() { Stop(); }
 

@@ -33,7 +33,7 @@ class SocketCarrier final : private Carrier {
   };
 
   // `actor` is polled when there are reports, or when `actor_needs_poll` says so under the lock. `threads` is
-  // as for Loops.
+  // as for Loops. It supplies the settings' ledger.
   SocketCarrier(const EndpointSettings& settings, net::Identity identity, int threads, net::ActorLoop& actor,
                 std::function<bool()> actor_needs_poll);
   ~SocketCarrier() override;
@@ -92,6 +92,7 @@ class SocketCarrier final : private Carrier {
   Loops loops_;
 
   mutable BriefMutex mutex_;
+  const std::shared_ptr<LinkLedger> ledger_;
   Endpoint endpoint_;
   absl::flat_hash_map<ConnectionId, ChannelPtr> channels_;
   absl::flat_hash_map<ConnectionId, Instant> stalled_since_;  // Of visitors.
