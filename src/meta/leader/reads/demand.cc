@@ -1,12 +1,12 @@
 #include "meta/leader/reads/demand.h"
 
-#include "peer/link_queue.h"
-
 namespace kvtarn::meta {
 namespace {
 
 // A copy displaces cached objects, so none is made to save a reader less than this.
 constexpr Duration kTolerableWait = 100ms;
+// For less than this, a relay would cost more than the bytes do.
+constexpr uint64_t kLeastRelayedBytes = 128 << 10;
 // How long past demand goes on counting.
 constexpr Duration kMemory = 1s;
 // While no node of the pool has measured its link: 10 Mbit/s. A guess that is too low costs some needless
@@ -31,7 +31,7 @@ bool Demand::Count(SharedState& shared_state, const Sessions& sessions, const Re
   // Several readers on one server swamp their own link, whatever the replicas could do.
   const bool same_server = readers_node && readers_node == last_readers_node &&
                            shared_state.now - last_read_at < kTolerableWait &&
-                           record.object.size_bytes >= kUnscheduledBytes;
+                           record.object.size_bytes >= kLeastRelayedBytes;
   last_readers_node = readers_node;
   last_read_at = shared_state.now;
   const bool group_swamped = SwampsGroup(shared_state, sessions, record);
