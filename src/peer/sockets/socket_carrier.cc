@@ -5,6 +5,7 @@
 #include <asio/post.hpp>
 
 #include "base/log.h"
+#include "peer/order/ledger_file.h"
 #include "peer/sockets/channel.h"
 
 namespace kvtarn {
@@ -12,6 +13,11 @@ namespace {
 
 // Copying this much costs less than waking a loop to do it.
 constexpr uint64_t kSmallBytes = 32 << 10;
+
+EndpointSettings WithLedger(EndpointSettings settings, LinkLedger* ledger) {
+  settings.link.ledger = ledger;
+  return settings;
+}
 
 }  // namespace
 
@@ -29,7 +35,8 @@ SocketCarrier::SocketCarrier(const EndpointSettings& settings, net::Identity ide
       actor_(actor),
       actor_needs_poll_(std::move(actor_needs_poll)),
       loops_(threads, {std::bind_front(&SocketCarrier::Serve, this), [this] { Ring(); }}),
-      endpoint_(settings, *this) {}
+      ledger_(OpenLinkLedger()),
+      endpoint_(WithLedger(settings, ledger_.get()), *this) {}
 
 SocketCarrier::~SocketCarrier() { Stop(); }
 
@@ -75,6 +82,7 @@ void SocketCarrier::Dial(ConnectionId connection, const Address& node) {
 net::Task<void> SocketCarrier::Connect(ChannelPtr channel, Address node) {
   const absl::Status dialled = co_await net::Dial(*channel->stream, node, identity_);
   if (net::IsRefusal(dialled)) KVTARN_LOG(kError, "turned away", {"reason", std::string(dialled.message())});
+  channel->stream->MoveTo(loops_.side());  // Or each packet would still wake this thread.
   const bool open = dialled.ok() && loops_.Add(channel->stream->socket(), channel->id);
   const bool same_host = open && net::PeerIsThisHost(channel->stream->socket());
 
@@ -103,11 +111,13 @@ void SocketCarrier::HangUp(ConnectionId connection) {
   NoteChanged(channel);
 }
 
-void SocketCarrier::HangUpOnVisitorsIf(absl::FunctionRef<bool(const Rights&, bool)> condition) {
+bool SocketCarrier::IsIdle(ConnectionId visitor) const {
+  return !channels_.at(visitor)->taken && !stalled_since_.contains(visitor) && endpoint_.IsIdle(visitor);
+}
+
+void SocketCarrier::HangUpOnVisitorsIf(absl::FunctionRef<bool(ConnectionId, const Rights&)> condition) {
   for (const auto& [id, channel] : channels_) {
-    if (!channel->rights) continue;
-    const bool idle = !channel->taken && !stalled_since_.contains(id) && endpoint_.IsIdle(id);
-    if (condition(*channel->rights, idle)) HangUp(id);
+    if (channel->rights && condition(id, *channel->rights)) HangUp(id);
   }
 }
 
