@@ -18,8 +18,7 @@ def test_a_reader_that_dawdles_never_sees_what_took_its_objects_place(make_pool,
     (location,) = ask(pool.address, lookup)["lookup_answers"][0]["locations"]
 
     with NodeLine(location["node"]) as line:
-        flow = line.open_read(key=key_of(key, "default"), replica=location["replica"], length=SIZE)
-        assert line.peek_data().wants_receipt
+        flow = line.open_lent_read(key=key_of(key, "default"), replica=location["replica"], length=SIZE)
         if hangs_up:
             line.stop_sending()  # The node gives up the pin, and the pages are still in this socket.
         assert client.remove(key)
@@ -42,9 +41,9 @@ def test_a_slow_reader_of_an_ssd_never_sees_what_its_buffer_holds_next(make_pool
         ((location,),) = meta.locations([key_of(key, "default")])
 
     with NodeLine(location.node) as line:
-        flow = line.open_read(key=key_of(key, "default"), replica=location.replica, length=SIZE)
-        assert line.peek_data().wants_receipt
-        wait_until(lambda: pool.total("ssd_reads") == 1, "the read to count as the SSD's")
+        line.read(key=key_of(key, "default"), replica=location.replica, length=1)
+        wait_until(lambda: pool.total("ssd_reads") == 1, "that read to count as the SSD's")
+        flow = line.open_lent_read(key=key_of(key, "default"), replica=location.replica, length=SIZE)
         if hangs_up:
             line.stop_sending()
         assert not missing(client, later)
@@ -59,15 +58,17 @@ def test_a_slow_reader_of_an_ssd_never_sees_what_its_buffer_holds_next(make_pool
 def test_a_narrow_token_is_lent_nothing_from_either_tier(make_pool):
     pool = make_pool(meta=1, nodes=1, replicas=1, memory="16MiB", ssd="256MiB", token=TOKEN)
     objects = save(pool.client(), "key", 32, SIZE)
-    for token in (TOKEN, pool.token("--read=default")):
-        for key in ("key-0" if token == TOKEN else "key-1", "key-31"):
-            with Line.logged_in(pool.address, token, "default") as meta:
-                location = meta.locations([key_of(key, "default")])[0][0]
-            with NodeLine(location.node, token, "default") as line:
-                flow = line.open_read(key=key_of(key, "default"), replica=location.replica, length=SIZE)
-                heard = line.wait_for(flow, lambda heard: len(heard.data) == SIZE)
-            assert heard.data == objects[key] and heard.lent == (token == TOKEN)
-    wait_until(lambda: pool.total("ssd_reads") == pool.total("memory_reads") == 2, "both tiers to be counted")
+    for key in ("key-0", "key-31"):
+        with Line.logged_in(pool.address, TOKEN, "default") as meta:
+            ((location,),) = meta.locations([key_of(key, "default")])
+        read = {"key": key_of(key, "default"), "replica": location.replica, "length": SIZE}
+        with NodeLine(location.node, TOKEN, "default") as line:
+            line.open_lent_read(**read)
+        with NodeLine(location.node, pool.token("--read=default"), "default") as line:
+            with pytest.raises(AssertionError, match="lends nothing"):
+                line.open_lent_read(**read)
+            assert line.read(**read)[1] == objects[key]
+    wait_until(lambda: pool.total("ssd_reads") == pool.total("memory_reads") == 1, "both tiers to be counted")
 
 
 @pytest.mark.parametrize("misalignment", [0, 1, 4095])

@@ -91,8 +91,7 @@ def test_pages_that_the_old_process_lent_are_not_reused_by_the_new(lone):
     lookup = f"lookups {{ tag: 1 {key_field(key)} term_us: 1000 }}"
     (location,) = ask(lone.address, lookup)["lookup_answers"][0]["locations"]
     with NodeLine(location["node"]) as line:
-        flow = line.open_read(key=key_of(key, "default"), replica=location["replica"], length=MIB)
-        assert line.peek_data().wants_receipt
+        flow = line.open_lent_read(key=key_of(key, "default"), replica=location["replica"], length=MIB)
         start(lone)
         assert client.get(key) == data
         assert client.remove(key)

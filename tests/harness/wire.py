@@ -326,7 +326,20 @@ class NodeLine(Line):
             self.hear()
         return self.flows[flow]
 
-    def peek_data(self) -> Any:
+    def open_lent_read(self, **read: Any) -> int:
+        """Repeats a read until its first bytes are lent, leaves those in the socket, and returns its flow.
+
+        A node lends only large ranges, which it sends once it has found its link to be fast.
+        """
+        for _ in range(200):
+            flow = self.open_read(job={"kind": "REPAIR"}, **read)  # So it is no cause for a promotion.
+            if self._peek_data().wants_receipt:
+                return flow
+            self.wait_for(flow, lambda heard: len(heard.data) == read["length"])
+            del self.flows[flow]
+        raise AssertionError("the node lends nothing")
+
+    def _peek_data(self) -> Any:
         """Waits for a frame with payload, and returns its first Data. That frame stays in the socket."""
         while True:
             size = 4 + int.from_bytes(self._peek(4), "little")
