@@ -55,14 +55,15 @@ void ReservationQueue::Grant(Instant now) {
     if (!table_.Reserve(reservation.replica())) return;
     LeaveLine(reservation);
     reservation.Advanced(now);
+    if (reservation.place_in_line_.first == Urgency::kPut) put_granted_at_ = now;
     if (reservation.wake_) reservation.wake_();
   }
 }
 
 void ReservationQueue::Tick(Instant now) {
   for (const auto& [id, reservation] : reservations_) {
-    const Duration idle = now - reservation->advanced_;
-    // A claim is renewed only while its bytes advance, so a longer wait would be for nothing.
+    const bool put_in_line = reservation->place_in_line_.first == Urgency::kPut && line_.contains(reservation->place_in_line_);
+    const Duration idle = now - std::max(reservation->advanced_, put_in_line ? put_granted_at_ : Instant());
     if (reservation->state() == Reservation::State::kWaiting && idle >= timing_.claim_term) {
       KVTARN_REACHED("write_found_no_space");
       if (Replica* source = table_.Find(reservation->replica().counterpart))
@@ -85,8 +86,13 @@ void ReservationQueue::NoteTicket(bool into_room, Instant now) {
 
 bool ReservationQueue::IsCrowded(size_t lone_puts) const {
   size_t puts = 0;
-  return std::ranges::any_of(
-      line_, [&](const auto& waiting) { return waiting.first.first == Urgency::kPut && ++puts > lone_puts; });
+  bool several_jobs = false;
+  const auto first = line_.lower_bound({Urgency::kPut, 0});
+  for (auto it = first; it != line_.end() && it->first.first == Urgency::kPut; ++it) {
+    several_jobs |= it->second->job_ != first->second->job_;
+    if (++puts > lone_puts && several_jobs) return true;
+  }
+  return false;
 }
 
 bool ReservationQueue::ClientsWait() const {

@@ -33,6 +33,8 @@ class Reservation {
   Pieces bytes() const { return pin_.bytes(0, replica().object.piece_bytes()); }
   // Call well within each Timing::write_stall while bytes arrive.
   void Advanced(Instant now) { advanced_ = now; }
+  // For a Put: the publish that it is part of.
+  void SetJob(uint64_t job) { job_ = job; }
 
  private:
   friend class ReservationQueue;
@@ -42,6 +44,7 @@ class Reservation {
   Store::Wake wake_;
   Instant advanced_;
   std::pair<Urgency, uint64_t> place_in_line_;
+  uint64_t job_ = 0;
   bool held_back_ = false;
 };
 
@@ -64,7 +67,7 @@ class ReservationQueue {
 
   // Gives free space to those who wait, strictly in turn, so that small objects cannot starve a large one.
   void Grant(Instant now);
-  // Cancels what has waited or stalled for too long.
+  // Cancels what has waited or stalled for too long. A Put waits for as long as other Puts are getting space.
   void Tick(Instant now);
 
   // A Put or a repair has come. Unless `into_room`, its leader has found no room for it, here or elsewhere.
@@ -72,7 +75,7 @@ class ReservationQueue {
   // Whether that is so of the last one, or of any that may still be waiting.
   bool overfilled(Instant now) const { return last_overfilled_ || now < overfilled_until_; }
 
-  // Whether more than `lone_puts` Puts wait for space.
+  // Whether more than `lone_puts` Puts wait for space, and are not all of one publish.
   bool IsCrowded(size_t lone_puts) const;
   // Whether a Put or a fan-out copy waits for space. The pool's own copies can be made later.
   bool ClientsWait() const;
@@ -96,6 +99,7 @@ class ReservationQueue {
   Timing timing_;
   absl::btree_map<ReplicaId, Reservation*> reservations_;
   absl::btree_map<std::pair<Urgency, uint64_t>, Reservation*> line_;
+  Instant put_granted_at_{};
   uint64_t arrivals_ = 0;
   uint64_t waiting_bytes_ = 0;
   bool last_overfilled_ = false;

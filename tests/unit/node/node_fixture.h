@@ -153,6 +153,7 @@ class NodeTest : public testing::Test {
     *write.mutable_object() = ObjectOf(n, size_bytes);
     write.mutable_target()->set_replica(n);
     write.set_depth(depth);
+    write.mutable_job()->set_id(one_publish_ ? 0 : n);
     auto reservation = node_.store().BeginWrite(now_, write, {}, [this, n] { ++writers_woken_[n]; });
     objects_[reservation.get()] = n;
     if (node_.needs_poll()) Poll();
@@ -217,6 +218,7 @@ class NodeTest : public testing::Test {
   std::map<const Store::Space*, uint64_t> objects_;
   std::map<uint64_t, int> writers_woken_;
   int wakes_ = 0;
+  bool one_publish_ = false;
 };
 
 }  // namespace kvtarn::node

@@ -685,6 +685,13 @@ TEST_F(SaturationTest, ALoneWriterWaitsAndLosesNothingHoweverLongItGoesOn) {
   EXPECT_EQ(lost_, 0);
 }
 
+TEST_F(SaturationTest, OnePublishIsNeitherRefusedNorSkippedHoweverManyPutsItOffers) {
+  one_publish_ = true;
+  Run(100, 10s);
+  EXPECT_GT(longest_wait_, 2 * timing_.claim_term);
+  EXPECT_EQ(lost_, 0);
+}
+
 TEST_F(SaturationTest, BurstsOfManyWritersWaitAndLoseNothing) {
   for (int burst = 0; burst < 10; ++burst) {
     Run(12, 300ms);
