@@ -11,6 +11,10 @@ inline std::vector<std::byte> Gather(const ConstPieces& from) {
   return bytes;
 }
 
+inline bool Overlap(std::span<const std::byte> one, std::span<const std::byte> other) {
+  return std::less<>()(one.data(), other.data() + other.size()) && std::less<>()(other.data(), one.data() + one.size());
+}
+
 // Copies as much as fits.
 inline void CopyInto(const Pieces& into, uint64_t offset, std::span<const std::byte> bytes) {
   for (const auto piece : Slice(into, offset, bytes.size())) {

@@ -20,13 +20,21 @@ ClientHost::ClientHost(Stage& stage, const Address& address)
       stage_(stage) {}
 
 Actor& ClientHost::Boot() {
+  mover_.Boot(endpoint_settings, settings.local_node, party);
   return client_.emplace(settings, random_.emplace(scheduler_.random().Next()), mover_, counters_.emplace());
 }
 
 void ClientHost::Destroy() {
   mover_.Abandon();
   client_.reset();
-  calls_.clear();
+  for (const auto& [id, call] : std::exchange(calls_, {})) {
+    for (const auto& buffer : call.buffers) mover_.KeepLentPages(buffer);
+  }
+}
+
+Instant ClientHost::Poll(Instant now) {
+  const Instant next = client_->Poll(now);
+  return std::min(next, mover_.Poll(now));
 }
 
 // ---- What every call owes: to end in time, and then to leave its buffers alone (R6) ----
@@ -54,8 +62,11 @@ void ClientHost::WatchDeadline(CallId id) {
 }
 
 void ClientHost::End(CallId id, std::function<void()> report) {
-  for (const auto& buffer : calls_.at(id).buffers) {
+  for (auto& buffer : calls_.at(id).buffers) {
     if (mover_.Uses(buffer)) return scheduler_.Fail("buffer", name(), " ended a call whose transfer goes on");
+    // The caller uses it for something else, and then frees it.
+    std::ranges::fill(buffer, std::byte{0xdd});
+    mover_.KeepLentPages(buffer);
   }
   calls_.erase(id);
   scheduler_.After(0s, std::move(report));

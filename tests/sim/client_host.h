@@ -27,9 +27,12 @@ class ClientHost final : public Process {
   CallId Remove(const Key& key, Duration timeout, std::function<void(bool)> done);
   CallId Clear(NamespaceId name_space, Duration timeout, std::function<void(bool)> done);
   void Cancel(CallId call);
+  void BreakConnectionsTo(const Process& node) override { mover_.BreakConnectionsTo(node); }
 
   // These count from its next start.
   client::Settings settings;
+  EndpointSettings endpoint_settings;
+  Party party;
 
  private:
   struct Call {
@@ -40,6 +43,7 @@ class ClientHost final : public Process {
 
   Actor& Boot() override;
   void Destroy() override;
+  Instant Poll(Instant now) override;
 
   CallId Begin(Duration timeout, std::function<void(client::CallStart, Call&)> begin);
   void End(CallId id, std::function<void()> report);

@@ -1,68 +1,164 @@
 #include "sim/mover.h"
 
-#include "sim/flow.h"
+#include "sim/bytes.h"
+#include "sim/node_host.h"
 
 namespace kvtarn::sim {
 
-TransferId SimMover::Start(Transfer transfer, Done done) {
-  const TransferId id{++started_};
-  for (const WritePart& part : transfer.writes) {
-    if (part.request.trial() != 0) continue;
-    ObjectFacts& object = stage_.ledger.object(part.request.object().id());
-    if (object.put != nullptr || stage_.ledger.replica(part.request.target().replica()).piece() != 0)
-      continue;
-    // There is no writer if a fuzzer's lies have made some other piece look like the first.
-    object.put = stage_.ledger.WriterOf(part.from);
-    if (object.put != nullptr) {
-      object.put->attempts.push_back(&object);
-    } else {
-      stage_.scheduler.Fail("bytes", "an object's first piece begins with the bytes of no Put");
-    }
-  }
-  auto& flow = flows_[id];
-  flow = std::make_shared<Flow>(
-      stage_, owner_, std::move(transfer),
-      [this, id, done = std::move(done)](Instant now, std::vector<PartResult> results) {
-        flows_.erase(id);
-        done(now, std::move(results));
-      });
-  flow->Connect();
-  return id;
-}
+// ---- For its owner ----
 
-void SimMover::Cancel(TransferId transfer) {
-  if (const auto it = flows_.find(transfer); it != flows_.end()) it->second->Cancel();
-}
-
-uint64_t SimMover::BytesMoved(TransferId transfer) const {
-  const auto it = flows_.find(transfer);
-  return it == flows_.end() ? 0 : it->second->moved_bytes();
-}
-
-Reminders SimMover::RemindersOf(TransferId transfer) const {
-  const auto it = flows_.find(transfer);
-  return it == flows_.end() ? Reminders() : it->second->reminders();
-}
-
-bool SimMover::Uses(std::span<const std::byte> memory) const {
-  const auto overlaps = [&](const auto& piece) {
-    return std::less<const std::byte*>()(piece.data(), memory.data() + memory.size()) &&
-           std::less<const std::byte*>()(memory.data(), piece.data() + piece.size());
-  };
-  const auto uses = [&](const auto& pieces) { return std::ranges::any_of(pieces, overlaps); };
-  return std::ranges::any_of(flows_, [&](const auto& entry) {
-    const Transfer& transfer = entry.second->transfer();
-    return std::ranges::any_of(
-               transfer.reads,
-               [&](auto& part) { return uses(part.into) || std::ranges::any_of(part.xor_with, uses); }) ||
-           std::ranges::any_of(transfer.writes, [&](auto& part) {
-             return uses(part.from) || std::ranges::any_of(part.xor_with, uses);
-           });
-  });
+void SimMover::Boot(EndpointSettings settings, const Address& home, Party party) {
+  settings.timing = stage_.settings.timing;
+  settings.link.least_range_bytes = stage_.settings.least_range_bytes;
+  endpoint_.emplace(settings, static_cast<Carrier&>(*this));
+  home_ = home;
+  party_ = party;
 }
 
 void SimMover::Abandon() {
-  for (const auto& [id, flow] : std::exchange(flows_, {})) flow->Abandon();
+  for (const auto& [id, socket] : std::exchange(sockets_, {})) {
+    socket->Close();
+    closed_.push_back(socket);
+  }
+  for (const std::weak_ptr<Socket>& caller : std::exchange(unaccepted_, {})) {
+    if (!caller.expired() && owner_.powered()) caller.lock()->Break();
+  }
+  endpoint_.reset();
+  started_.clear();
+}
+
+Instant SimMover::Poll(Instant now) {
+  unaccepted_.clear();
+  for (bool due = now >= poll_at_; due || endpoint_->needs_poll() || !queued_.empty(); due = false) {
+    poll_at_ = endpoint_->Poll(now);
+    for (const ConnectionId connection : std::exchange(queued_, {})) {
+      if (Socket* socket = Find(connection)) socket->Pump(now);
+    }
+  }
+  return poll_at_;
+}
+
+TransferId SimMover::Start(Transfer transfer, Done done) {
+  for (const WritePart& part : transfer.writes) NoteWriter(part);
+  const auto started = started_.insert(started_.end(), {transfer});
+  return endpoint_->Start(std::move(transfer),
+                          [this, started, done = std::move(done)](Instant now, std::vector<PartResult> results) {
+                            CheckLanded(*started, results);
+                            started_.erase(started);
+                            done(now, std::move(results));
+                          });
+}
+
+void SimMover::KeepLentPages(std::span<const std::byte> memory) {
+  for (const auto& [id, socket] : sockets_) socket->KeepLentPages(memory);
+  std::erase_if(closed_, [](const auto& socket) { return socket.expired(); });
+  for (const auto& socket : closed_) socket.lock()->KeepLentPages(memory);
+}
+
+void SimMover::BreakConnectionsTo(const Process& node) {
+  for (const auto& [id, socket] : sockets_) {
+    if (&socket->node() == &node) socket->Break();
+  }
+}
+
+// ---- Checks ----
+
+void SimMover::NoteWriter(const WritePart& part) {
+  if (part.request.trial() != 0) return;
+  ObjectFacts& object = stage_.ledger.object(part.request.object().id());
+  if (object.put != nullptr || stage_.ledger.replica(part.request.target().replica()).piece() != 0) return;
+  // There is no writer if a fuzzer's lies have made some other piece look like the first.
+  object.put = stage_.ledger.WriterOf(part.from);
+  if (object.put == nullptr)
+    return stage_.scheduler.Fail("bytes", "an object's first piece begins with the bytes of no Put");
+  object.put->attempts.push_back(&object);
+}
+
+void SimMover::NoteGarbled(const wire::Read& request) {
+  for (Started& started : started_) {
+    for (const ReadPart& part : started.transfer.reads) {
+      if (part.request.replica() != request.replica()) continue;
+      started.garbled = true;
+      // Only a relay passes on what it has not verified.
+      if (ObjectFacts* object = stage_.ledger.replica(request.replica()).object) object->garbled |= part.on_bytes != nullptr;
+    }
+  }
+}
+
+// A socket checks the bytes as they were sent. These are the same as they were read, which for a loan is later.
+void SimMover::CheckLanded(const Started& started, const std::vector<PartResult>& results) {
+  for (size_t i = 0; i < started.transfer.reads.size() && !started.garbled; ++i) {
+    const ReadPart& part = started.transfer.reads[i];
+    if (part.request.trial() || !part.xor_with.empty() || results[i].bytes == 0) continue;
+    stage_.ledger.CheckServed(*stage_.network.Find(started.transfer.node), part.request, part.request.offset(),
+                              Gather(AsConst(Slice(part.into, 0, results[i].bytes))));
+  }
+}
+
+bool SimMover::Uses(std::span<const std::byte> memory) const {
+  const auto uses = [&](const auto& pieces) {
+    return std::ranges::any_of(pieces, [&](const auto& piece) { return Overlap(piece, memory); });
+  };
+  const auto reads = [&](const ReadPart& part) { return uses(part.into) || std::ranges::any_of(part.xor_with, uses); };
+  const auto writes = [&](const WritePart& part) { return uses(part.from) || std::ranges::any_of(part.xor_with, uses); };
+  return std::ranges::any_of(started_, [&](const Started& started) {
+    return std::ranges::any_of(started.transfer.reads, reads) || std::ranges::any_of(started.transfer.writes, writes);
+  });
+}
+
+// ---- For its sockets ----
+
+void SimMover::AwaitAccept(const std::shared_ptr<Socket>& caller) {
+  if (!owner_.running()) unaccepted_.push_back(caller);
+}
+
+std::shared_ptr<Socket> SimMover::Accept(Instant now, NodeHost& node, const Visitor& visitor) {
+  const ConnectionId connection = endpoint_->Accept(now, node.node().store(), visitor);
+  return sockets_[connection] = std::make_shared<Socket>(stage_, *this, connection, node);
+}
+
+std::unique_ptr<Intake> SimMover::Receive(Instant now, ConnectionId connection, const wire::NodeMessage& frame) {
+  receiving_ = connection;
+  std::unique_ptr<Intake> intake = endpoint_->Receive(now, connection, frame);
+  receiving_.reset();
+  return intake;
+}
+
+void SimMover::Closed(Instant now, ConnectionId connection) {
+  closed_.push_back(sockets_.extract(connection).mapped());
+  endpoint_->Closed(now, connection, wire::BROKEN);
+}
+
+// ---- For its endpoint ----
+
+Socket* SimMover::Find(ConnectionId connection) const {
+  const auto found = sockets_.find(connection);
+  return found == sockets_.end() ? nullptr : found->second.get();
+}
+
+void SimMover::Dial(ConnectionId connection, const Address& node) {
+  auto* host = dynamic_cast<NodeHost*>(stage_.network.Find(node));
+  if (host == nullptr) return stage_.scheduler.Fail("address", owner_.name(), " dials '", node, "'");
+  (sockets_[connection] = std::make_shared<Socket>(stage_, *this, connection, *host))->Dial();
+}
+
+void SimMover::Send(ConnectionId connection, std::unique_ptr<Parcel> parcel) {
+  if (Socket* socket = Find(connection)) socket->Queue(std::move(parcel));
+  queued_.push_back(connection);
+}
+
+void SimMover::HangUp(ConnectionId connection) {
+  if (receiving_ == connection) stage_.scheduler.Fail("frame", owner_.name(), " hangs up on an honest peer's frame");
+  if (Socket* socket = Find(connection)) socket->Break();
+}
+
+uint64_t SimMover::QueuedBytes(ConnectionId connection) {
+  const Socket* socket = Find(connection);
+  return socket == nullptr ? 0 : socket->queued_bytes();
+}
+
+void SimMover::Report(std::function<void(Instant now)> event) {
+  owner_.PostAfter(stage_.scheduler.Between(1us, 100us), std::move(event));
 }
 
 }  // namespace kvtarn::sim

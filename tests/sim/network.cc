@@ -127,6 +127,11 @@ bool Network::IsCut(const Process& from, const Process& to, const Process* relay
 }
 
 void Network::Reset(Process& opener, Process& server) {
+  opener.BreakConnectionsTo(server);
+  ResetMessages(opener, server);
+}
+
+void Network::ResetMessages(Process& opener, Process& server) {
   Reset(opener, server, nullptr);
   for (const auto& [ends, link] : detours_) {
     if (ends[0] == opener.index() && ends[1] == server.index()) Reset(opener, server, processes_[ends[2]]);
@@ -146,8 +151,8 @@ void Network::Reset(Process& opener, Process& server, Process* relay) {
 
 void Network::Stopped(Process& process) {
   for (Process* peer : processes_) {
-    Reset(process, *peer);
-    Reset(*peer, process);
+    ResetMessages(process, *peer);
+    ResetMessages(*peer, process);
   }
   for (const auto& [ends, link] : detours_) {
     if (ends[2] == process.index()) Reset(*processes_[ends[0]], *processes_[ends[1]], &process);

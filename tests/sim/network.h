@@ -85,6 +85,7 @@ class Network {
   Link& ConnectionOf(Process& opener, Process& server, Process* relay);
   bool IsCut(const Process& from, const Process& to, const Process* relay);
   void Reset(Process& opener, Process& server, Process* relay);
+  void ResetMessages(Process& opener, Process& server);
   void Launch(const Packet& packet, Duration held_for = {});
   void Hint(Process& process, Address peer);
 

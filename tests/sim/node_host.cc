@@ -1,7 +1,6 @@
 #include "sim/node_host.h"
 
 #include "sim/bytes.h"
-#include "sim/flow.h"
 
 namespace kvtarn::sim {
 namespace {
@@ -39,7 +38,9 @@ Actor& NodeHost::Boot() {
   config.ssd.lone_puts = stage_.settings.lone_puts;
   std::vector<node::Disk*> disks;
   for (SimDisk& disk : disks_) disks.push_back(&disk);
+  mover_.Boot({.link = {.cap_bytes_per_s = stage_.settings.cap_bytes_per_s}}, name());
   node_.emplace(config, memory_, mover_, disks);
+  node_->table().ReplacePagesWith([this](std::span<std::byte> pages) { mover_.KeepLentPages(pages); });
   node_->RestoreMemory(std::exchange(image_, {}));
   return *node_;
 }
@@ -80,7 +81,7 @@ void NodeHost::ShrinkKeptMemory(double share) {
 }
 
 void NodeHost::Destroy() {
-  while (!serving.empty()) serving.back()->HangUp();
+  mover_.KeepLentPages(memory_);
   mover_.Abandon();
   for (SimDisk& disk : disks_) disk.Cure();
   node_.reset();
@@ -91,6 +92,12 @@ void NodeHost::Destroy() {
   }
   if (terminating_) return;
   for (ReplicaFacts* replica : std::exchange(owed_, {})) replica->lost = true;
+}
+
+Instant NodeHost::Poll(Instant now) {
+  const Instant next = node_->Poll(now);
+  const Instant movers_next = mover_.Poll(now);
+  return node_->needs_poll() ? now : std::min(next, movers_next);
 }
 
 void NodeHost::AfterTurn() {

@@ -12,6 +12,7 @@ class NodeHost final : public Process {
   NodeHost(Stage& stage, const Address& address);
 
   node::StorageNode& node() { return *node_; }
+  SimMover& mover() { return mover_; }
   std::deque<SimDisk>& disks() { return disks_; }
   wire::NodeStats Stats() const { return node_->Status(Now()).stats(); }
   const std::vector<ReplicaFacts*>& held() const { return held_; }
@@ -36,9 +37,8 @@ class NodeHost final : public Process {
   void Order(wire::NodeOrder::Kind kind, const Address& through);
   // Flips a bit of a replica that it holds.
   void Damage(ReplicaFacts& replica);
+  void BreakConnectionsTo(const Process& node) override { mover_.BreakConnectionsTo(node); }
 
-  // The flows that it is serving, which end with it.
-  std::vector<std::shared_ptr<Flow>> serving;
   // Payload moves in steps of at most this size, with this pause before each.
   uint64_t step_bytes = UINT32_MAX;
   Duration step_pause{};
@@ -47,6 +47,7 @@ class NodeHost final : public Process {
   void RepeatDrainOrder(uint64_t command, uint64_t orders_changed_in);
   Actor& Boot() override;
   void Destroy() override;
+  Instant Poll(Instant now) override;
   void AfterTurn() override;
   void NoteNewReplicas();
   // Its replicas there are then lost, not freed: their space is never used again.

@@ -94,7 +94,7 @@ void Process::PostAfter(Duration delay, Event event) {
 
 void Process::EndTurn() {
   const Instant now = Now();
-  const Instant next = actor_->Poll(now);
+  const Instant next = Poll(now);
   AfterTurn();
   for (auto& [peer, message] : actor_->outbox().Take()) network_.Send(*this, peer, std::move(message));
 

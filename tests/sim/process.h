@@ -36,6 +36,9 @@ class Process {
   void Post(Life life, Event event);
   void PostAfter(Duration delay, Event event);
 
+  // Breaks the connections for payload that it has dialled to `node`.
+  virtual void BreakConnectionsTo(const Process& /*node*/) {}
+
   Instant Now() const;
   // How long its clock takes to count off `duration`.
   Duration TrueLength(Duration duration) const;
@@ -53,6 +56,8 @@ class Process {
  protected:
   virtual Actor& Boot() = 0;
   virtual void Destroy() = 0;
+  // Polls the actor, and whatever else the process runs. Returns when to do so again.
+  virtual Instant Poll(Instant now) { return actor_->Poll(now); }
   virtual void AfterTurn() {}
   void EndTurn();
 

@@ -59,7 +59,9 @@ Settings Settings::Draw(uint64_t seed) {
   settings.timing = DrawTiming(dice);
   if (dice.Chance(0.5)) settings.lone_puts = 0;  // So few clients would hardly ever leave a disk behind.
   if (dice.Chance(0.3)) settings.scrub_period = dice.Between(500ms, 2s);
-  if (dice.Chance(0.5)) settings.unscheduled_bytes = 0;  // Or objects this small would never wait for a turn.
+  // Or objects this small would never fill a window, nor be lent.
+  if (dice.Chance(0.5)) settings.least_range_bytes = 1 + settings.object_bytes / dice.Between(2, 24);
+  if (dice.Chance(0.2)) settings.cap_bytes_per_s = settings.object_bytes * dice.Between(10, 200);
   if (dice.Chance(0.4)) settings.drives = dice.Between(2, 3);
   if (dice.Chance(0.3)) settings.bars_per_pack = dice.Between(1, 3);
   return settings;

@@ -3,7 +3,7 @@
 
 #include "base/checksum.h"
 #include "base/timing.h"
-#include "peer/link_queue.h"
+#include "peer/schedule.h"
 #include "sim/scheduler.h"
 
 namespace kvtarn::sim {
@@ -29,8 +29,9 @@ struct Settings {
   Duration disk_latency = 2ms;  // At most.
   double drive_writes_per_day = 0;
   size_t lone_puts = 4;
-  uint64_t link_bytes_per_s = 0;
-  uint64_t unscheduled_bytes = kUnscheduledBytes;
+  uint64_t link_bytes_per_s = 0;  // What each node tells the leaders, who plan fan-out by it.
+  uint64_t cap_bytes_per_s = 0;  // What each node keeps to.
+  uint64_t least_range_bytes = LinkSettings().least_range_bytes;
   uint32_t bars_per_pack = 512;
   Timing timing;
 };
