@@ -3,12 +3,13 @@
 #include <cmath>
 
 #include "base/probe.h"
+#include "peer/order/trial.h"
 
 namespace kvtarn::order {
 namespace {
 
 // A restore passes one that is e times as long, unless that has waited this much longer.
-constexpr Duration kHeadStart = 300ms;
+const Duration kHeadStart = KVTARN_TRIAL_MS("head", 300);
 // Restores of this size or more have no head start.
 constexpr double kLongBytes = 16e9;
 // No sum of jobs this large overflows.
@@ -22,6 +23,11 @@ Instant DueTime(const Job& job) {
   return job.began_at - std::chrono::duration_cast<Duration>(kHeadStart * std::log(shortness));
 }
 
+// Repairs share with Puts as one more tenant, so neither starves the other.
+uint64_t TenantOf(const LinkSchedule::Demand& demand) {
+  return demand.party == Party{} && demand.job.kind == wire::Job::REPAIR ? UINT64_MAX : demand.party.tenant;
+}
+
 // While one of `members` with equal shares moves `own` bytes, all of them together move this many.
 uint64_t WithOthers(uint64_t own, size_t members, uint64_t others_backlog) {
   return own + std::min(own * (members - 1), others_backlog);
@@ -32,7 +38,7 @@ uint64_t WithOthers(uint64_t own, size_t members, uint64_t others_backlog) {
 void Line::Add(Instant now, Flow& flow, bool all_here) {
   const LinkSchedule::Demand& demand = flow.demand;
   flow.number = ++last_number_;
-  Tenant& tenant = tenants_[demand.party.tenant];
+  Tenant& tenant = tenants_[TenantOf(demand)];
   if (tenant.tokens.empty()) tenant.number = flow.number;
   Token& token = tenant.tokens[demand.party.token];
   if (token.works.empty()) token.number = flow.number;
@@ -91,7 +97,7 @@ void Line::Remove(Flow& flow) {
   token.by_rank.erase(work.rank);
   token.works.erase(demand.job.id);
   if (token.works.empty()) tenant.tokens.erase(demand.party.token);
-  if (tenant.tokens.empty()) tenants_.erase(demand.party.tenant);
+  if (tenant.tokens.empty()) tenants_.erase(TenantOf(demand));
   KVTARN_INVARIANT(!tenants_.empty() || (counted_ == 0 && backlog_ == 0 && waiting_flows_ == 0));
 }
 
@@ -137,7 +143,7 @@ void Line::Seat(Strand& strand, int64_t charge) {
 void Line::Seat(Token& token, Peer& peer, bool has_room, int64_t charge) {
   std::optional<Peer::Key> key;
   if (const Strand* first = peer.waiting.first(); first != nullptr && has_room)
-    key.emplace(first->work->rank, peer.owed, first->waiting.first()->number);
+    key.emplace(first->work->rank, KVTARN_TRIAL("spread", 1) ? peer.owed : 0, first->waiting.first()->number);
   token.waiting.Move(peer, key);
   Tenant& tenant = *token.tenant;
   tenant.waiting.Update(token, charge, token.waiting.first() != nullptr);
