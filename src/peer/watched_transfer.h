@@ -11,7 +11,10 @@ struct WatchedTransfer {
   // Returns whether its node has been silent since the last call, although the next move was its own.
   bool Observe(Instant now, const Mover& mover, const Timing& timing) {
     const TransferProgress before = std::exchange(history.progress, mover.ProgressOf(id));
-    const TransferProgress& progress = history.progress;
+    TransferProgress& progress = history.progress;
+    // On a slow path one frame can take long, and nothing else is heard while its bytes move.
+    if (progress.heard_at <= before.heard_at)
+      progress.heard_at = progress.moved_bytes > before.moved_bytes ? now : before.heard_at;
     const Instant last_observed_at = std::exchange(observed_at, now);
 
     // Silence counts only while this process is listening. If it was paused or starved, the news is still

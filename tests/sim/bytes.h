@@ -12,7 +12,8 @@ inline std::vector<std::byte> Gather(const ConstPieces& from) {
 }
 
 inline bool Overlap(std::span<const std::byte> one, std::span<const std::byte> other) {
-  return std::less<>()(one.data(), other.data() + other.size()) && std::less<>()(other.data(), one.data() + one.size());
+  return std::less<>()(one.data(), other.data() + other.size()) &&
+         std::less<>()(other.data(), one.data() + one.size());
 }
 
 // Copies as much as fits.

@@ -41,12 +41,12 @@ Instant SimMover::Poll(Instant now) {
 TransferId SimMover::Start(Transfer transfer, Done done) {
   for (const WritePart& part : transfer.writes) NoteWriter(part);
   const auto started = started_.insert(started_.end(), {transfer});
-  return endpoint_->Start(std::move(transfer),
-                          [this, started, done = std::move(done)](Instant now, std::vector<PartResult> results) {
-                            CheckLanded(*started, results);
-                            started_.erase(started);
-                            done(now, std::move(results));
-                          });
+  return endpoint_->Start(std::move(transfer), [this, started, done = std::move(done)](
+                                                   Instant now, std::vector<PartResult> results) {
+    CheckLanded(*started, results);
+    started_.erase(started);
+    done(now, std::move(results));
+  });
 }
 
 void SimMover::KeepLentPages(std::span<const std::byte> memory) {
@@ -80,18 +80,20 @@ void SimMover::NoteGarbled(const wire::Read& request) {
       if (part.request.replica() != request.replica()) continue;
       started.garbled = true;
       // Only a relay passes on what it has not verified.
-      if (ObjectFacts* object = stage_.ledger.replica(request.replica()).object) object->garbled |= part.on_bytes != nullptr;
+      if (ObjectFacts* object = stage_.ledger.replica(request.replica()).object)
+        object->garbled |= part.on_bytes != nullptr;
     }
   }
 }
 
-// A socket checks the bytes as they were sent. These are the same as they were read, which for a loan is later.
+// A socket checks the bytes as they were sent. These are the same as they were read, which for a loan is
+// later.
 void SimMover::CheckLanded(const Started& started, const std::vector<PartResult>& results) {
   for (size_t i = 0; i < started.transfer.reads.size() && !started.garbled; ++i) {
     const ReadPart& part = started.transfer.reads[i];
     if (part.request.trial() || !part.xor_with.empty() || results[i].bytes == 0) continue;
-    stage_.ledger.CheckServed(*stage_.network.Find(started.transfer.node), part.request, part.request.offset(),
-                              Gather(AsConst(Slice(part.into, 0, results[i].bytes))));
+    stage_.ledger.CheckServed(*stage_.network.Find(started.transfer.node), part.request,
+                              part.request.offset(), Gather(AsConst(Slice(part.into, 0, results[i].bytes))));
   }
 }
 
@@ -99,10 +101,15 @@ bool SimMover::Uses(std::span<const std::byte> memory) const {
   const auto uses = [&](const auto& pieces) {
     return std::ranges::any_of(pieces, [&](const auto& piece) { return Overlap(piece, memory); });
   };
-  const auto reads = [&](const ReadPart& part) { return uses(part.into) || std::ranges::any_of(part.xor_with, uses); };
-  const auto writes = [&](const WritePart& part) { return uses(part.from) || std::ranges::any_of(part.xor_with, uses); };
+  const auto reads = [&](const ReadPart& part) {
+    return uses(part.into) || std::ranges::any_of(part.xor_with, uses);
+  };
+  const auto writes = [&](const WritePart& part) {
+    return uses(part.from) || std::ranges::any_of(part.xor_with, uses);
+  };
   return std::ranges::any_of(started_, [&](const Started& started) {
-    return std::ranges::any_of(started.transfer.reads, reads) || std::ranges::any_of(started.transfer.writes, writes);
+    return std::ranges::any_of(started.transfer.reads, reads) ||
+           std::ranges::any_of(started.transfer.writes, writes);
   });
 }
 
@@ -117,7 +124,8 @@ std::shared_ptr<Socket> SimMover::Accept(Instant now, NodeHost& node, const Visi
   return sockets_[connection] = std::make_shared<Socket>(stage_, *this, connection, node);
 }
 
-std::unique_ptr<Intake> SimMover::Receive(Instant now, ConnectionId connection, const wire::NodeMessage& frame) {
+std::unique_ptr<Intake> SimMover::Receive(Instant now, ConnectionId connection,
+                                          const wire::NodeMessage& frame) {
   receiving_ = connection;
   std::unique_ptr<Intake> intake = endpoint_->Receive(now, connection, frame);
   receiving_.reset();
@@ -148,7 +156,8 @@ void SimMover::Send(ConnectionId connection, std::unique_ptr<Parcel> parcel) {
 }
 
 void SimMover::HangUp(ConnectionId connection) {
-  if (receiving_ == connection) stage_.scheduler.Fail("frame", owner_.name(), " hangs up on an honest peer's frame");
+  if (receiving_ == connection)
+    stage_.scheduler.Fail("frame", owner_.name(), " hangs up on an honest peer's frame");
   if (Socket* socket = Find(connection)) socket->Break();
 }
 

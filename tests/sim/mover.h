@@ -35,7 +35,9 @@ class SimMover final : public Mover, private Carrier {
   // For its sockets.
   Process& owner() { return owner_; }
   Endpoint& endpoint() { return *endpoint_; }
-  Visitor AsVisitorOf(const Process& node) const { return {.party = party_, .same_host = node.name() == home_}; }
+  Visitor AsVisitorOf(const Process& node) const {
+    return {.party = party_, .same_host = node.name() == home_};
+  }
   void AwaitAccept(const std::shared_ptr<Socket>& caller);
   std::shared_ptr<Socket> Accept(Instant now, NodeHost& node, const Visitor& visitor);
   std::unique_ptr<Intake> Receive(Instant now, ConnectionId connection, const wire::NodeMessage& frame);

@@ -40,7 +40,7 @@ Actor& NodeHost::Boot() {
   for (SimDisk& disk : disks_) disks.push_back(&disk);
   mover_.Boot({.link = {.cap_bytes_per_s = stage_.settings.cap_bytes_per_s}}, name());
   node_.emplace(config, memory_, mover_, disks);
-  node_->table().ReplacePagesWith([this](std::span<std::byte> pages) { mover_.KeepLentPages(pages); });
+  node_->table().OnExposedSpaceFreed([this](std::span<std::byte> pages) { mover_.KeepLentPages(pages); });
   node_->RestoreMemory(std::exchange(image_, {}));
   return *node_;
 }

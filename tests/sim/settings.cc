@@ -59,9 +59,12 @@ Settings Settings::Draw(uint64_t seed) {
   settings.timing = DrawTiming(dice);
   if (dice.Chance(0.5)) settings.lone_puts = 0;  // So few clients would hardly ever leave a disk behind.
   if (dice.Chance(0.3)) settings.scrub_period = dice.Between(500ms, 2s);
-  // Or objects this small would never fill a window, nor be lent.
-  if (dice.Chance(0.5)) settings.least_range_bytes = 1 + settings.object_bytes / dice.Between(2, 24);
-  if (dice.Chance(0.2)) settings.cap_bytes_per_s = settings.object_bytes * dice.Between(10, 200);
+  // Without these, objects this small never fill a window, and are never lent or turned away. A trial's
+  // sample shrinks only with the block, and would otherwise dwarf them.
+  if (settings.block_bytes < kBlockBytes) {
+    if (dice.Chance(0.6)) settings.least_range_bytes = 1 + settings.object_bytes / dice.Between(2, 24);
+    if (dice.Chance(0.25)) settings.cap_bytes_per_s = settings.object_bytes * dice.Between(10, 200);
+  }
   if (dice.Chance(0.4)) settings.drives = dice.Between(2, 3);
   if (dice.Chance(0.3)) settings.bars_per_pack = dice.Between(1, 3);
   return settings;

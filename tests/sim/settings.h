@@ -30,7 +30,7 @@ struct Settings {
   double drive_writes_per_day = 0;
   size_t lone_puts = 4;
   uint64_t link_bytes_per_s = 0;  // What each node tells the leaders, who plan fan-out by it.
-  uint64_t cap_bytes_per_s = 0;  // What each node keeps to.
+  uint64_t cap_bytes_per_s = 0;   // What each node keeps to.
   uint64_t least_range_bytes = LinkSettings().least_range_bytes;
   uint32_t bars_per_pack = 512;
   Timing timing;

@@ -58,7 +58,8 @@ void Socket::Accept(Instant now) {
 // A carrier's thread takes a moment to notice, and moves bytes meanwhile.
 void Socket::Break() {
   if (!open()) return;
-  owner_.PostAfter(stage_.scheduler.Between(1us, 500us), [self = shared_from_this()](Instant now) { self->Closed(now); });
+  owner_.PostAfter(stage_.scheduler.Between(1us, 500us),
+                   [self = shared_from_this()](Instant now) { self->Closed(now); });
 }
 
 void Socket::Closed(Instant now) {
@@ -76,7 +77,8 @@ void Socket::Close() {
   const std::shared_ptr<Socket> far = std::move(far_);
   if (!far || !far->open() || !owner_.powered()) return;
   stage_.network.Carry(
-      owner_, far->owner_, far->life_, [far] { return far->open(); }, [far](Instant now) { far->Closed(now); });
+      owner_, far->owner_, far->life_, [far] { return far->open(); },
+      [far](Instant now) { far->Closed(now); });
 }
 
 // ---- Sending ----
@@ -117,7 +119,8 @@ void Socket::Pump(Instant now) {
     mover_->endpoint().Sent(now, id_, std::move(parcels_.front()));
     parcels_.pop_front();
   }
-  if (!may_lend_ && !segment_->loans.empty()) stage_.scheduler.Fail("lent", owner_.name(), " lends to a narrow token");
+  if (!may_lend_ && !segment_->loans.empty())
+    stage_.scheduler.Fail("lent", owner_.name(), " lends to a narrow token");
   if (payload_room == node_.step_bytes || node_.step_pause == 0s) return Transmit();
   stage_.scheduler.After(node_.step_pause, [self = shared_from_this()] { self->Transmit(); });
 }
@@ -125,12 +128,14 @@ void Socket::Pump(Instant now) {
 void Socket::Transmit() {
   Network& network = stage_.network;
   const Process& to = segment_to_->owner_;
-  const bool lost = !to.powered() || network.IsCut(owner_, to) || stage_.scheduler.Chance(network.weather.loss);
+  const bool lost =
+      !to.powered() || network.IsCut(owner_, to) || stage_.scheduler.Chance(network.weather.loss);
   stage_.scheduler.After(lost ? kRetransmission : network.Latency(), [self = shared_from_this(), lost] {
     if (lost && self->open()) return self->Transmit();
     const std::shared_ptr<Socket> far = std::move(self->segment_to_);
     if (lost) return;
-    if (far->open()) return far->owner_.Post(far->life_, [self, far](Instant now) { self->Arrive(now, *far); });
+    if (far->open())
+      return far->owner_.Post(far->life_, [self, far](Instant now) { self->Arrive(now, *far); });
     // The far machine knows no such connection, and says so.
     self->stage_.network.Carry(
         far->owner_, self->owner_, self->life_, [self] { return self->open(); },
@@ -151,7 +156,8 @@ void Socket::Arrive(Instant now, Socket& far) {
   std::string bytes = segment.bytes;
   for (const auto& [offset, lent] : segment.loans) std::memcpy(&bytes[offset], lent.data(), lent.size());
   if (far.open()) far.Take(now, bytes, segment.bytes);
-  if (!parcels_.empty()) owner_.PostAfter(0s, [self = shared_from_this()](Instant then) { self->Pump(then); });
+  if (!parcels_.empty())
+    owner_.PostAfter(0s, [self = shared_from_this()](Instant then) { self->Pump(then); });
 }
 
 // ---- Receiving ----
@@ -165,7 +171,9 @@ void Socket::Take(Instant now, std::string_view bytes, std::string_view sent) {
 }
 
 size_t Socket::TakeHeader(Instant now, std::string_view bytes) {
-  const auto lacking = [&] { return (header_.size() < kLengthBytes ? kLengthBytes : FrameBytes(header_.data())) - header_.size(); };
+  const auto lacking = [&] {
+    return (header_.size() < kLengthBytes ? kLengthBytes : FrameBytes(header_.data())) - header_.size();
+  };
   bytes = bytes.substr(0, lacking());
   header_ += bytes;
   if (lacking() > 0) return bytes.size();
@@ -176,7 +184,8 @@ size_t Socket::TakeHeader(Instant now, std::string_view bytes) {
     stage_.scheduler.Fail("frame", owner_.name(), " is sent a frame that it cannot read");
   header_.clear();
   if (stage_.scheduler.tracing())
-    stage_.scheduler.Trace(far_->owner_.name(), " => ", owner_.name(), "/", Raw(id_), " ", frame.ShortDebugString());
+    stage_.scheduler.Trace(far_->owner_.name(), " => ", owner_.name(), "/", Raw(id_), " ",
+                           frame.ShortDebugString());
   for (const wire::Read& read : frame.reads()) (*readings_)[read.flow()] = {read};
   for (const wire::Data& data : frame.data()) arriving_.emplace_back(data.flow(), data.length());
   intake_ = mover_->Receive(now, id_, frame);
@@ -192,7 +201,8 @@ size_t Socket::TakePayload(Instant now, std::string_view bytes, std::string_view
     stage_.scheduler.Trace("the network garbles flow ", flow, " to ", owner_.name());
     stage_.scheduler.Pick(payload) ^= 0x04;
   }
-  if (const auto reading = readings_->find(flow); reading != readings_->end() && !reading->second.request.trial()) {
+  if (const auto reading = readings_->find(flow);
+      reading != readings_->end() && !reading->second.request.trial()) {
     auto& [request, arrived_bytes] = reading->second;
     stage_.ledger.CheckServed(node_, request, request.offset() + arrived_bytes,
                               std::as_bytes(std::span(sent.substr(0, payload.size()))));

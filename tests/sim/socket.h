@@ -1,6 +1,6 @@
-// One end of a connection for payload. Its endpoint's parcels cross as a stream of real bytes, cut anywhere, and
-// anything may happen between two segments. Memory that is lent is read only when the far process takes it, which
-// is as late as the kernel may. So space that is reused too early gives wrong bytes here too.
+// One end of a connection for payload. Its endpoint's parcels cross as a stream of real bytes, cut anywhere,
+// and anything may happen between two segments. Memory that is lent is read only when the far process takes
+// it, which is as late as the kernel may. So space that is reused too early gives wrong bytes here too.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -34,7 +34,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
  private:
   struct Segment {
-    std::string bytes;  // As they were when they were sent.
+    std::string bytes;                                                 // As they were when they were sent.
     std::vector<std::pair<size_t, std::span<const std::byte>>> loans;  // By where in those they begin.
     std::vector<std::vector<std::byte>> kept_pages;
   };
@@ -64,12 +64,13 @@ class Socket : public std::enable_shared_from_this<Socket> {
   const Process::Life life_;
   const ConnectionId id_;
   NodeHost& node_;
-  std::shared_ptr<Socket> far_;  // Until this end has closed.
+  std::shared_ptr<Socket> far_;                                        // Until this end has closed.
   std::shared_ptr<Readings> readings_ = std::make_shared<Readings>();  // By flow. Both ends have the same.
 
   bool may_lend_ = true;
   std::deque<std::unique_ptr<Parcel>> parcels_;
-  uint64_t header_left_ = 0;  // Of the first of those, and likewise its payload. Both are zero before it is begun.
+  uint64_t header_left_ =
+      0;  // Of the first of those, and likewise its payload. Both are zero before it is begun.
   uint64_t payload_left_ = 0;
   std::optional<Segment> segment_;
   std::shared_ptr<Socket> segment_to_;

@@ -14,6 +14,10 @@ class Quota : public Scenario {
   // Three servers share the shards, and the pool has room for 150 objects.
   void BootWithLimit(uint64_t objects, Settings settings = {.shards = 12, .memory_bytes = 100'000}) {
     Boot(settings);
+    for (ClientHost& each : world().clients) {
+      each.party.token = 1;
+      Restart({&each});
+    }
     RunFor(5s);  // The leads spread over the servers.
     if (objects > 0) Limit(objects * kStoredBytes);
   }

@@ -16,13 +16,14 @@ class RestoreCallTest : public testing::Test, private Mover {
   struct Running {
     Transfer transfer;
     Done done;
-    uint64_t moved = 0;
+    TransferProgress progress;
     bool cancelled = false;
   };
   struct Outcome {
     std::optional<ReadResult> result;
     Duration took{};
     std::vector<std::byte> buffer;
+    std::vector<size_t> ready;
   };
 
   RestoreCallTest() {
@@ -32,18 +33,31 @@ class RestoreCallTest : public testing::Test, private Mover {
     client_.Receive(now_, "meta", map);
   }
 
-  // Of one chunk, whose key is its size.
-  const Outcome& Restore(uint64_t bytes, Duration timeout = 5s) {
+  // Each chunk's key gives its size.
+  const Outcome& Restore(uint64_t bytes, Duration timeout = 5s, uint64_t chunks = 1) {
     Outcome& outcome = outcomes_.emplace_back();
     outcome.buffer.resize(bytes);
-    const auto buffer_for = [&outcome](size_t) { return Pieces{outcome.buffer}; };
-    client_.Restore({CallId{outcomes_.size()}, now_, now_ + timeout},
-                    {.keys = {HashedKey{.key = {.high = bytes}}}, .buffers = {buffer_for}, .optional = true},
+    RestoreRequest request{.optional = true,
+                           .on_ready = [&outcome](size_t count) { outcome.ready.push_back(count); }};
+    for (uint64_t chunk = 0; chunk < chunks; ++chunk) {
+      request.keys.push_back({.key = {.high = bytes, .low = chunk}});
+      request.buffers.emplace_back([&outcome](size_t) { return Pieces{outcome.buffer}; });
+    }
+    client_.Restore({CallId{outcomes_.size()}, now_, now_ + timeout}, std::move(request),
                     [this, &outcome, began = now_](ReadResult result) {
                       outcome.result = std::move(result);
                       outcome.took = now_ - began;
                     });
     return outcome;
+  }
+
+  // The sum of `measure` over the reads that the mover has.
+  uint64_t Held(const std::function<uint64_t(const wire::Read&)>& measure) const {
+    uint64_t sum = 0;
+    for (const auto& [id, running] : running_) {
+      for (const ReadPart& part : running.transfer.reads) sum += measure(part.request);
+    }
+    return sum;
   }
 
   void Pass(Duration duration) {
@@ -58,6 +72,10 @@ class RestoreCallTest : public testing::Test, private Mover {
   std::map<std::string, uint64_t> pace_;
   std::string relay_;  // A node that is listed as a relay, until the client says that it has failed.
   bool holders_absent_ = false;
+  std::map<std::string, PartResult> refusals_;  // How the transfers with these nodes end.
+  InboundLink link_{.bytes_per_s = 1000 * kMiB, .horizon = 4ms};
+  uint64_t started_ = 0;
+  mutable uint64_t looks_ = 0;
   std::set<std::string> stopped_;  // Nodes that are listed, but refuse connections.
   std::map<TransferId, Running> running_;
   int cancelled_ = 0;
@@ -65,11 +83,15 @@ class RestoreCallTest : public testing::Test, private Mover {
 
  private:
   TransferId Start(Transfer transfer, Done done) override {
-    running_[TransferId{++started_}] = {std::move(transfer), std::move(done)};
+    running_[TransferId{++started_}] = {std::move(transfer), std::move(done), {.awaited_since = now_}};
     return TransferId{started_};
   }
   void Cancel(TransferId id) override { cancelled_ += running_.at(id).cancelled = true; }
-  uint64_t BytesMoved(TransferId id) const override { return running_.at(id).moved; }
+  TransferProgress ProgressOf(TransferId id) const override {
+    ++looks_;
+    return running_.at(id).progress;
+  }
+  InboundLink inbound() const override { return link_; }
 
   static Checksum SumOfZeros(uint64_t offset, uint64_t bytes) {
     static const std::vector<std::byte> zeros(kMaxObjectBytes);
@@ -99,6 +121,32 @@ class RestoreCallTest : public testing::Test, private Mover {
     client_.Receive(now_, "meta", answers);
   }
 
+  // Returns the results if it has ended.
+  std::optional<std::vector<PartResult>> Move(Running& running, uint64_t& budget) {
+    const Transfer& transfer = running.transfer;
+    if (refusals_.contains(transfer.node))
+      return std::vector(transfer.reads.size(), refusals_[transfer.node]);
+    uint64_t size = 0;
+    for (const ReadPart& part : transfer.reads) size += part.request.length();
+    running.cancelled |= stopped_.contains(transfer.node);
+    const uint64_t bytes = running.cancelled ? 0 : std::min(budget, size - running.progress.moved_bytes);
+    budget -= bytes;
+    if (pace_.contains(transfer.node) && pace_[transfer.node] > 0) running.progress.heard_at = now_;
+    uint64_t moved = running.progress.moved_bytes += bytes;
+    if (moved < size && !running.cancelled) return std::nullopt;
+
+    std::vector<PartResult> results;
+    for (const ReadPart& part : transfer.reads) {
+      const bool whole = moved >= part.request.length();
+      const uint64_t landed = whole ? part.request.length() : moved / kBlockBytes * kBlockBytes;
+      results.push_back({.status = whole ? wire::OK : wire::BROKEN,
+                         .bytes = landed,
+                         .sum = SumOfZeros(part.request.offset(), landed)});
+      moved = whole ? moved - landed : 0;
+    }
+    return results;
+  }
+
   void MoveBytes() {
     std::map<std::string, uint64_t> left = pace_;
     for (auto it = running_.begin(); it != running_.end();) {
@@ -107,37 +155,27 @@ class RestoreCallTest : public testing::Test, private Mover {
         ++it;
         continue;
       }
-      const wire::Read& read = running.transfer.reads.at(0).request;
-      uint64_t& budget = left[running.transfer.node];
-      running.cancelled |= stopped_.contains(running.transfer.node);
-      const uint64_t bytes =
-          running.cancelled ? 0 : std::min<uint64_t>(budget, read.length() - running.moved);
-      budget -= bytes;
-      const bool whole = (running.moved += bytes) == read.length();
-      if (!whole && !running.cancelled) {
+      const std::optional<std::vector<PartResult>> results = Move(running, left[running.transfer.node]);
+      if (!results) {
         ++it;
         continue;
       }
-      const uint64_t landed = whole ? running.moved : running.moved / kBlockBytes * kBlockBytes;
-      const PartResult result{.status = whole ? wire::OK : wire::BROKEN,
-                              .bytes = landed,
-                              .sum = SumOfZeros(read.offset(), landed)};
       const Done done = std::move(running.done);
       it = running_.erase(it);
-      done(now_, {result});
+      done(now_, *results);
     }
   }
 
   Instant now_ = Instant() + 1h;
-  uint64_t started_ = 0;
   std::map<uint64_t, Checksum> sums_;
   std::list<Outcome> outcomes_;
   Random random_{1};
-  LinkQueues links_{LinkQueue(nullptr, 1000 * kMiB), LinkQueue(), LinkQueue()};
-  ClientActor client_{{.seeds = {"meta"}}, random_, *this, links_, counters_};
+  ClientActor client_{{.seeds = {"meta"}}, random_, *this, counters_};
 };
 
-bool IsWhole(const std::optional<ReadResult>& result) { return result && result->count == 1; }
+bool IsWhole(const std::optional<ReadResult>& result) {
+  return result && result->stopped_by == StopReason::kNone;
+}
 
 TEST_F(RestoreCallTest, ReadsOnFromANodeThatIsCalledAbsentOnlyWhileSomeStreamAdvances) {
   pace_ = {{"a", 100}};
@@ -199,66 +237,66 @@ TEST_F(RestoreCallTest, StaysWithARelayThatIsSlowButInTime) {
   EXPECT_EQ(cancelled_, 0);
 }
 
-TEST_F(RestoreCallTest, ShedsAtOnceOnlyWhatCouldNotBeginInTime) {
+TEST_F(RestoreCallTest, TriesAnotherNodeOnlyIfTheLineThatTurnedItAwayWasANodes) {
+  pace_ = {{"a", kMiB}, {"b", kMiB}};
+  refusals_["a"] = {.status = wire::BEHIND};
+  const Outcome& moved = Restore(kMiB);
+  Pass(10ms);
+  EXPECT_TRUE(IsWhole(moved.result));
+
+  refusals_["a"].by_own_link = true;
+  const Outcome& shed = Restore(kMiB, 5s, 1000);
+  Pass(5ms);
+  EXPECT_EQ(shed.result.value().stopped_by, StopReason::kOverloaded);
+  EXPECT_EQ(shed.result->count, 0u);
+}
+
+TEST_F(RestoreCallTest, KeepsAFastLongLinkSuppliedAndSaysHowMuchIsToCome) {
+  constexpr uint64_t kWindow = 300 * kMiB;
+  link_ = {.bytes_per_s = 50'000 * kMiB, .horizon = 6ms};
+  pace_ = {{"a", 50 * kMiB}};
+  Restore(32 * kMiB, 5s, 200);
+  Pass(2ms);
+  EXPECT_EQ(running_.begin()->second.transfer.job.lacking_bytes, 6400 * kMiB);
+  EXPECT_EQ(running_.begin()->second.transfer.reads.front().request.length(), 4 * kMiB);
+  for (int step = 0; step < 40; ++step, Pass(1ms)) {
+    ASSERT_GT(Held(&wire::Read::length), kWindow * 3 / 2);
+    ASSERT_LT(Held(&wire::Read::length), kWindow * 5);
+  }
+}
+
+TEST_F(RestoreCallTest, SmallChunksShareTransfersAndBecomeReadyInOrder) {
   pace_ = {{"a", kMiB}};
-  // Each takes half of the turns, so the third waits with all its bytes.
-  std::vector<const Outcome*> ahead = {&Restore(100 * kMiB), &Restore(100 * kMiB), &Restore(100 * kMiB)};
-  Pass(30ms);
-  const Outcome& hurried = Restore(101 * kMiB, 150ms);
-  const Outcome& patient = Restore(101 * kMiB, 1s);
-  Pass(1s);
-  ASSERT_TRUE(hurried.result);
-  EXPECT_EQ(hurried.result->stopped_by, StopReason::kOverloaded);
-  EXPECT_LE(hurried.took, 5ms);
-  EXPECT_TRUE(IsWhole(patient.result));
-  for (const Outcome* outcome : ahead) EXPECT_TRUE(IsWhole(outcome->result));
-}
-
-TEST_F(RestoreCallTest, ATinyRestoreWaitsForNoTurn) {
-  pace_ = {{"a", 0}};
-  for (int i = 0; i < 3; ++i) Restore(100 * kMiB);
-  Pass(3ms);
-  const size_t before = running_.size();
-  Restore(kUnscheduledBytes);
-  Pass(3ms);
-  ASSERT_EQ(running_.size(), before) << "every turn is taken";
-  Restore(kUnscheduledBytes - 1);
-  Pass(3ms);
-  EXPECT_EQ(running_.size(), before + 1);
-}
-
-TEST_F(RestoreCallTest, GivesUpEarlyOnAChunkThatTheLinkCannotCarryInTime) {
-  pace_ = {{"a", kMiB}};
-  const Outcome& hopeless = Restore(100 * kMiB, 50ms);
-  Pass(1s);
-  ASSERT_TRUE(hopeless.result);
-  EXPECT_EQ(hopeless.result->stopped_by, StopReason::kOverloaded);
-  EXPECT_LE(hopeless.took, 25ms);
-
-  const Outcome& just_in_time = Restore(100 * kMiB, 120ms);
-  Pass(1s);
-  EXPECT_TRUE(IsWhole(just_in_time.result));
-}
-
-TEST_F(RestoreCallTest, ARateThatWasMeasuredFromACrawlingNodeShedsNothingThatIsKeepingPace) {
-  pace_ = {{"a", kMiB / 1000}};
-  for (int i = 0; i < 24; ++i) Restore(kMiB / 4, 60s);
-  Pass(8s);
-
-  pace_ = {{"b", 4 * kMiB}};
-  const Outcome& outcome = Restore(100 * kMiB);
-  Pass(1s);
-  EXPECT_TRUE(IsWhole(outcome.result));
-}
-
-TEST_F(RestoreCallTest, AShortRestorePassesLongOnesThatAreOverdue) {
-  pace_ = {{"a", kMiB}};
-  for (int i = 0; i < 3; ++i) Restore(100 * kMiB);
-  Pass(150ms);
-  const Outcome& outcome = Restore(kMiB);
-  Pass(1s);
+  const Outcome& outcome = Restore(kMiB / 16, 5s, 2000);
+  Pass(135ms);
   ASSERT_TRUE(IsWhole(outcome.result));
-  EXPECT_LE(outcome.took, 30ms);
+  EXPECT_LT(started_, 140u);
+  EXPECT_LT(looks_, 5 * started_) << "transfers are watched by the clock, and not at each wake";
+  EXPECT_GT(outcome.ready.size(), 100u);
+  EXPECT_TRUE(std::ranges::is_sorted(outcome.ready));
+}
+
+TEST_F(RestoreCallTest, AsksARelayForOnlyAFewPiecesAtATime) {
+  pace_ = {{"a", 0}, {"b", kMiB}};
+  relay_ = "a";
+  Restore(kMiB / 16, 5s, 100);
+  Pass(100ms);
+  EXPECT_EQ(Held(&wire::Read::relay), 32u);
+}
+
+TEST_F(RestoreCallTest, ReturnsTheLeadingChunksThatArrivedInTime) {
+  pace_ = {{"a", kMiB}};
+  const Outcome& outcome = Restore(10 * kMiB, 55ms, 10);
+  Pass(60ms);
+  EXPECT_EQ(outcome.result.value().count, 5u);
+  EXPECT_TRUE(running_.empty());
+}
+
+TEST_F(RestoreCallTest, TakesAllThatItHasAskedOfANodeThatTrickles) {
+  pace_ = {{"a", kMiB / 100}, {"b", 4 * kMiB}};
+  const Outcome& outcome = Restore(4 * kMiB, 5s, 50);
+  Pass(110ms);
+  EXPECT_TRUE(IsWhole(outcome.result));
 }
 
 }  // namespace

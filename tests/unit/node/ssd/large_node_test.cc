@@ -55,7 +55,7 @@ class LargeNodeTest : public testing::Test {
 
   Instant now_ = Instant() + 1h;
   std::vector<std::byte> memory_{1 << 20};
-  HandMover mover_;
+  HandMover mover_{now_};
   FakeDisk disk_{kCount * kSectorBytes};
   StorageNode node_{
       {.name = "node", .address = "node:1", .meta_servers = {"meta:1"}}, memory_, mover_, {&disk_}};
