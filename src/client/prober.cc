@@ -61,7 +61,7 @@ void Prober::Finish(Instant now, const Address& address, bool answered) {
   node.failed_probe = node.unreachable;
 }
 
-// A report replaces the last. It is repeated, since it may be lost and a server forgets it.
+// A report replaces the last. It is repeated, since it may be lost or overtaken, and a server forgets it.
 Instant Prober::Report(Instant now) {
   std::vector<Address> addresses;
   for (const KnownNode* node : nodes_.failed()) {
@@ -69,7 +69,7 @@ Instant Prober::Report(Instant now) {
   }
   if (addresses == reported_ && now < report_due_) return report_due_;
   pending_requests_.ReportUnreachable(addresses);
-  reported_ = std::move(addresses);
+  if (std::exchange(reported_, addresses) != addresses) return report_due_ = now + timing_.resend;
   return report_due_ = reported_.empty() ? kNever : now + timing_.node_absent / 2;
 }
 
