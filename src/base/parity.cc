@@ -1,5 +1,7 @@
 #include "base/parity.h"
 
+#include <cstring>
+
 #include "base/check.h"
 
 namespace kvtarn {
@@ -8,15 +10,32 @@ namespace {
 // Not the plain total of the sums, which would pass pieces in each other's places.
 Checksum SumOfSums(std::span<const Checksum> piece_sums) { return PayloadSum({std::as_bytes(piece_sums)}); }
 
+// All inputs are XORed in one loop, which keeps many reads from memory in flight. They are then summed, so a
+// tile of each must still be in the cache.
+constexpr size_t kTileBytes = 64 << 10;
+
 // A line at a time, spelled out: at -O2 the compiler leaves a plain loop to go byte by byte.
-void XorInto(std::byte* into, std::span<const std::byte> bytes) {
-  // The attributes go on the name. On the type, Clang ignores `aligned`, and then assumes 64.
-  using Line __attribute__((vector_size(64), aligned(1), may_alias)) = uint64_t;
-  static_assert(sizeof(Line) == 64 && alignof(Line) == 1);
+void Xor(std::span<const std::byte* const> inputs, std::span<std::byte> result) {
+  using Lane __attribute__((vector_size(16))) = uint64_t;
+  constexpr size_t kLanes = 4;
   size_t at = 0;
-  for (; at + sizeof(Line) <= bytes.size(); at += sizeof(Line))
-    *reinterpret_cast<Line*>(into + at) ^= *reinterpret_cast<const Line*>(bytes.data() + at);
-  for (; at < bytes.size(); ++at) into[at] ^= bytes[at];
+  for (; at + kLanes * sizeof(Lane) <= result.size(); at += kLanes * sizeof(Lane)) {
+    std::array<Lane, kLanes> line{};
+    for (const std::byte* input : inputs) {
+#pragma GCC unroll 4
+      for (size_t i = 0; i < kLanes; ++i) {
+        Lane lane{};
+        std::memcpy(&lane, input + at + i * sizeof lane, sizeof lane);
+        line[i] ^= lane;
+      }
+    }
+#pragma GCC unroll 4
+    for (size_t i = 0; i < kLanes; ++i) std::memcpy(&result[at + i * sizeof(Lane)], &line[i], sizeof(Lane));
+  }
+  for (; at < result.size(); ++at) {
+    result[at] = {};
+    for (const std::byte* input : inputs) result[at] ^= input[at];
+  }
 }
 
 }  // namespace
@@ -36,6 +55,7 @@ XorFilter::XorFilter(std::vector<ConstPieces> others, uint64_t offset, bool sum_
     : others_(std::move(others)),
       rest_(others_.begin(), others_.end()),
       summer_(offset, SizeOf(others_.at(0))) {
+  KVTARN_CHECK(others_.size() <= kMaxDataPieces);
   for (size_t i = 0; sum_inputs && i <= others_.size(); ++i)
     input_summers_.emplace_back(offset, SizeOf(others_[0]));
 }
@@ -45,20 +65,26 @@ std::span<const std::byte> XorFilter::Apply(const ConstPieces& bytes) {
   if (result_.size() < size) result_.resize(size);
   const auto result = std::span(result_).first(size);
 
-  std::byte* next = result.data();
-  for (const auto part : bytes) next = std::ranges::copy(part, next).out;
-  if (!input_summers_.empty()) input_summers_[0].Add(result);
-  for (size_t i = 0; i < rest_.size(); ++i) {
-    for (uint64_t done = 0; done < size;) {
-      KVTARN_CHECK(!rest_[i].empty());
-      const auto part = rest_[i].front().first(std::min<uint64_t>(rest_[i].front().size(), size - done));
-      XorInto(result.data() + done, part);
-      if (!input_summers_.empty()) input_summers_[i + 1].Add(part);
-      rest_[i] = Advance(rest_[i], part.size());
-      done += part.size();
+  std::array<const std::byte*, kMaxDataPieces + 1> all_inputs{};
+  const auto inputs = std::span(all_inputs).first(1 + rest_.size());
+  std::span<std::byte> unmade = result;
+  for (auto part : bytes) {
+    while (!part.empty()) {
+      size_t tile = std::min(part.size(), kTileBytes);
+      inputs[0] = part.data();
+      for (size_t i = 0; i < rest_.size(); ++i) {
+        KVTARN_CHECK(!rest_[i].empty());
+        tile = std::min(tile, rest_[i].front().size());
+        inputs[i + 1] = rest_[i].front().data();
+      }
+      Xor(inputs, unmade.first(tile));
+      for (size_t i = 0; i < input_summers_.size(); ++i) input_summers_[i].Add({inputs[i], tile});
+      summer_.Add(unmade.first(tile));
+      for (auto& rest : rest_) rest = Advance(rest, tile);
+      part = part.subspan(tile);
+      unmade = unmade.subspan(tile);
     }
   }
-  summer_.Add(result);
   return result;
 }
 

@@ -127,9 +127,12 @@ Channel::Sizes Channel::Measure() const {
     const uint64_t window = sizes.window[priority] = bytes_in(round_trip, slacks[priority]);
     // A peer may keep one job waiting, for a drive or for its own source, and serve the next at once. But
     // what is sent to a peer leaves in order.
-    sizes.peer[priority] = inbound()
-                               ? Line::PeerLimits{bytes_in(round_trip, slacks[priority] * static_cast<int>(KVTARN_TRIAL("peer", 50)) / 100), UINT64_MAX}
-                               : Line::PeerLimits{window, window};
+    sizes.peer[priority] =
+        inbound()
+            ? Line::PeerLimits{bytes_in(round_trip,
+                                        slacks[priority] * static_cast<int>(KVTARN_TRIAL("peer", 50)) / 100),
+                               UINT64_MAX}
+            : Line::PeerLimits{window, window};
   }
   sizes.horizon = round_trip +
                   std::max(slacks[kRestores], kFetchersSlack) * sizes.range_time.count() / kRangeTime.count();

@@ -144,7 +144,8 @@ class WritingThread final : public LinkLedger {
       const auto entries = std::exchange(shared.unwritten, {});
       lock.unlock();
       for (size_t i = 0; i < entries.size(); ++i) {
-        if (const std::optional<LedgerEntry>& entry = entries[i]) shared.ledger->Write(static_cast<Direction>(i), *entry);
+        if (const std::optional<LedgerEntry>& entry = entries[i])
+          shared.ledger->Write(static_cast<Direction>(i), *entry);
       }
     }
   }

@@ -3,9 +3,9 @@
 
 #include <cstdlib>
 
-#define KVTARN_TRIAL(name, otherwise)                                                   \
-  ([] {                                                                                 \
+#define KVTARN_TRIAL(name, otherwise)                                                      \
+  ([] {                                                                                    \
     static const double value = getenv("T_" name) ? atof(getenv("T_" name)) : (otherwise); \
-    return value;                                                                       \
+    return value;                                                                          \
   }())
 #define KVTARN_TRIAL_MS(name, otherwise) Duration(static_cast<int64_t>(KVTARN_TRIAL(name, otherwise) * 1e6))
