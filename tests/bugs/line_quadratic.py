@@ -45,7 +45,9 @@ def bytes_per_second(seconds):
                 line.receipts = [{"flow": data.flow, "until": SIZE} for data in heard.data]
             if not line.lacking:
                 again, line.lacking = line.numbered(**read), SIZE
-                line.tell(receipts=line.receipts, reads=[again], pulls=[{"flow": again["flow"], "until": SIZE}])
+                line.tell(
+                    receipts=line.receipts, reads=[again], pulls=[{"flow": again["flow"], "until": SIZE}]
+                )
     return moved / (time.monotonic() - began)
 
 

@@ -38,7 +38,9 @@ def attack(name: str, token: str) -> None:
             while len(sitting) > 12:
                 sitting.popleft().socket.close()
         key = Key(name_space=namespace_id(name), high=i, low=i)
-        meta.put(Message(claims=[{"tag": 1, "key": key, "attempt": 1, "size_bytes": 256 * KIB, "replicas": 1}]))
+        meta.put(
+            Message(claims=[{"tag": 1, "key": key, "attempt": 1, "size_bytes": 256 * KIB, "replicas": 1}])
+        )
         ticket = meta.until("claim_answers")[0]
         for target in ticket.targets:
             line = NodeLine(target.node, token, name)
@@ -50,9 +52,7 @@ def attack(name: str, token: str) -> None:
 
 normal = time_puts(victim, "a", 5)
 attackers = [
-    FORK.Process(
-        target=attack, args=[f"{evil}/model", pool.token(f"--write={evil}/*")], daemon=True
-    )
+    FORK.Process(target=attack, args=[f"{evil}/model", pool.token(f"--write={evil}/*")], daemon=True)
     for evil in EVILS
     if "control" not in sys.argv
 ]

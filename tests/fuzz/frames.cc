@@ -30,7 +30,7 @@ void Fuzz(std::string_view input) {
   });
   ForEachFrame<wire::NodeMessage>(input, [&](const wire::NodeMessage& request) {
     const bool allowed = writer.Allows(request, "node", [] { return std::vector<std::string>{"secret"}; });
-    KVTARN_CHECK(!allowed || !request.has_write());  // No ticket can be guessed.
+    KVTARN_CHECK(!allowed || request.writes().empty());  // No ticket can be guessed.
   });
   ForEachFrame<wire::Hello>(input, [](const wire::Hello& hello) {
     if (const auto scope = Scope::FromText(hello.scope())) scope->Covers(hello.name_space());

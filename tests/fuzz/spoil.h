@@ -36,6 +36,9 @@ inline void SpoilScalar(Message& message, const FieldDescriptor* field, FuzzedDa
   switch (field->cpp_type()) {
     case FieldDescriptor::CPPTYPE_UINT64:
       return access.SetUInt64(&message, field, Spoilt(access.GetUInt64(message, field), input));
+    case FieldDescriptor::CPPTYPE_INT64:
+      return access.SetInt64(&message, field,
+                             input.PickValueInArray<int64_t>({0, 1, -1, INT64_MIN, INT64_MAX}));
     case FieldDescriptor::CPPTYPE_UINT32:
       return access.SetUInt32(&message, field, Spoilt(access.GetUInt32(message, field), input));
     case FieldDescriptor::CPPTYPE_BOOL:

@@ -3,10 +3,9 @@
 
 #include "base/random.h"
 #include "fuzz/spoil.h"
-#include "net/handshake.h"
-#include "peer/payload.h"
+#include "unit/peer/flows/wires.h"
+#include "wire/convert.h"
 #include "wire/frame.h"
-#include "wire/version.h"
 
 namespace kvtarn::fuzz {
 
@@ -40,24 +39,14 @@ inline void Say(wire::NodeMessage& frame, FuzzedDataProvider& input, std::string
   wire::AppendFrame(frame, talk);
 }
 
-// Now and then, the peer hangs up in the middle of something.
-inline void MaybeCutShort(FuzzedDataProvider& input, std::string& talk) {
-  if (input.ConsumeIntegralInRange(0, 7) == 7)
-    talk.resize(input.ConsumeIntegralInRange<size_t>(0, talk.size()));
-}
-
-// The handshake's first frame from either side, in a pool without a token.
-template <typename Greeting>
-std::string Greet() {
-  Greeting greeting;
-  greeting.set_version(wire::kProtocolVersion);
-  std::string frame;
-  wire::AppendFrame(greeting, frame);
-  return frame;
+// Mostly none, and now and then enough for each of the endpoint's timers.
+inline Duration PickPause(FuzzedDataProvider& input) {
+  if (input.ConsumeIntegralInRange(0, 7) < 7) return {};
+  return input.PickValueInArray<Duration>({1ms, 1ms, 20ms, 20ms, 300ms, 300ms, kLongestSilence + 1s});
 }
 
 inline bool Take(std::string_view& talk, wire::NodeMessage& frame) {
-  return wire::TakeFrame(talk, kMaxNodeFrameBytes, frame) == wire::FrameState::kComplete;
+  return wire::TakeFrame(talk, kMostHeaderBytes, frame) == wire::FrameState::kComplete;
 }
 
 inline std::string_view Take(std::string_view& talk, size_t most_bytes) {

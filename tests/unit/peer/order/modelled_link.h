@@ -147,7 +147,8 @@ class ModelledLink {
 
   // Does all that is due, and returns when more is.
   Instant Step() {
-    for (; !arrivals_.empty() && arrivals_.front().at <= now; arrivals_.pop_front()) Arrive(arrivals_.front());
+    for (; !arrivals_.empty() && arrivals_.front().at <= now; arrivals_.pop_front())
+      Arrive(arrivals_.front());
     Instant next = kNever;
     for (auto& [schedule, poll_at] : processes_) {
       if (poll_at <= now) poll_at = Poll(*schedule);

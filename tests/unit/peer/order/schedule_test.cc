@@ -116,7 +116,8 @@ TEST_F(Fetcher, RepairsAndPutsHaveHalfEach) {
 
 TEST_F(Sender, TenantsAndTheirTokensShareByBytesWhateverTheySayAndHoweverTheyAsk) {
   for (int i = 0; i < 20'000; ++i) {
-    Start({.job = {.due = link_.now - 1h}, .begun = true, .party = {1, 1}, .peer = i % 50U, .bytes = 50'000}, 1);
+    Start({.job = {.due = link_.now - 1h}, .begun = true, .party = {1, 1}, .peer = i % 50U, .bytes = 50'000},
+          1);
   }
   for (uint64_t token = 2; token < 5; ++token) {
     for (const auto kind : {wire::Job::RESTORE, wire::Job::REPAIR, wire::Job::PUT})
@@ -214,7 +215,8 @@ TEST(Window, TheCapHoldsOnThisHostTooButNotForANodesOwnReaderAndIdleTimeSavesLit
   LinkSchedule& node = link.NewProcess(50 * kMB, MakeSender);
   link.Run(10s);
   const auto capped = link.Start(node, {.bytes = 100 * kMB, .crosses_link = false});
-  EXPECT_LT(link.Finish(link.Start(node, {.bytes = 100 * kMB, .crosses_link = false, .capped = false})), 0.01);
+  EXPECT_LT(link.Finish(link.Start(node, {.bytes = 100 * kMB, .crosses_link = false, .capped = false})),
+            0.01);
   EXPECT_NEAR(link.Finish(capped), 2, 0.02);
 }
 
