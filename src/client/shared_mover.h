@@ -19,7 +19,6 @@ class SharedMover final : public Mover {
 
   TransferId Start(Transfer transfer, Done done) override;
   void Cancel(TransferId transfer) override;
-  uint64_t BytesMoved(TransferId transfer) const override { return ProgressOf(transfer).moved_bytes; }
   TransferProgress ProgressOf(TransferId transfer) const override;
   InboundLink inbound() const override;
 

@@ -1,5 +1,5 @@
-// What the logic of a client or a node may ask of whatever moves its bytes: sockets in production
-// (peer/socket_mover.h), and plain copies in the simulator.
+// What the logic of a client or a node may ask of whatever moves its bytes, which outside unit tests is its
+// endpoint (peer/endpoint.h).
 #pragma once
 
 #include <functional>
@@ -14,9 +14,6 @@
 #include "wire/payload.pb.h"
 
 namespace kvtarn {
-
-// So many reads of fan-out copies may share a transfer.
-inline constexpr size_t kMostRelayReads = 8;
 
 enum class TransferId : uint64_t {};
 
@@ -67,7 +64,7 @@ struct WritePart {
   uint32_t piece = 0;                       // With `stripe`: which data piece this is.
 };
 
-// Reads or writes, never both, done in order over one connection to one node. With neither it is a probe: it
+// Reads or writes, never both, with one node. Earlier parts are needed first. With neither it is a probe: it
 // opens a new connection, and its one result is OK if the node answers the handshake.
 struct Transfer {
   bool is_probe() const { return reads.empty() && writes.empty(); }
@@ -76,13 +73,6 @@ struct Transfer {
   Address node;
   std::vector<ReadPart> reads;
   std::vector<WritePart> writes;
-  // A write or a background read takes turns on the link (peer/link_queue.h) as its bytes move, if it is
-  // alone in its transfer and not small. The work that began first goes first. A write that has had no turn
-  // by `begin_by` ends as BEHIND. A restore's range has its turn before it is started.
-  Instant began_at = {};
-  Instant begin_by = kNever;
-  // A relay's fetch takes turns too, but among the restores, as one that is due then.
-  std::optional<Instant> due = {};
   Job job = {};  // The mover fills in each request's `flow` and `job`.
 };
 
@@ -97,16 +87,9 @@ struct PartResult {
   // With `xor_with`, `sum` is of the bytes that crossed the network, and these are of the bytes in memory.
   Checksum xored_sum = {};                // Read: of what landed.
   std::vector<Checksum> input_sums = {};  // Write: of `from`, then of each of `xor_with`.
-  bool unreadable = false;                // Read, with DAMAGED: as in ReadAnswer.
+  bool unreadable = false;                // Read, with DAMAGED: as in wire::End.
   bool orphaned = false;                  // Write, with BUSY: its node is not to blame. See StripeSums.
   bool by_own_link = false;               // With BEHIND: this process turned it away, so no node would do.
-};
-
-// The times that a transfer's node has said that it keeps it waiting.
-struct Reminders {
-  uint32_t count = 0;
-  bool waiting = false;           // It has said nothing else since.
-  uint64_t link_bytes_per_s = 0;  // As in the latest.
 };
 
 struct TransferProgress {
@@ -141,11 +124,6 @@ class Mover {
   virtual TransferId Start(Transfer transfer, Done done) = 0;
   // Makes `done` come promptly, whatever the node does. Ignores a transfer that has ended.
   virtual void Cancel(TransferId transfer) = 0;
-  // Payload bytes sent or received so far.
-  virtual uint64_t BytesMoved(TransferId /*transfer*/) const { return 0; }
-  // It is waiting for one of this process's connections, or for a turn on this server's link.
-  virtual bool Queued(TransferId /*transfer*/) { return false; }
-  virtual Reminders RemindersOf(TransferId /*transfer*/) const { return {}; }
   virtual TransferProgress ProgressOf(TransferId /*transfer*/) const { return {}; }
   virtual InboundLink inbound() const { return {}; }
 };

@@ -142,8 +142,6 @@ bool Rights::Allows(const wire::NodeMessage& request, std::string_view node,
            write.target().node() == node &&
            (signed_with(pool_token_) || std::ranges::any_of(pool_tokens(), signed_with));
   };
-  if (request.has_read()) return may_read(request.read());
-  if (request.has_write()) return may_write(request.write());
   if (request.has_release_node() || request.has_node_status()) return false;
   if (request.has_status_request() && scope_.level != Level::kMonitor) return false;
   // The other entries can name only flows that this connection has been allowed to open.
