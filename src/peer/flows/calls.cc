@@ -204,7 +204,7 @@ void WriteCall::OnGrant(Instant now, uint64_t until) {
   if (framed() == 0) PrepareSums();
   const uint64_t bytes = until - framed();
   Send(now, {.bytes = Slice(part_.write().from, framed(), bytes),
-             .lent = !is_parity_ && bytes >= hub().settings.link.least_range_bytes,
+             .lent = !is_parity_ && hub().WorthLending(bytes),
              .supply = supply_});
   if (framed() == size() && makes_sum()) connection()->Out().WakeWhenSent(id());
   SendSumIfKnown(now);

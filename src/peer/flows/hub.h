@@ -26,6 +26,9 @@ struct Hub {
     return made;
   }
 
+  // Fewer bytes cost less to copy than a loan's system calls do.
+  bool WorthLending(uint64_t bytes) const { return bytes >= 2 * settings.link.least_range_bytes; }
+
   // How often a connection that is in use is reviewed.
   Duration review_period() const {
     return std::min(settings.timing.node_heartbeat, settings.timing.write_stall / 4);

@@ -9,9 +9,6 @@ namespace {
 
 using SpaceState = Store::Space::State;
 
-// Copying so many of the least ranges costs as much as waking up for a receipt.
-constexpr uint64_t kRangesWorthAReceipt = 4;
-
 Store::Wake WakeFor(Hub& hub, FlowId flow) {
   return [&hub, flow] { hub.woken.push_back(flow); };
 }
@@ -80,8 +77,7 @@ void ServedRead::OnGrant(Instant now, uint64_t until) {
 bool ServedRead::MayLend(uint64_t bytes) const {
   if (visit_.visitor().encrypted) return false;
   if (visit_.visitor().narrow() && !KVTARN_MUTANT("lends_to_narrow_token")) return false;
-  const uint64_t ranges = visit_.Out().frame_wants_receipt() ? 1 : kRangesWorthAReceipt;
-  return trial_ || bytes >= ranges * hub().settings.link.least_range_bytes;
+  return trial_ || hub().WorthLending(bytes);
 }
 
 void ServedRead::SendSlice(Instant now, Store::Source::Slice slice) {
