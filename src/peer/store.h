@@ -42,6 +42,7 @@ class Store {
       std::unique_ptr<Hold> hold = {};         // Comes with the bytes.
       Checksum stored_sum = {};                // Likewise.
       bool lendable = false;
+      bool scarce = false;  // As in wire::Data.
       bool awaits_source =
           false;  // These two are as in wire::Reminder. With neither, the reader is told nothing.
       bool in_line = false;

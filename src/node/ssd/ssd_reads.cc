@@ -115,7 +115,8 @@ class SsdReads::Read final : public Source {
     Slice slice{.bytes = {buffer->bytes().subspan(next_ - OffsetOf(0), length)},
                 .hold = std::make_unique<BufferHold>(reads_, token_, buffer),
                 .stored_sum = replica().payload_sum,
-                .lendable = true};
+                .lendable = true,
+                .scarce = true};
     if (next_ + length == std::min(end_, OffsetOf(1))) {
       stretches_.erase(stretches_.begin());
       reads_.places_.Release(name_, 1);

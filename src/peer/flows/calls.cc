@@ -115,13 +115,11 @@ std::shared_ptr<Landing> ReadCall::OnData(Instant now, const wire::Data& data) {
   return Inflow::OnData(now, data);
 }
 
-void ReadCall::OnLanded(Instant now, uint64_t bytes, bool wants_receipt) {
-  Inflow::OnLanded(now, bytes, wants_receipt);
-  if (wants_receipt) {
-    wire::Receipt& receipt = *connection()->Out().Frame().add_receipts();
-    receipt.set_flow(number());
-    receipt.set_until(landed());
-  }
+void ReadCall::OnLanded(Instant now, uint64_t bytes, Owed receipt) {
+  Inflow::OnLanded(now, bytes, receipt);
+  if (receipt != Owed::kNothing) connection()->Out().AddReceipt(number(), landed());
+  // A relay may need one copy's room for the next.
+  if (receipt == Owed::kAtOnce || part_.read().request.relay()) connection()->Out().HastenReceipts();
   if (part_.read().on_bytes) part_.read().on_bytes(landed(), part_.result().stored_sum);
   if (landed() == size()) return Finish(now, wire::OK);
   if (ending_ && landed() == announced()) Finish(now, *ending_);

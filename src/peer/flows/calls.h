@@ -55,7 +55,7 @@ class ReadCall final : public Inflow, public Call {
   void OnTurnedAway(Instant now) override { part_.TurnAway(now, *this); }
   void Stop(Instant now, wire::TransferStatus status) override;
   std::shared_ptr<Landing> OnData(Instant now, const wire::Data& data) override;
-  void OnLanded(Instant now, uint64_t bytes, bool wants_receipt) override;
+  void OnLanded(Instant now, uint64_t bytes, Owed receipt) override;
   bool OnEnd(Instant now, const wire::End& end) override;
   void Heard(Instant now, const wire::Reminder* reminder) override { part_.Heard(now, reminder); }
 

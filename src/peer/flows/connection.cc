@@ -87,7 +87,9 @@ bool Connection::ReceiveData(Instant now, const wire::NodeMessage& frame, FrameI
       forsaken_bytes_ -= data.length();
       payload_awaited_since_ = Instant::min();
     }
-    intake.Add({data.flow(), data.length(), data.wants_receipt(), std::move(landing)});
+    const Owed receipt = data.scarce() ? Owed::kAtOnce : Owed::kSoon;
+    intake.Add(
+        {data.flow(), data.length(), data.wants_receipt() ? receipt : Owed::kNothing, std::move(landing)});
   }
   return true;
 }
@@ -110,8 +112,7 @@ void Connection::Landed(Instant now, const FrameIntake& intake) {
   receiving_ = false;
   heard_at_ = payload_at_ = now;
   for (const FrameIntake::Run& run : intake.runs()) {
-    if (Flow* flow = run.landing ? Find(run.flow) : nullptr)
-      flow->OnLanded(now, run.bytes, run.wants_receipt);
+    if (Flow* flow = run.landing ? Find(run.flow) : nullptr) flow->OnLanded(now, run.bytes, run.receipt);
   }
 }
 
@@ -144,6 +145,7 @@ void Connection::Review(Instant now) {
   }
   if (!outbound_.idle() || outbound_.departing()) outbound_.NoteDepartures(now);
   if (Stalled(now)) return HangUp();
+  outbound_.HastenReceipts();
   for (Flow* flow : Flows()) flow->Review(now);
 }
 

@@ -102,7 +102,7 @@ std::shared_ptr<Landing> Inflow::OnData(Instant now, const wire::Data& data) {
   return landing_;
 }
 
-void Inflow::OnLanded(Instant now, uint64_t bytes, bool /*wants_receipt*/) {
+void Inflow::OnLanded(Instant now, uint64_t bytes, Owed /*receipt*/) {
   landed_ += bytes;
   KVTARN_CHECK(landed_ <= announced_);
   noticed_ = std::max(noticed_, landed_);

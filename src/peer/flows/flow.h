@@ -39,7 +39,7 @@ class Flow {
   // The peer's entries. False or null means that the peer has broken the protocol.
   virtual bool OnPull(Instant /*now*/, uint64_t /*until*/) { return false; }
   virtual std::shared_ptr<Landing> OnData(Instant /*now*/, const wire::Data& /*data*/) { return nullptr; }
-  virtual void OnLanded(Instant /*now*/, uint64_t /*bytes*/, bool /*wants_receipt*/) {}
+  virtual void OnLanded(Instant /*now*/, uint64_t /*bytes*/, Owed /*receipt*/) {}
   virtual bool OnSum(Instant /*now*/, const Checksum& /*sum*/) { return false; }
   virtual bool OnEnd(Instant /*now*/, const wire::End& /*end*/) { return false; }
   void OnClose(Instant now) { End(now); }
@@ -94,7 +94,7 @@ class Inflow : public Flow {
   Inflow(Hub& hub, uint64_t size) : Flow(hub, *hub.fetcher, size) {}
 
   std::shared_ptr<Landing> OnData(Instant now, const wire::Data& data) override;
-  void OnLanded(Instant now, uint64_t bytes, bool wants_receipt) override;
+  void OnLanded(Instant now, uint64_t bytes, Owed receipt) override;
   uint64_t moved_bytes() const override { return landing_ ? landing_->taken_bytes() : 0; }
   uint64_t awaited_bytes() const override { return pulled_ - moved_bytes(); }
   uint64_t unannounced_bytes() const override { return pulled_ - announced_; }

@@ -34,13 +34,16 @@ class Landing {
   std::atomic<uint64_t> taken_bytes_ = 0;
 };
 
+// When the sender of some bytes needs a receipt for them.
+enum class Owed { kNothing, kSoon, kAtOnce };
+
 class FrameIntake final : public Intake {
  public:
   // The bytes of one Data entry.
   struct Run {
     uint64_t flow = 0;
     uint64_t bytes = 0;
-    bool wants_receipt = false;
+    Owed receipt = Owed::kNothing;
     std::shared_ptr<Landing> landing;  // Null if the flow was over when the frame came.
   };
 

@@ -13,11 +13,12 @@ namespace {
 constexpr size_t kEntryBytes = 48;
 // A connection may keep so many ranges for each flow that it may have, and so many full headers.
 constexpr size_t kMostBacklog = 16;
+constexpr size_t kMostWaitingReceipts = 128;
 
 }  // namespace
 
 wire::NodeMessage& Outbound::Frame(size_t bytes) {
-  if (frame_bytes_ + bytes + kEntryBytes > kMostHeaderBytes) Send();
+  if (frame_bytes_ + bytes + kEntryBytes > kMostHeaderBytes - kMostWaitingReceipts * kEntryBytes) Send();
   frame_bytes_ += bytes + kEntryBytes;
   if (!frame_) frame_ = std::make_unique<wire::NodeMessage>();
   return *frame_;
@@ -39,6 +40,17 @@ wire::Data& Outbound::AddData(const Range& range, Cargo cargo, std::shared_ptr<S
   return data;
 }
 
+void Outbound::AddReceipt(uint64_t number, uint64_t until) {
+  receipts_.emplace_back(number, until);
+  if (receipts_.size() < kMostWaitingReceipts) return;
+  HastenReceipts();
+  Send();
+}
+
+void Outbound::HastenReceipts() {
+  if (!receipts_.empty() && !frame_) Frame();
+}
+
 // Closes take effect first, so one must not share a frame with the request that opens its flow.
 void Outbound::AddClose(uint64_t number) {
   const auto opens = [&](const auto& requests) { return !requests.empty() && requests[0].flow() <= number; };
@@ -52,6 +64,11 @@ void Outbound::EndLoans(uint64_t number, uint64_t until) {
 
 void Outbound::Send() {
   if (!frame_) return;
+  for (const auto& [number, until] : std::exchange(receipts_, {})) {
+    wire::Receipt& receipt = *frame_->add_receipts();
+    receipt.set_flow(number);
+    receipt.set_until(until);
+  }
   std::string header;
   wire::AppendFrame(*frame_, header);
   frame_.reset();

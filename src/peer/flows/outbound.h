@@ -31,6 +31,9 @@ class Outbound {
   void RemoveOnDeparture() { departures_.back().last = true; }
   // The flow is woken when the next frame's parcel is back.
   void WakeWhenSent(FlowId flow) { next_.wakes.push_back(flow); }
+  // A receipt waits for the next frame, since a frame of its own would cost the node a wake-up.
+  void AddReceipt(uint64_t number, uint64_t until);
+  void HastenReceipts();
   void AddClose(uint64_t number);
   void EndLoans(uint64_t number, uint64_t until);
 
@@ -43,7 +46,7 @@ class Outbound {
   bool NoteDepartures(Instant now);
   void Close(Instant now);
 
-  bool idle() const { return !frame_ && parcels_.empty() && loans_.empty(); }
+  bool idle() const { return !frame_ && receipts_.empty() && parcels_.empty() && loans_.empty(); }
   // These two are as of the latest NoteDepartures.
   bool departing() const { return !departures_.empty(); }
   uint64_t departed_bytes() const { return departed_bytes_; }
@@ -72,6 +75,7 @@ class Outbound {
   Hub& hub_;
   const ConnectionId connection_;
 
+  std::vector<std::pair<uint64_t, uint64_t>> receipts_;  // Each is a flow's number and `until`.
   std::unique_ptr<wire::NodeMessage> frame_;
   size_t frame_bytes_ = 0;  // No less than its size.
   std::vector<Cargo> cargo_;

@@ -103,6 +103,7 @@ bool Dialled::Stalled(Instant now) {
 
 void Dialled::Flush(Instant now) {
   if (hung_up()) Retire();
+  if (peer_ == nullptr) Out().HastenReceipts();
   Connection::Flush(now);
   // Its last receipts go first, unless the node takes nothing.
   const bool finished =

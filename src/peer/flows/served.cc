@@ -85,6 +85,7 @@ void ServedRead::SendSlice(Instant now, Store::Source::Slice slice) {
   const bool first = framed() == 0;
   wire::Data& data = Send(now, {.bytes = std::move(slice.bytes), .lent = slice.lendable && MayLend(bytes)},
                           std::move(slice.hold));
+  data.set_scarce(slice.scarce && data.wants_receipt());
   if (first) ToWire(slice.stored_sum, data.mutable_stored_sum());
   if (!trial_) visit_.store().CountPayload(bytes, 0);
 }
@@ -123,8 +124,8 @@ void ServedWrite::Heard(Instant now, const wire::Reminder* /*reminder*/) {
   if (SpaceIs(SpaceState::kOpen)) space_->Advanced(now);
 }
 
-void ServedWrite::OnLanded(Instant now, uint64_t bytes, bool wants_receipt) {
-  Inflow::OnLanded(now, bytes, wants_receipt);
+void ServedWrite::OnLanded(Instant now, uint64_t bytes, Owed receipt) {
+  Inflow::OnLanded(now, bytes, receipt);
   if (request_.trial() == 0) visit_.store().CountPayload(0, bytes);
   if (landed() == size() && KVTARN_MUTANT("seal_without_writers_sum"))
     writers_sum_ = landing()->summer().sum();

@@ -53,7 +53,7 @@ class ServedWrite final : public Inflow {
   void OnGrant(Instant now, uint64_t until) override;
   void Stop(Instant now, wire::TransferStatus status) override;
   void Review(Instant now) override;
-  void OnLanded(Instant now, uint64_t bytes, bool wants_receipt) override;
+  void OnLanded(Instant now, uint64_t bytes, Owed receipt) override;
   bool OnSum(Instant now, const Checksum& sum) override;
   void Heard(Instant now, const wire::Reminder* reminder) override;
 

@@ -122,6 +122,10 @@ void Transfers::Report(Errand& errand) {
     if (!errand.transfer.writes.empty() && --peer->writes == 0) --written_peers_;
     if (--peer->transfers == 0) --needed_connections_;
     peers_.Note(*peer);
+    // The process may end now, and a loan that breaks off costs the node its pages.
+    if (peer->transfers == peer->writes) {
+      for (Dialled* connection : peer->connections) connection->Out().HastenReceipts();
+    }
   }
   needs_poll_ = true;
   // The transfer's callbacks are destroyed with `done`, as an event of their owner.

@@ -41,7 +41,8 @@ struct FakeStore final : Store {
       return {.bytes = {bytes},
               .hold = std::make_unique<FakeHold>(store),
               .stored_sum = {.low = request.replica()},
-              .lendable = true};
+              .lendable = true,
+              .scarce = store.scarce};
     }
 
     FakeStore& store;
@@ -103,6 +104,7 @@ struct FakeStore final : Store {
   uint64_t readable_bytes = UINT64_MAX;
   wire::TransferStatus beyond = wire::OK;
   bool awaits_source = false;
+  bool scarce = false;
   Space::State space_state = Space::State::kOpen;
   std::optional<uint64_t> refused;  // This replica gets no space.
 

@@ -147,6 +147,20 @@ TEST_F(FlowTest, AReadThatTheNodeEndsKeepsTheBytesOfThatFrame) {
   EXPECT_EQ(read.bytes[kBlockBytes], store_.replicas[kLarge][kBlockBytes]);
 }
 
+TEST_F(FlowTest, AReceiptWaitsALittleForAFrameUnlessTheMemoryIsScarce) {
+  Connect();
+  store_.readable_bytes = kBlockBytes / 2;
+  for (const bool scarce : {false, true}) {
+    store_.scarce = scarce;
+    const Started& read = Read(kBlockBytes / 2 + 1);
+    wires_->Run();
+    EXPECT_EQ(caller().ProgressOf(read.id).moved_bytes, kBlockBytes / 2);
+    EXPECT_EQ(store_.holds, scarce ? 0 : 1);
+    wires_->Run(Timing().node_heartbeat);
+    EXPECT_EQ(store_.holds, 0);
+  }
+}
+
 TEST_F(FlowTest, ALineIsToldFromAStall) {
   store_.readable_bytes = 0;
   const Started& read = Read(100);
