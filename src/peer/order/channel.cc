@@ -18,11 +18,11 @@ constexpr Duration kLongestRangeTime = 50ms;
 const int kHorizonsToLapse = KVTARN_TRIAL("lapse", 2);
 // By priority: a job that is this old may have a range whatever else fills the window. Most bursts of
 // restores have passed by then.
-const std::array<Duration, 2> kLongestGivingWay = {2s, KVTARN_TRIAL_MS("starved", 1000)};
+const std::array<Duration, 2> kLongestGivingWay = {2s, KVTARN_TRIAL_MS("starved", 2000)};
 constexpr uint64_t kRangesPerStarvedRange = 9;
 // A capped link saves up this much while idle, which makes up for timers that fire late.
 constexpr Duration kCapsBurst = 10ms;
-constexpr Duration kPingInterval = 100ms;
+const Duration kPingInterval = KVTARN_TRIAL_MS("ping", 20);
 
 Duration SlackOf(Direction direction) {
   return direction == Direction::kInbound ? kFetchersSlack : kSendersSlack;
@@ -42,6 +42,10 @@ Channel::Channel(Direction direction, const LinkSettings& settings)
 Channel::Flow* Channel::Find(FlowId id) {
   const auto found = flows_.find(id);
   return found == flows_.end() ? nullptr : &found->second;
+}
+
+bool Channel::IsEmpty() const {
+  return lines_[kRestores].counted() + lines_[kBackground].counted() == 0 && neighbours_.use().counted_bytes == LinkUse{}.counted_bytes;
 }
 
 // A narrow token's word is not taken: what it writes is a Put, and what it reads a restore.
@@ -81,7 +85,13 @@ void Channel::Through(Instant now, FlowId id, uint64_t until) {
   gauge_.Carried(now, progress.through - flow->progress.through);
   const auto* range = flow->ranges.begin();
   for (; range != flow->ranges.end() && range->until <= until; ++range)
-    gauge_.RangeEnded(now - range->granted_at, gauge_.carried_bytes() - range->link_bytes);
+    {
+    const Duration took = now - range->granted_at;
+    gauge_.RangeEnded(took, gauge_.carried_bytes() - range->link_bytes);
+    // A sender's round trip is its wait behind others' bytes on this machine. It hears promptly only if full.
+    if (!inbound() && range->alone && gauge_.pressed())
+      gauge_.NoteRoundTrip(now, std::max(took - 2 * Measure().range_time, Duration::zero()));
+  }
   flow->ranges.erase(flow->ranges.begin(), range);
   LineOf(*flow).Update(*flow, progress);
 }
@@ -108,7 +118,7 @@ double Channel::WithinCap(double measured) const {
 double Channel::ProvenRate(Instant now) const { return WithinCap(gauge_.ProvenRate(now)); }
 
 Channel::Sizes Channel::Measure() const {
-  const double rate = WithinCap(gauge_.rate());
+  const double rate = KVTARN_TRIAL("rate", 0) && settings_.ledger ? KVTARN_TRIAL("rate", 0) : WithinCap(gauge_.rate());
   const uint64_t least = settings_.least_range_bytes;
   // However slow the link, each millisecond of slack is a range.
   const auto bytes_in = [&](Duration round_trip, Duration slack) {
@@ -119,7 +129,7 @@ Channel::Sizes Channel::Measure() const {
   sizes.range = std::min((bytes_in({}, kRangeTime) + least / 2) / least * least, kMostRangeBytes);
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
-  const Duration round_trip = gauge_.round_trip();
+  const Duration round_trip = gauge_.round_trip() * int(KVTARN_TRIAL("rtt", 1)) + std::max(gauge_.round_trip() - 4ms, Duration::zero()) * static_cast<int>(KVTARN_TRIAL("trips", 2));
   const std::array slacks = {
       std::chrono::duration_cast<Duration>(SlackOf(direction_) * gauge_.gain()),
       inbound() ? kBackgroundSlack : std::chrono::duration_cast<Duration>(kBackgroundSlack * gauge_.gain())};
@@ -130,8 +140,7 @@ Channel::Sizes Channel::Measure() const {
     sizes.peer[priority] =
         inbound()
             ? Line::PeerLimits{bytes_in(round_trip,
-                                        slacks[priority] * static_cast<int>(KVTARN_TRIAL("peer", 50)) / 100),
-                               UINT64_MAX}
+                                        slacks[priority] * static_cast<int>(KVTARN_TRIAL("peer", 50)) / 100), priority == kBackground && KVTARN_TRIAL("owed", 0.5) ? bytes_in(round_trip, slacks[priority] * int(10 * KVTARN_TRIAL("owed", 0.5)) / 10) : UINT64_MAX}
             : Line::PeerLimits{window, window};
   }
   sizes.horizon = round_trip +
@@ -166,8 +175,11 @@ Instant Channel::Lapse(Instant now, Duration patience) {
 }
 
 Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisions& decisions) {
+  if (IsEmpty()) empty_at_ = now;
+  if (gauge_.falls_short() && lines_[kRestores].counted() + lines_[kBackground].counted() > 0 && neighbours_.use().counted_bytes == LinkUse{}.counted_bytes && now > empty_at_ + KVTARN_TRIAL_MS("drain", 250)) return kNever;
   while (Flow* flow = Next(now, sizes)) {
     if (paced_until_ > now) return paced_until_;
+    if (HasRoom(*flow, sizes) && (PriorityOf(flow->demand) == kRestores || lines_[kRestores].First(sizes.peer[kRestores]) == nullptr)) had_room_at_[PriorityOf(flow->demand)] = now;
     Grant(now, *flow, sizes.range, decisions);
   }
   // Nobody says when another process makes room.
@@ -196,6 +208,7 @@ bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
   uint64_t counted = lines_[kRestores].counted() + others.counted_bytes[kRestores];
   if (priority == kBackground) {
     if (others.first_due[kRestores] != kNever) return false;
+    if (KVTARN_TRIAL("strict", 0) && inbound() && counted > 0) return false;
     counted += lines_[kBackground].counted() + others.counted_bytes[kBackground];
   }
   return counted < sizes.window[priority];
@@ -203,7 +216,7 @@ bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
 
 bool Channel::IsStarved(Instant now, const Flow& flow) const {
   const Priority priority = PriorityOf(flow.demand);
-  return lines_[priority].counted() == 0 && flow.strand->work->since <= now - kLongestGivingWay[priority];
+  return lines_[priority].counted() == 0 && std::max(flow.strand->work->since, KVTARN_TRIAL("held", 1) ? had_room_at_[priority] : Instant()) <= now - kLongestGivingWay[priority];
 }
 
 void Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions) {
@@ -211,8 +224,8 @@ void Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decis
   const uint64_t wanted = progress.ready - progress.granted;
   const uint64_t bytes = wanted < range + range / 2 ? wanted : range;
   progress.granted += bytes;
+  flow.ranges.push_back({progress.granted, now, gauge_.carried_bytes(), IsEmpty()});
   LineOf(flow).Update(flow, progress, static_cast<int64_t>(bytes));
-  flow.ranges.push_back({progress.granted, now, gauge_.carried_bytes()});
   granted_.push_back({flow.id, progress.granted, now});
   restored_bytes_ = PriorityOf(flow.demand) == kRestores ? restored_bytes_ + bytes : 0;
   if (settings_.cap_bytes_per_s > 0)
@@ -241,9 +254,9 @@ LinkSchedule::Demand Channel::DemandOf(FlowId id) const {
 
 // A ping that goes out with the first pulls after a lull comes back ahead of their bytes.
 bool Channel::TakePing(Instant now) {
-  if (flows_.empty() || now < ping_at_ || (!granted_.empty() && granted_.front().at < now)) return false;
-  if (neighbours_.use().counted_bytes != LinkUse{}.counted_bytes) return false;
-  ping_at_ = now + kPingInterval;
+  if (flows_.empty() || now < pinged_at_ + kPingInterval || empty_at_ != now) return false;
+  
+  pinged_at_ = now;
   return true;
 }
 

@@ -1,5 +1,6 @@
 #include "peer/order/gauge.h"
 
+#include <cstdio>
 #include <span>
 #include <utility>
 
@@ -10,11 +11,14 @@ namespace {
 constexpr int kWindowsPerSample = 12;
 constexpr uint64_t kRangesPerSample = 32;
 // A rate is forgotten after the link has been pressed for one or two periods without reaching it.
-constexpr Duration kPeriod = 2s;
+const Duration kPeriod = KVTARN_TRIAL_MS("period", 2000);
+// So is a round trip, after periods with this much time and so many pings.
+const Duration kPingPeriod = KVTARN_TRIAL_MS("pp", 5000);
+const size_t kPingsPerPeriod = KVTARN_TRIAL("pings", 32);
 constexpr Duration kProofLasts = 10s;
 // If nothing moves for this long, it is this process or its peers that stand still, and not the link.
 constexpr Duration kLongestSilence = 250ms;
-const double kMostGain = KVTARN_TRIAL("gain", 8);
+const double kMostGain = KVTARN_TRIAL("gain", 1);
 
 }  // namespace
 
@@ -28,7 +32,7 @@ void Gauge::Carried(Instant now, uint64_t bytes) {
   carried_bytes_ += bytes;
   sample_.bytes += bytes;
   if (now - std::exchange(carried_at_, now) > kLongestSilence) sample_ = {.began_at = now};
-  if (now - sample_.began_at >= kWindowsPerSample * (round_trip_ + slack_) &&
+  if (now - sample_.began_at >= kWindowsPerSample * (round_trip() + slack_) &&
       sample_.bytes >= kRangesPerSample * least_range_bytes_)
     EndSample(now);
 }
@@ -47,6 +51,8 @@ void Gauge::EndSample(Instant now) {
     best_ = {0, best_[0]};
   }
   best_[0] = std::max(best_[0], seen);
+  if (KVTARN_TRIAL("log", 0)) fprintf(stderr, "G %p slack %ld rtt %.2f seen %.0f best %.0f gl %.0f p %d\n", this, slack_.count()/1000000, ToSeconds(round_trip_)*1e3, seen/1e6, best()/1e6, glimpse_/1e6, pressed);
+  falls_short_ = pressed && seen < 0.8 * best();
 
   if (!pressed) {
     gain_ *= 0.9;
@@ -60,15 +66,20 @@ void Gauge::EndSample(Instant now) {
 
 // While ranges come back early, this triples the window in each round trip.
 void Gauge::RangeEnded(Duration took, uint64_t bytes) {
-  const Duration horizon = round_trip_ + slack_;
+  const Duration horizon = round_trip() + slack_;
   const double seen = static_cast<double>(bytes) / ToSeconds(std::max(took, horizon / 3));
   if (seen > glimpse_ || (took > horizon && pressed_)) glimpse_ = seen;
 }
 
-void Gauge::NoteRoundTrip(Duration took) {
+// Most pings meet this pool's own bytes in some queue, so only the least of many will do.
+void Gauge::NoteRoundTrip(Instant now, Duration took) {
   if (took > kLongestSilence) return;
-  round_trips_[pings_++ % round_trips_.size()] = took;
-  round_trip_ = std::ranges::min(std::span(round_trips_).first(std::min(pings_, round_trips_.size())));
+  if (++pings_ > kPingsPerPeriod && now > pings_began_at_ + kPingPeriod) {
+    pings_ = 1;
+    round_trips_ = {took, round_trips_[0]};
+  }
+  if (pings_ == 1) pings_began_at_ = now;
+  round_trips_[0] = std::min(round_trips_[0], took);
 }
 
 double Gauge::ProvenRate(Instant now) const { return now < proven_until_ ? best() : 0; }

@@ -56,6 +56,7 @@ class Line {
       uint64_t until;
       Instant granted_at;
       uint64_t link_bytes;  // What the link had carried by then.
+      bool alone;  // The window was empty.
     };
 
     FlowId id{};
