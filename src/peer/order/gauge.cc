@@ -51,7 +51,7 @@ void Gauge::EndSample(Instant now) {
     best_ = {0, best_[0]};
   }
   best_[0] = std::max(best_[0], seen);
-  if (KVTARN_TRIAL("log", 0)) fprintf(stderr, "G %p slack %ld rtt %.2f seen %.0f best %.0f gl %.0f p %d\n", this, slack_.count()/1000000, ToSeconds(round_trip_)*1e3, seen/1e6, best()/1e6, glimpse_/1e6, pressed);
+  if (KVTARN_TRIAL("log", 0)) fprintf(stderr, "G %p slack %ld rtt %.2f seen %.0f best %.0f gl %.0f p %d\n", static_cast<void*>(this), slack_.count()/1000000, ToSeconds(round_trip())*1e3, seen/1e6, best()/1e6, glimpse_/1e6, pressed);
   falls_short_ = pressed && seen < 0.8 * best();
 
   if (!pressed) {
