@@ -44,10 +44,6 @@ Channel::Flow* Channel::Find(FlowId id) {
   return found == flows_.end() ? nullptr : &found->second;
 }
 
-bool Channel::IsEmpty() const {
-  return lines_[kRestores].counted() + lines_[kBackground].counted() == 0 && neighbours_.use().counted_bytes == LinkUse{}.counted_bytes;
-}
-
 // A narrow token's word is not taken: what it writes is a Put, and what it reads a restore.
 Channel::Priority Channel::PriorityOf(const LinkSchedule::Demand& demand) const {
   const bool restore = demand.party == Party{} ? demand.job.kind == wire::Job::RESTORE : !inbound();
@@ -89,8 +85,8 @@ void Channel::Through(Instant now, FlowId id, uint64_t until) {
     const Duration took = now - range->granted_at;
     gauge_.RangeEnded(took, gauge_.carried_bytes() - range->link_bytes);
     // A sender's round trip is its wait behind others' bytes on this machine. It hears promptly only if full.
-    if (!inbound() && range->alone && gauge_.pressed())
-      gauge_.NoteRoundTrip(now, std::max(took - 2 * Measure().range_time, Duration::zero()));
+    if (!inbound() &&  gauge_.pressed())
+      gauge_.NoteRoundTrip( std::max(took - 2 * Measure().range_time, Duration::zero()));
   }
   flow->ranges.erase(flow->ranges.begin(), range);
   LineOf(*flow).Update(*flow, progress);
@@ -149,7 +145,7 @@ Channel::Sizes Channel::Measure() const {
 }
 
 Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
-  if (full()) neighbours_.Refresh(now, kRangeTime / 4);
+  if (!flows_.empty()) neighbours_.Refresh(now, kRangeTime / 2);
   const Sizes sizes = Measure();
   const Duration patience = kHorizonsToLapse * sizes.horizon;
   JudgeNewcomers(now, decisions);
@@ -175,8 +171,11 @@ Instant Channel::Lapse(Instant now, Duration patience) {
 }
 
 Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisions& decisions) {
-  if (IsEmpty()) empty_at_ = now;
-  if (gauge_.falls_short() && lines_[kRestores].counted() + lines_[kBackground].counted() > 0 && neighbours_.use().counted_bytes == LinkUse{}.counted_bytes && now > empty_at_ + KVTARN_TRIAL_MS("drain", 250)) return kNever;
+  if (full() && neighbours_.use().counted_bytes == LinkUse{}.counted_bytes) {
+    const bool empty = lines_[kRestores].counted() + lines_[kBackground].counted() == 0;
+    if (empty && gauge_.NoteIdle(now)) ping_at_ = now;
+    if (gauge_.NeedsIdle(now)) return kNever;
+  }
   while (Flow* flow = Next(now, sizes)) {
     if (paced_until_ > now) return paced_until_;
     if (HasRoom(*flow, sizes) && (PriorityOf(flow->demand) == kRestores || lines_[kRestores].First(sizes.peer[kRestores]) == nullptr)) had_room_at_[PriorityOf(flow->demand)] = now;
@@ -224,7 +223,7 @@ void Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decis
   const uint64_t wanted = progress.ready - progress.granted;
   const uint64_t bytes = wanted < range + range / 2 ? wanted : range;
   progress.granted += bytes;
-  flow.ranges.push_back({progress.granted, now, gauge_.carried_bytes(), IsEmpty()});
+  flow.ranges.push_back({progress.granted, now, gauge_.carried_bytes()});
   LineOf(flow).Update(flow, progress, static_cast<int64_t>(bytes));
   granted_.push_back({flow.id, progress.granted, now});
   restored_bytes_ = PriorityOf(flow.demand) == kRestores ? restored_bytes_ + bytes : 0;
@@ -252,11 +251,9 @@ LinkSchedule::Demand Channel::DemandOf(FlowId id) const {
   return demand;
 }
 
-// A ping that goes out with the first pulls after a lull comes back ahead of their bytes.
 bool Channel::TakePing(Instant now) {
-  if (flows_.empty() || now < pinged_at_ + kPingInterval || empty_at_ != now) return false;
-  
-  pinged_at_ = now;
+  if (flows_.empty() || now < ping_at_) return false;
+  ping_at_ = now + kPingInterval;
   return true;
 }
 

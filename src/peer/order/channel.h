@@ -27,7 +27,7 @@ class Channel {
   LinkSchedule::Demand DemandOf(FlowId id) const;
   bool full() const { return lines_[kRestores].waits() || lines_[kBackground].waits(); }
   bool TakePing(Instant now);
-  void NoteRoundTrip(Instant now, Duration took) { gauge_.NoteRoundTrip(now, took); }
+  void NoteRoundTrip(Duration took) { gauge_.NoteRoundTrip( took); }
   InboundLink link() const;
   double ProvenRate(Instant now) const;
 
@@ -51,7 +51,7 @@ class Channel {
   };
 
   bool inbound() const { return direction_ == Direction::kInbound; }
-  bool IsEmpty() const;
+  
   Flow* Find(FlowId id);
   Priority PriorityOf(const LinkSchedule::Demand& demand) const;
   Line& LineOf(const Flow& flow) { return lines_[PriorityOf(flow.demand)]; }
@@ -85,8 +85,7 @@ class Channel {
   uint64_t restored_bytes_ = 0;             // Granted to restores since anything else was.
   Instant paced_until_;
   std::array<Instant, 2> had_room_at_{};
-  Instant pinged_at_;
-  Instant empty_at_;
+  Instant ping_at_;
 };
 
 }  // namespace kvtarn::order

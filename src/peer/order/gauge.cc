@@ -12,9 +12,9 @@ constexpr int kWindowsPerSample = 12;
 constexpr uint64_t kRangesPerSample = 32;
 // A rate is forgotten after the link has been pressed for one or two periods without reaching it.
 const Duration kPeriod = KVTARN_TRIAL_MS("period", 2000);
-// So is a round trip, after periods with this much time and so many pings.
+// So is a round trip, after one or two of these. Each begins with an idle link.
 const Duration kPingPeriod = KVTARN_TRIAL_MS("pp", 5000);
-const size_t kPingsPerPeriod = KVTARN_TRIAL("pings", 32);
+const Duration kBelievedPerPing = KVTARN_TRIAL_MS("believe", 0.25);
 constexpr Duration kProofLasts = 10s;
 // If nothing moves for this long, it is this process or its peers that stand still, and not the link.
 constexpr Duration kLongestSilence = 250ms;
@@ -52,7 +52,7 @@ void Gauge::EndSample(Instant now) {
   }
   best_[0] = std::max(best_[0], seen);
   if (KVTARN_TRIAL("log", 0)) fprintf(stderr, "G %p slack %ld rtt %.2f seen %.0f best %.0f gl %.0f p %d\n", static_cast<void*>(this), slack_.count()/1000000, ToSeconds(round_trip())*1e3, seen/1e6, best()/1e6, glimpse_/1e6, pressed);
-  falls_short_ = pressed && seen < 0.8 * best();
+  
 
   if (!pressed) {
     gain_ *= 0.9;
@@ -71,15 +71,24 @@ void Gauge::RangeEnded(Duration took, uint64_t bytes) {
   if (seen > glimpse_ || (took > horizon && pressed_)) glimpse_ = seen;
 }
 
-// Most pings meet this pool's own bytes in some queue, so only the least of many will do.
-void Gauge::NoteRoundTrip(Instant now, Duration took) {
-  if (took > kLongestSilence) return;
-  if (++pings_ > kPingsPerPeriod && now > pings_began_at_ + kPingPeriod) {
-    pings_ = 1;
-    round_trips_ = {took, round_trips_[0]};
-  }
-  if (pings_ == 1) pings_began_at_ = now;
-  round_trips_[0] = std::min(round_trips_[0], took);
+void Gauge::NoteRoundTrip(Duration took) {
+  pings_[0].least = std::min(pings_[0].least, took);
+  ++pings_[0].count;
+}
+
+bool Gauge::NoteIdle(Instant now) {
+  if (now < pings_began_at_ + kPingPeriod) return false;
+  pings_began_at_ = now;
+  pings_ = {Pings{}, pings_[0]};
+  return true;
+}
+
+bool Gauge::NeedsIdle(Instant now) const { return now > pings_began_at_ + kPingPeriod + KVTARN_TRIAL_MS("drain", 1000); }
+
+// Most pings meet this pool's own bytes in some queue, so only the least of many is believed.
+Duration Gauge::round_trip() const {
+  const Duration believable = kBelievedPerPing * (pings_[0].count + pings_[1].count);
+  return std::min({pings_[0].least, pings_[1].least, believable, kLongestSilence});
 }
 
 double Gauge::ProvenRate(Instant now) const { return now < proven_until_ ? best() : 0; }

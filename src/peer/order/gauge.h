@@ -27,25 +27,32 @@ class Gauge {
   void Carried(Instant now, uint64_t bytes);
   // A range is through, `took` after its grant. Meanwhile the link has carried `bytes`.
   void RangeEnded(Duration took, uint64_t bytes);
-  void NoteRoundTrip(Instant now, Duration took);
+  void NoteRoundTrip(Duration took);
+  // Bytes are about to enter an empty window. Returns whether it needs the round trip that they meet.
+  bool NoteIdle(Instant now);
+  // Whether the window has been in use for so long that it must be emptied, to measure the round trip anew.
+  bool NeedsIdle(Instant now) const;
 
   bool pressed() const { return pressed_; }
   uint64_t carried_bytes() const { return carried_bytes_; }
-  Duration round_trip() const { return pings_ == 0 ? Duration::zero() : std::ranges::min(round_trips_); }
+  Duration round_trip() const;
   // To size the window by. It may be a guess, or zero.
   double rate() const { return glimpse_ > 2 * best() ? glimpse_ : best(); }
   // Zero unless the link has lately been measured while bytes waited for it.
   double ProvenRate(Instant now) const;
   // How many times the slack the link needs at present, to hold its own against other traffic.
   double gain() const { return gain_; }
-  // Whether it has lately carried well under its best, although bytes waited.
-  bool falls_short() const { return falls_short_; }
 
  private:
   struct Sample {
     Instant began_at;
     uint64_t bytes = 0;
     Duration pressed{};
+  };
+
+  struct Pings {
+    Duration least = Duration::max();
+    int64_t count = 0;
   };
 
   double best() const { return std::max(best_[0], best_[1]); }
@@ -62,11 +69,10 @@ class Gauge {
   Duration period_{};
   Instant proven_until_ = Instant::min();
   double glimpse_ = 0;  // By single ranges, which is quick and rough.
-  bool falls_short_ = false;
+  
   double gain_ = 1;
   uint64_t pressed_samples_ = 0;
-  std::array<Duration, 2> round_trips_{Duration::max(), Duration::max()};  // The least of this period and the last.
-  size_t pings_ = 0;
+  std::array<Pings, 2> pings_;  // Of this period and the last.
   Instant pings_began_at_;
 };
 

@@ -1,4 +1,5 @@
 #include "peer/order/ledger.h"
+#include "peer/order/trial.h"
 
 namespace kvtarn::order {
 namespace {
@@ -41,7 +42,10 @@ Instant Neighbours::Tell(Instant now, const LinkUse& use, uint64_t range_bytes) 
     return most - least >= range_bytes || (least == 0 && told_.use.counted_bytes[priority] > 0);
   };
   const auto renew_at = [&] { return IsIdle(told_.use) ? kNever : told_.written_at + kEntryLasts / 2; };
-  if (use.first_due != told_.use.first_due || differs(0) || differs(1) || now >= renew_at()) {
+  // An idle neighbour needs to know only whether the link is in use, for when it begins.
+  const bool news = IsIdle(sum_) && KVTARN_TRIAL("lazy", 1) ? IsIdle(told_.use) && (differs(0) || differs(1))
+                                 : use.first_due != told_.use.first_due || differs(0) || differs(1);
+  if (news || (IsIdle(use) && !IsIdle(told_.use)) || now >= renew_at()) {
     told_ = {now, use};
     ledger_->Write(direction_, told_);
   }

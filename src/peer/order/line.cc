@@ -16,6 +16,7 @@ constexpr double kLongBytes = 16e9;
 constexpr uint64_t kMostJobBytes = uint64_t{1} << 40;
 // A job that has more ahead of it counts as the last.
 constexpr size_t kMostJobsCounted = 128;
+const size_t kRangesBeforeNextFlow = KVTARN_TRIAL("flows", 3);
 
 Instant DueTime(const Job& job) {
   if (job.kind != wire::Job::RESTORE) return job.began_at;
@@ -121,7 +122,9 @@ void Line::Update(Flow& flow, const Progress& progress, int64_t charge) {
 
   const bool waits = progress.ready > progress.granted;
   waiting_flows_ += (waits ? 1 : 0) - (flow.seat ? 1 : 0);
-  strand.waiting.Move(flow, waits ? std::optional(flow.number) : std::nullopt);
+  // A peer's flows may be on several connections, and one connection may be unable to fill a wide window.
+  const Flow::Key key(flow.ranges.size() / kRangesBeforeNextFlow, flow.number);
+  strand.waiting.Move(flow, waits ? std::optional(key) : std::nullopt);
   Seat(strand, charge);
 }
 

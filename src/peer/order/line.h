@@ -52,11 +52,12 @@ class Line {
   };
 
   struct Flow {
+    using Key = std::pair<size_t, uint64_t>;
     struct Range {
       uint64_t until;
       Instant granted_at;
       uint64_t link_bytes;  // What the link had carried by then.
-      bool alone;  // The window was empty.
+      
     };
 
     FlowId id{};
@@ -65,7 +66,7 @@ class Line {
     absl::InlinedVector<Range, 2> ranges;  // Granted, and not yet through.
     Strand* strand = nullptr;
     uint64_t number = 0;
-    std::optional<uint64_t> seat;
+    std::optional<Key> seat;
   };
 
   // One job's flows with one peer.
@@ -74,7 +75,7 @@ class Line {
     Peer* peer = nullptr;
     uint64_t owed = 0;
     absl::btree_map<uint64_t, FlowId> flows;
-    Seats<uint64_t, Flow> waiting;
+    Seats<Flow::Key, Flow> waiting;
     std::optional<Rank> seat;
   };
 
