@@ -7,7 +7,7 @@ namespace {
 
 // The queue that a window aims for. The fetcher's is in the network, and covers peers that answer late. The
 // sender's is on this machine, and covers only its own late wake-ups.
-const Duration kFetchersSlack = KVTARN_TRIAL_MS("in", 4);
+const Duration kFetchersSlack = KVTARN_TRIAL_MS("in", 6);
 const Duration kSendersSlack = KVTARN_TRIAL_MS("out", 2);
 const Duration kBackgroundSlack = KVTARN_TRIAL_MS("put", 2);
 constexpr Duration kRangeTime = 1ms;
