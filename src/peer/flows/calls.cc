@@ -208,7 +208,7 @@ void WriteCall::OnGrant(Instant now, uint64_t until) {
   SendSumIfKnown(now);
 }
 
-// Only a flow that has not been stopped gets here, so none of its bytes were replaced by zeros.
+// Only a flow that has not been stopped gets here, so the sum is of the caller's bytes, and never of zeros.
 void WriteCall::SendSumIfKnown(Instant now) {
   if (sum_sent_ || framed() < size()) return;
   if (makes_sum() ? moved_bytes() < size() : stripe_->of_data_pieces.empty()) return;

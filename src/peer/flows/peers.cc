@@ -13,14 +13,23 @@ constexpr uint64_t kRangesOfAFullConnection = 32;
 constexpr uint64_t kWeightOfWrites = 8;
 
 // Null if none is left.
-Call* FirstWaiting(const Hub& hub, Peer& peer) {
-  while (!peer.waiting.empty() && hub.Find(peer.waiting.front().first) == nullptr) peer.waiting.pop_front();
-  return peer.waiting.empty() ? nullptr : peer.waiting.front().second;
+Call* FirstOf(const Hub& hub, Waiting& waiting) {
+  while (!waiting.empty() && hub.Find(waiting.front().first) == nullptr) waiting.pop_front();
+  return waiting.empty() ? nullptr : waiting.front().second;
+}
+
+bool IsAwaited(const Hub& hub, Peer& peer) {
+  return std::ranges::any_of(peer.waiting,
+                             [&](Waiting& waiting) { return FirstOf(hub, waiting) != nullptr; });
 }
 
 }  // namespace
 
 // ---- One connection ----
+
+bool Dialled::HasRoomFor(const Flow& flow) const {
+  return connected_ && !hung_up() && flow_count() < kMostOpenFlows / (flow.inbound() ? 1 : 2);
+}
 
 uint64_t Dialled::LoadFor(const Flow& flow) const {
   return read_bytes_ + write_bytes_ * (flow.inbound() ? kWeightOfWrites : 1);
@@ -35,13 +44,15 @@ void Dialled::Open(Instant now, Call& call) {
 void Dialled::Detach(Flow& flow) {
   (flow.inbound() ? read_bytes_ : write_bytes_) -= flow.size();
   Connection::Detach(flow);
-  if (peer_ != nullptr && !peer_->waiting.empty()) peers_.Note(*peer_);
+  if (peer_ != nullptr && IsAwaited(hub(), *peer_)) peers_.Note(*peer_);
 }
 
 // A sound node would have sent a reminder in half the time.
 void Dialled::NoteCancel(Instant now, const Flow& flow) {
-  unanswered_since_ = std::min(unanswered_since_, std::max(flow.awaited_since(), heard_at()));
-  if (unanswered_since_ <= now - 2 * hub().settings.timing.ReminderAfter({})) Retire();
+  if (flow.awaited_since() == kNever) return;
+  const Duration silence = 2 * hub().settings.timing.ReminderAfter(heard_at() - flow.awaited_since());
+  answer_due_ = std::min(answer_due_, std::max(flow.awaited_since(), heard_at()) + silence);
+  if (answer_due_ <= now) Retire();
 }
 
 void Dialled::Retire() {
@@ -69,7 +80,9 @@ void Dialled::Closed(Instant now, wire::TransferStatus why) {
   if (peer_ != nullptr && !connected()) {
     peer_->dial_failed_at = now;
     if (peer_->connections.size() == 1) {
-      while (Call* call = FirstWaiting(hub(), *peer_)) call->flow().Stop(now, why);
+      for (Waiting& waiting : peer_->waiting) {
+        while (Call* call = FirstOf(hub(), waiting)) call->flow().Stop(now, why);
+      }
     }
   }
   Retire();
@@ -80,7 +93,7 @@ void Dialled::Closed(Instant now, wire::TransferStatus why) {
 }
 
 bool Dialled::ReceiveFirst(Instant /*now*/, const wire::NodeMessage& frame) {
-  unanswered_since_ = kNever;
+  answer_due_ = kNever;
   return frame.closes().empty() && frame.reads().empty() && frame.writes().empty() &&
          frame.receipts().empty() && frame.sums().empty();
 }
@@ -97,7 +110,7 @@ bool Dialled::ReceiveLast(Instant now, const wire::NodeMessage& frame) {
 bool Dialled::Stalled(Instant now) {
   if (peer_ == nullptr) return flow_count() == 0 && now - heard_at() >= kLongestSilence;
   if (connected() || now - dialled_at_ < hub().review_period()) return false;
-  if (peer_->connections.size() == 1) return FirstWaiting(hub(), *peer_) == nullptr;
+  if (peer_->connections.size() == 1) return !IsAwaited(hub(), *peer_);
   return now - dialled_at_ >= kLongestSilence;
 }
 
@@ -106,8 +119,7 @@ void Dialled::Flush(Instant now) {
   if (peer_ == nullptr) Out().HastenReceipts();
   Connection::Flush(now);
   // Its last receipts go first, unless the node takes nothing.
-  const bool finished =
-      unanswered_since_ != kNever ? flow_count() == 0 : flow_count() == 0 && outbound().idle();
+  const bool finished = answer_due_ != kNever ? flow_count() == 0 : flow_count() == 0 && outbound().idle();
   if (peer_ == nullptr && !probe_ && finished) HangUp();
 }
 
@@ -131,8 +143,7 @@ Dialled* Peers::Choose(Instant now, Peer& peer, const Flow& flow) {
       !flow.inbound() && peer.connections.size() > 1 && peer.connections[1]->connected();
   Dialled* best = nullptr;
   for (Dialled* connection : std::span(peer.connections).subspan(spares_first ? 1 : 0)) {
-    if (!connection->connected() || connection->hung_up() || connection->flow_count() == kMostOpenFlows)
-      continue;
+    if (!connection->HasRoomFor(flow)) continue;
     if (connection->LoadFor(flow) < full_bytes) return connection;
     if (best == nullptr || connection->LoadFor(flow) < best->LoadFor(flow)) best = connection;
   }
@@ -145,7 +156,7 @@ Dialled* Peers::Choose(Instant now, Peer& peer, const Flow& flow) {
 }
 
 void Peers::Await(Peer& peer, Call& call) {
-  peer.waiting.emplace_back(call.flow().id(), &call);
+  peer.waiting[call.flow().inbound() ? 0 : 1].emplace_back(call.flow().id(), &call);
   Note(peer);
 }
 
@@ -203,13 +214,15 @@ void Peers::RetireAll() {
 }
 
 void Peers::Serve(Instant now, Peer& peer) {
-  while (Call* call = FirstWaiting(hub_, peer)) {
-    Dialled* connection = Choose(now, peer, call->flow());
-    if (connection == nullptr) break;
-    peer.waiting.pop_front();
-    call->OnRoom(now, *connection);
+  for (Waiting& waiting : peer.waiting) {
+    while (Call* call = FirstOf(hub_, waiting)) {
+      Dialled* connection = Choose(now, peer, call->flow());
+      if (connection == nullptr) break;
+      waiting.pop_front();
+      call->OnRoom(now, *connection);
+    }
   }
-  if (peer.waiting.empty() || !peer.connections.empty()) return;
+  if (!peer.connections.empty() || !IsAwaited(hub_, peer)) return;
   if (MakeRoom()) {
     Dial(now, peer.address, &peer);
   } else if (std::ranges::find(crowded_out_, peer.address) == crowded_out_.end()) {

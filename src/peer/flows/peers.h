@@ -1,6 +1,7 @@
 // A caller's connections: up to four to each node, kept for as long as there is room for them.
 #pragma once
 
+#include <array>
 #include <deque>
 
 #include "peer/flows/flow.h"
@@ -23,14 +24,17 @@ class Call {
   virtual void RetryIfUnseen(ConnectionId closed) = 0;
 };
 
+// Calls that wait for room on a connection. Some may have ended.
+using Waiting = std::deque<std::pair<FlowId, Call*>>;
+
 // One node.
 struct Peer {
   Address address;
   uint64_t id = 0;
   std::vector<Dialled*> connections = {};  // Those that take new flows. Only the last may be still dialling.
-  std::deque<std::pair<FlowId, Call*>> waiting = {};  // For room. Some may have ended.
-  size_t transfers = 0;                               // That are under way.
-  size_t writes = 0;                                  // Of those.
+  std::array<Waiting, 2> waiting = {};     // The reads, and the writes.
+  size_t transfers = 0;                    // That are under way.
+  size_t writes = 0;                       // Of those.
   Instant dial_failed_at = Instant::min();
   bool noted = false;  // The next Poll looks at it.
 };
@@ -48,6 +52,8 @@ class Dialled final : public Connection {
   bool connected() const { return connected_; }
   Instant dialled_at() const { return dialled_at_; }
   Peer* peer() const { return peer_; }
+  // Writes may wait long for space, so they leave half the room to reads.
+  bool HasRoomFor(const Flow& flow) const;
   // How many bytes a new flow would share it with.
   uint64_t LoadFor(const Flow& flow) const;
 
@@ -83,7 +89,7 @@ class Dialled final : public Connection {
   // The sizes of its open flows.
   uint64_t read_bytes_ = 0;
   uint64_t write_bytes_ = 0;
-  Instant unanswered_since_ = kNever;  // Of cancelled flows, since the node's latest frame.
+  Instant answer_due_ = kNever;  // To flows that have been cancelled since the node's latest frame.
 };
 
 class Peers {

@@ -80,13 +80,12 @@ void Channel::Through(Instant now, FlowId id, uint64_t until) {
   progress.through = std::min(until, progress.granted);
   gauge_.Carried(now, progress.through - flow->progress.through);
   const auto* range = flow->ranges.begin();
-  for (; range != flow->ranges.end() && range->until <= until; ++range)
-    {
+  for (; range != flow->ranges.end() && range->until <= until; ++range) {
     const Duration took = now - range->granted_at;
     gauge_.RangeEnded(took, gauge_.carried_bytes() - range->link_bytes);
     // A sender's round trip is its wait behind others' bytes on this machine. It hears promptly only if full.
-    if (!inbound() &&  gauge_.pressed())
-      gauge_.NoteRoundTrip( std::max(took - 2 * Measure().range_time, Duration::zero()));
+    if (!inbound() && gauge_.pressed())
+      gauge_.NoteRoundTrip(std::max(took - 2 * Measure().range_time, Duration::zero()));
   }
   flow->ranges.erase(flow->ranges.begin(), range);
   LineOf(*flow).Update(*flow, progress);
@@ -114,7 +113,8 @@ double Channel::WithinCap(double measured) const {
 double Channel::ProvenRate(Instant now) const { return WithinCap(gauge_.ProvenRate(now)); }
 
 Channel::Sizes Channel::Measure() const {
-  const double rate = KVTARN_TRIAL("rate", 0) && settings_.ledger ? KVTARN_TRIAL("rate", 0) : WithinCap(gauge_.rate());
+  const double rate =
+      KVTARN_TRIAL("rate", 0) && settings_.ledger ? KVTARN_TRIAL("rate", 0) : WithinCap(gauge_.rate());
   const uint64_t least = settings_.least_range_bytes;
   // However slow the link, each millisecond of slack is a range.
   const auto bytes_in = [&](Duration round_trip, Duration slack) {
@@ -125,7 +125,9 @@ Channel::Sizes Channel::Measure() const {
   sizes.range = std::min((bytes_in({}, kRangeTime) + least / 2) / least * least, kMostRangeBytes);
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
-  const Duration round_trip = gauge_.round_trip() * int(KVTARN_TRIAL("rtt", 1)) + std::max(gauge_.round_trip() - 4ms, Duration::zero()) * static_cast<int>(KVTARN_TRIAL("trips", 2));
+  const Duration round_trip =
+      gauge_.round_trip() * int(KVTARN_TRIAL("rtt", 1)) +
+      std::max(gauge_.round_trip() - 4ms, Duration::zero()) * static_cast<int>(KVTARN_TRIAL("trips", 2));
   const std::array slacks = {
       std::chrono::duration_cast<Duration>(SlackOf(direction_) * gauge_.gain()),
       inbound() ? kBackgroundSlack : std::chrono::duration_cast<Duration>(kBackgroundSlack * gauge_.gain())};
@@ -136,7 +138,11 @@ Channel::Sizes Channel::Measure() const {
     sizes.peer[priority] =
         inbound()
             ? Line::PeerLimits{bytes_in(round_trip,
-                                        slacks[priority] * static_cast<int>(KVTARN_TRIAL("peer", 50)) / 100), priority == kBackground && KVTARN_TRIAL("owed", 0.5) ? bytes_in(round_trip, slacks[priority] * int(10 * KVTARN_TRIAL("owed", 0.5)) / 10) : UINT64_MAX}
+                                        slacks[priority] * static_cast<int>(KVTARN_TRIAL("peer", 50)) / 100),
+                               priority == kBackground && KVTARN_TRIAL("owed", 0.5)
+                                   ? bytes_in(round_trip,
+                                              slacks[priority] * int(10 * KVTARN_TRIAL("owed", 0.5)) / 10)
+                                   : UINT64_MAX}
             : Line::PeerLimits{window, window};
   }
   sizes.horizon = round_trip +
@@ -178,7 +184,9 @@ Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisio
   }
   while (Flow* flow = Next(now, sizes)) {
     if (paced_until_ > now) return paced_until_;
-    if (HasRoom(*flow, sizes) && (PriorityOf(flow->demand) == kRestores || lines_[kRestores].First(sizes.peer[kRestores]) == nullptr)) had_room_at_[PriorityOf(flow->demand)] = now;
+    if (HasRoom(*flow, sizes) &&
+        (PriorityOf(flow->demand) == kRestores || lines_[kRestores].First(sizes.peer[kRestores]) == nullptr))
+      had_room_at_[PriorityOf(flow->demand)] = now;
     Grant(now, *flow, sizes.range, decisions);
   }
   // Nobody says when another process makes room.
@@ -215,7 +223,9 @@ bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
 
 bool Channel::IsStarved(Instant now, const Flow& flow) const {
   const Priority priority = PriorityOf(flow.demand);
-  return lines_[priority].counted() == 0 && std::max(flow.strand->work->since, KVTARN_TRIAL("held", 1) ? had_room_at_[priority] : Instant()) <= now - kLongestGivingWay[priority];
+  return lines_[priority].counted() == 0 &&
+         std::max(flow.strand->work->since, KVTARN_TRIAL("held", 1) ? had_room_at_[priority] : Instant()) <=
+             now - kLongestGivingWay[priority];
 }
 
 void Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions) {

@@ -51,8 +51,10 @@ void Gauge::EndSample(Instant now) {
     best_ = {0, best_[0]};
   }
   best_[0] = std::max(best_[0], seen);
-  if (KVTARN_TRIAL("log", 0)) fprintf(stderr, "G %p slack %ld rtt %.2f seen %.0f best %.0f gl %.0f p %d\n", static_cast<void*>(this), slack_.count()/1000000, ToSeconds(round_trip())*1e3, seen/1e6, best()/1e6, glimpse_/1e6, pressed);
-  
+  if (KVTARN_TRIAL("log", 0))
+    fprintf(stderr, "G %p slack %ld rtt %.2f seen %.0f best %.0f gl %.0f p %d\n", static_cast<void*>(this),
+            slack_.count() / 1000000, ToSeconds(round_trip()) * 1e3, seen / 1e6, best() / 1e6, glimpse_ / 1e6,
+            pressed);
 
   if (!pressed) {
     gain_ *= 0.9;
@@ -83,7 +85,9 @@ bool Gauge::NoteIdle(Instant now) {
   return true;
 }
 
-bool Gauge::NeedsIdle(Instant now) const { return now > pings_began_at_ + kPingPeriod + KVTARN_TRIAL_MS("drain", 1000); }
+bool Gauge::NeedsIdle(Instant now) const {
+  return now > pings_began_at_ + kPingPeriod + KVTARN_TRIAL_MS("drain", 1000);
+}
 
 // Most pings meet this pool's own bytes in some queue, so only the least of many is believed.
 Duration Gauge::round_trip() const {

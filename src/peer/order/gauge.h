@@ -69,7 +69,7 @@ class Gauge {
   Duration period_{};
   Instant proven_until_ = Instant::min();
   double glimpse_ = 0;  // By single ranges, which is quick and rough.
-  
+
   double gain_ = 1;
   uint64_t pressed_samples_ = 0;
   std::array<Pings, 2> pings_;  // Of this period and the last.

@@ -95,6 +95,27 @@ TEST_F(PeersTest, WritesThatWaitForSpaceLeaveAConnectionToReads) {
   ExpectWhole(read);
 }
 
+TEST_F(PeersTest, WritesThatWaitForSpaceLeaveRoomOnAConnectionToReads) {
+  wires_.emplace(store_, EndpointSettings{.most_connections = 1});
+  store_.space_state = Store::Space::State::kWaiting;
+  for (uint32_t size = 1; size < 2 * kMostOpenFlows; ++size) Write(size);
+  wires_->Run();
+  const Started& read = Read(5000);
+  wires_->Run();
+  ExpectWhole(read);
+}
+
+TEST_F(PeersTest, ACancelBetweenTwoRemindersKeepsTheConnection) {
+  store_.space_state = Store::Space::State::kWaiting;
+  for (const Duration wait : {10ms, 100ms, 900ms, 950ms}) {
+    const Started& write = Write(100);
+    wires_->Run(wait);
+    caller().Cancel(write.id);
+  }
+  wires_->Run();
+  EXPECT_FALSE(wires_->caller.plugs().front().closed);
+}
+
 TEST_F(PeersTest, ARetiredConnectionFinishesItsFlowsAndCloses) {
   Plug& old = Connect();
   old.far->may_send = 0;
