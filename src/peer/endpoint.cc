@@ -171,7 +171,6 @@ Instant Endpoint::Poll(Instant now) {
     while (parts_->undecided()) parts_->Decide(now);
     parts_->Flush(now);
   }
-  parts_->hub_.frames.Reset();
   const bool looks = !parts_->hub_.departing.empty() && parts_->hub_.sender->full();
   return std::min({looks ? parts_->look_at_ : kNever, parts_->fetcher_due_, parts_->sender_due_,
                    reviews.empty() ? kNever : reviews.begin()->first});

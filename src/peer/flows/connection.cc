@@ -157,12 +157,13 @@ bool Connection::NoteDepartures(Instant now, Duration patience) {
 
 void Connection::Flush(Instant now) {
   touched_ = false;
+  if (hung_up_) return CancelReview();
   outbound_.Send();
   if (outbound_.departing() && !std::exchange(departing_, true)) {
     hub_.departing.push_back(id_);
     departed_at_ = now;
   }
-  if (hung_up_ || !needs_review()) return CancelReview();
+  if (!needs_review()) return CancelReview();
   // At a multiple of the period, so that one wake-up serves every connection.
   const Duration period = hub_.review_period();
   ReviewBy(now + period - now.time_since_epoch() % period);

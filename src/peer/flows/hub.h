@@ -6,7 +6,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "peer/endpoint.h"
-#include "peer/limits.h"
 
 namespace kvtarn::flows {
 
@@ -46,10 +45,6 @@ struct Hub {
   Carrier& carrier;
   const std::unique_ptr<LinkSchedule> fetcher = MakeFetcher(settings.link);
   const std::unique_ptr<LinkSchedule> sender = MakeSender(settings.link);
-
-  // The frames that are being put together. Each Poll sends them all, and empties this.
-  std::vector<char> first_block = std::vector<char>(kMostHeaderBytes);
-  google::protobuf::Arena frames{first_block.data(), first_block.size()};
 
   uint64_t last_id = 0;  // Of flows, connections, peers and transfers.
   bool changed = false;  // Since the schedules were last polled.

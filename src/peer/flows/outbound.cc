@@ -20,7 +20,7 @@ constexpr size_t kMostWaitingReceipts = 128;
 wire::NodeMessage& Outbound::Frame(size_t bytes) {
   if (frame_bytes_ + bytes + kEntryBytes > kMostHeaderBytes - kMostWaitingReceipts * kEntryBytes) Send();
   frame_bytes_ += bytes + kEntryBytes;
-  if (frame_ == nullptr) frame_ = google::protobuf::Arena::CreateMessage<wire::NodeMessage>(&hub_.frames);
+  if (!frame_) frame_ = std::make_unique<wire::NodeMessage>();
   return *frame_;
 }
 
@@ -48,7 +48,7 @@ void Outbound::AddReceipt(uint64_t number, uint64_t until) {
 }
 
 void Outbound::HastenReceipts() {
-  if (!receipts_.empty() && frame_ == nullptr) Frame();
+  if (!receipts_.empty() && !frame_) Frame();
 }
 
 // Closes take effect first, so one must not share a frame with the request that opens its flow.
@@ -63,7 +63,7 @@ void Outbound::EndLoans(uint64_t number, uint64_t until) {
 }
 
 void Outbound::Send() {
-  if (frame_ == nullptr) return;
+  if (!frame_) return;
   for (const auto& [number, until] : std::exchange(receipts_, {})) {
     wire::Receipt& receipt = *frame_->add_receipts();
     receipt.set_flow(number);
@@ -71,7 +71,7 @@ void Outbound::Send() {
   }
   std::string header;
   wire::AppendFrame(*frame_, header);
-  frame_ = nullptr;
+  frame_.reset();
   frame_bytes_ = 0;
 
   for (Departure& departure : std::span(departures_).last(cargo_.size()))

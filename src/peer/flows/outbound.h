@@ -46,7 +46,7 @@ class Outbound {
   bool NoteDepartures(Instant now);
   void Close(Instant now);
 
-  bool idle() const { return frame_ == nullptr && receipts_.empty() && parcels_.empty() && loans_.empty(); }
+  bool idle() const { return !frame_ && receipts_.empty() && parcels_.empty() && loans_.empty(); }
   // These two are as of the latest NoteDepartures.
   bool departing() const { return !departures_.empty(); }
   uint64_t departed_bytes() const { return departed_bytes_; }
@@ -76,7 +76,7 @@ class Outbound {
   const ConnectionId connection_;
 
   std::vector<std::pair<uint64_t, uint64_t>> receipts_;  // Each is a flow's number and `until`.
-  wire::NodeMessage* frame_ = nullptr;  // In Hub::frames.
+  std::unique_ptr<wire::NodeMessage> frame_;
   size_t frame_bytes_ = 0;  // No less than its size.
   std::vector<Cargo> cargo_;
   Shipped next_;
