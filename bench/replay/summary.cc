@@ -10,6 +10,7 @@
 #include "bench/fault.h"
 #include "bench/replay/ideal_lru.h"
 #include "bench/replay/link_limit.h"
+#include "bench/replay/lost_hits.h"
 #include "bench/replay/perfect_link.h"
 #include "bench/replay/plan.h"
 #include "bench/replay/samples.h"
@@ -46,6 +47,7 @@ class Summary {
     report.update({{"plain_miss_ms", PlainMisses()},
                    {"hit_rate", HitRates(measured_)},
                    {"hit_rate_largest_tenth", HitRates(largest_tenth_)},
+                   {"lost_hits", LostHits(all_, measured_)},
                    {"wrong_chunks", WrongChunks()},
                    {"restores", Restores()},
                    {"puts", PutCounts()},
