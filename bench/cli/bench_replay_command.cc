@@ -62,6 +62,7 @@ struct ReplayFlags {
   uint32_t clients = 0;
   int client_threads = 0;
   Duration timeout{};
+  Duration wait{};
   bench::ReplayOptions replay;
   PartFlags parts;
   ResultFlags result;
@@ -211,6 +212,7 @@ bench::Setup MakeSetup(const ReplayFlags& flags, const bench::Trace& trace, uint
   setup.set_seconds(ToSeconds(trace.back().arrival));
   setup.set_surge(flags.surge);
   setup.set_timeout_s(ToSeconds(flags.timeout));
+  setup.set_wait_s(ToSeconds(flags.wait));
   setup.set_start_at(flags.parts.start_at);
   setup.set_redundancy(Redundancy(flags));
   setup.set_scale(flags.scale);
@@ -451,6 +453,7 @@ void AddBenchReplayCommand(Command& bench) {
   replay.Add("--client-threads", flags.client_threads, "Threads of each; 0 is the client's default", 0, 256);
   replay.AddSize("--buffers", flags.replay.buffer_bytes,
                  "Buffer memory of each; 0 is enough for a pool that keeps up");
+  replay.Add("--wait", flags.wait, "A restore waits this long for chunks whose Puts are under way", 0s);
   replay.Add("--timeout", flags.timeout,
              "A restore that takes longer counts as infinite; 0 is 5s, or with --wide 15s", 0s);
   replay

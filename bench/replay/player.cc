@@ -86,8 +86,12 @@ class Player {
     if (too_late) {
       done(0, StopReason::kTimeout);
     } else {
-      stage_.store.Restore(
-          {{sample.ids().begin(), sample.ids().end()}, *buffers, sample.ideal(), deadline, done});
+      stage_.store.Restore({{sample.ids().begin(), sample.ids().end()},
+                            *buffers,
+                            sample.ideal(),
+                            deadline,
+                            done,
+                            stage_.wait});
     }
     lock.lock();
     return true;

@@ -28,6 +28,7 @@ struct Stage {
   Instant start;
   Instant warmed_up;
   Duration timeout;
+  Duration wait = {};  // For chunks that are being written.
 };
 
 // Returns the script's samples filled in, and the CPU spent since the warm-up as "client" and "harness".

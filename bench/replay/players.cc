@@ -40,7 +40,7 @@ Players::Players(const Plan& plan, const Tape& tape, const StoreOpener& open, co
         const Instant start = member.AwaitStart();
         const Record record =
             Play(plan.scripts[client], {*store, tape, buffers.bytes(), *tally_, start, WarmedUp(setup, start),
-                                        FromSeconds(setup.timeout_s())});
+                                        FromSeconds(setup.timeout_s()), FromSeconds(setup.wait_s())});
         // Giving memory back is work, which would disturb the clients that are still playing.
         const Instant last_arrival = std::min(start + FromSeconds(setup.seconds()), tally_->end.load());
         std::this_thread::sleep_until(last_arrival + 500ms);

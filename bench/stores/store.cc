@@ -19,10 +19,12 @@ class PoolStore : public Store {
   explicit PoolStore(const ClientOptions& options) : client_(options) {}
 
   void Restore(Restoring call) override {
+    CallOptions options = Until(call.deadline);
+    options.wait = call.wait;
     client_.RestoreAsync(
         KeysOf(call.ids), InOnePiece(call.buffers),
         [done = std::move(call.done)](const ReadResult& result) { done(result.count, result.stopped_by); },
-        Until(call.deadline));
+        options);
   }
 
   void Publish(Publishing call) override {

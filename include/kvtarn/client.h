@@ -111,6 +111,10 @@ struct CallOptions {
   // they can be used while the rest arrive. The client does not touch those buffers again. It is called on
   // the client's own thread, which it must not block.
   std::function<void(size_t count)> on_ready;
+  // Restore only: waits up to this long, and half of the timeout at most, for chunks whose Puts are under
+  // way. Off, since it pays only where computing them takes longer. Turn it on for agents, whose next turn
+  // often comes before the last is saved. journal/waiting-for-puts.md has the gain.
+  std::chrono::nanoseconds wait = {};
 };
 
 // Names an asynchronous call, to cancel it.

@@ -41,10 +41,11 @@ class AsyncClient:
         buffers: Iterable[Buffer],
         *,
         past_gaps: bool = False,
+        wait: float = 0,
         timeout: float | None = None,
     ) -> ReadResult:
         """See Client.restore."""
-        return await self._run(self.blocking._restore(keys, buffers, past_gaps, timeout))
+        return await self._run(self.blocking._restore(keys, buffers, past_gaps, wait, timeout))
 
     async def publish(
         self,

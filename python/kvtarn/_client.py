@@ -90,6 +90,7 @@ class Client:
         # chunks are of no use after a gap. Turn it on for batches that are not a prefix. No journal entry
         # covers it.
         past_gaps: bool = False,
+        wait: float = 0,
         timeout: float | None = None,
     ) -> ReadResult:
         """Reads the longest cached prefix of `keys` straight into `buffers`, and verifies it.
@@ -97,8 +98,12 @@ class Client:
         Each buffer must be exactly as long as its object, and no two may overlap. With `past_gaps`, keys
         after the first failure are read too, for batches that are not a prefix; the result's `found` says
         which arrived.
+
+        It waits up to `wait` seconds, and half of the timeout at most, for chunks whose Puts are under way. That
+        is off, since it pays only where computing them takes longer. Turn it on for agents, whose next turn
+        often comes before the last is saved. journal/waiting-for-puts.md has the gain.
         """
-        return run(self._restore(keys, buffers, past_gaps, timeout))
+        return run(self._restore(keys, buffers, past_gaps, wait, timeout))
 
     def publish(
         self,
@@ -141,11 +146,12 @@ class Client:
         buffers: Iterable[Buffer],
         *,
         past_gaps: bool = False,
+        wait: float = 0,
         timeout: float | None = None,
         completions: Completions | None = None,
     ) -> Call[ReadResult]:
         """restore(), without waiting."""
-        return start(self._restore(keys, buffers, past_gaps, timeout), completions)
+        return start(self._restore(keys, buffers, past_gaps, wait, timeout), completions)
 
     def start_publish(
         self,
@@ -195,10 +201,18 @@ class Client:
         return Request(lambda call: self._connection.lookup(call, keys, timeout), _read_result)
 
     def _restore(
-        self, keys: Iterable[Key], buffers: Iterable[Buffer], past_gaps: bool, timeout: float | None
+        self,
+        keys: Iterable[Key],
+        buffers: Iterable[Buffer],
+        past_gaps: bool,
+        wait: float,
+        timeout: float | None,
     ) -> Request[ReadResult]:
+        if not wait >= 0:
+            raise ValueError("the wait must be zero or more seconds")
         return Request(
-            lambda call: self._connection.restore(call, keys, buffers, past_gaps, timeout), _read_result
+            lambda call: self._connection.restore(call, keys, buffers, past_gaps, wait or None, timeout),
+            _read_result,
         )
 
     def _publish(

@@ -45,6 +45,7 @@ class Connection:
         keys: Iterable[Key],
         buffers: Iterable[Buffer],
         past_gaps: bool,
+        wait: float | None,
         timeout: float | None,
     ) -> None: ...
     def publish(

@@ -37,11 +37,12 @@ void StartLookup(Connection& connection, Call& call, PyObject* keys, Seconds tim
 }
 
 void StartRestore(Connection& connection, Call& call, PyObject* keys, PyObject* buffers, bool past_gaps,
-                  Seconds timeout) {
+                  Seconds wait, Seconds timeout) {
   const auto names = ToKeys(keys);
   const auto pieces = call.memory().ForWriting(buffers);
   const auto client = connection.client();
   CallOptions options = ToOptions(timeout, past_gaps);
+  if (wait) options.wait = ToDuration(*wait);
   options.on_ready = [outcome = call.outcome()](size_t count) { outcome->SetReady(count); };
   call.Started(client, client->RestoreAsync(names, pieces, OnRead(call), options));
 }

@@ -196,7 +196,9 @@ CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const B
   client::RestoreRequest request{.keys = impl_->Hash(keys, buffers.size()),
                                  .past_gaps = options.past_gaps,
                                  .optional = true,
-                                 .on_ready = Callback(options.on_ready)};
+                                 .on_ready = Callback(options.on_ready),
+                                 .wait = options.wait};
+  Require(options.wait >= 0s, "the wait must not be negative");
   Require(!Overlap(buffers), "the buffers of a restore must not overlap, nor the parts of one buffer");
   for (const Buffer& buffer : buffers) {
     request.buffers.emplace_back([buffer](size_t) { return buffer; });

@@ -10,6 +10,7 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
                          std::function<void(ReadResult)> done)
     : Call(context, deadline),
       started_at_(now),
+      wait_until_(now + std::min(request.wait, (deadline - now) / 2)),
       buffer_bytes_(request.buffer_bytes),
       past_gaps_(request.past_gaps),
       done_(std::move(done)),
@@ -55,19 +56,21 @@ void RestoreCall::Review(Instant now, size_t chunk) {
   const ChunkRead& read = chunks_[chunk];
   reads_.Review(chunk);
   if (const std::optional<StopReason> outcome = read.outcome()) {
-    context_.pending_requests.Withdraw(lookups_[chunk]);
+    context_.pending_requests.Withdraw(lookups_[chunk].unanswered);
     if (outcome != StopReason::kNone && !past_gaps_) FailFrom(chunk, *outcome);
     return;
   }
   agenda_.Add(chunk, read.RestedAt(now));
-  if (lookups_[chunk] == Tag{} && read.WantsLookup()) LookUp(now, chunk, LeaseTerm(now));
+  const Lookup& lookup = lookups_[chunk];
+  if (lookup.unanswered == Tag{} && (read.WantsLookup() || now >= lookup.again_at))
+    LookUp(now, chunk, LeaseTerm(now));
 }
 
 void RestoreCall::FailFrom(size_t first, StopReason why) {
   while (failed_from_ > first) {
     chunks_[--failed_from_].Fail(why);
     reads_.Review(failed_from_);
-    context_.pending_requests.Withdraw(lookups_[failed_from_]);
+    context_.pending_requests.Withdraw(lookups_[failed_from_].unanswered);
   }
 }
 
@@ -80,7 +83,7 @@ void RestoreCall::Settle() {
 }
 
 void RestoreCall::Report(Instant now) {
-  KVTARN_INVARIANT(std::ranges::count(lookups_, Tag{}) == std::ssize(lookups_));
+  KVTARN_INVARIANT(std::ranges::count(lookups_, Tag{}, &Lookup::unanswered) == std::ssize(lookups_));
   std::vector<StopReason> outcomes;
   outcomes.reserve(chunks_.size());
   for (const ChunkRead& read : chunks_) outcomes.push_back(*read.outcome());
@@ -99,7 +102,7 @@ void RestoreCall::RenewLeases(Instant now) {
   if (settled_ == chunks_.size()) return;
   const Duration term = LeaseTerm(now);
   for (size_t chunk = settled_; chunk < failed_from_; ++chunk) {
-    if (!chunks_[chunk].outcome() && lookups_[chunk] == Tag{}) LookUp(now, chunk, term);
+    if (!chunks_[chunk].outcome() && lookups_[chunk].unanswered == Tag{}) LookUp(now, chunk, term);
   }
   // The last lookups are still unanswered.
   if (renew_at_ == kNever) renew_at_ = now + timing().restore_lease / 2;
@@ -118,7 +121,7 @@ Duration RestoreCall::LeaseTerm(Instant now) const {
 void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
   ChunkRead& read = chunks_[chunk];
   const ReplicaId failed_relay = read.failed_relay();
-  const auto write = [this, &read, failed_relay, term](uint64_t tag, wire::Message& batch) {
+  const auto write = [this, &read, chunk, failed_relay, term](uint64_t tag, wire::Message& batch) {
     wire::Lookup& lookup = *batch.add_lookups();
     lookup.set_tag(tag);
     ToWire(read.key(), lookup.mutable_key());
@@ -126,10 +129,13 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     lookup.set_will_read(!read.found() || failed_relay != ReplicaId{});
     lookup.set_failed_relay(Raw(failed_relay));
     lookup.set_local_node(context_.settings.local_node);
+    lookup.set_waiting(lookups_[chunk].again_at != kNever);
   };
   // The lease counts from before we asked (R5).
-  const auto listen = [this, &read, chunk, failed_relay, lease_until = now + term](Instant, Answer answer) {
-    context_.pending_requests.Withdraw(lookups_[chunk]);
+  const auto listen = [this, &read, chunk, failed_relay, lease_until = now + term](Instant then,
+                                                                                   Answer answer) {
+    context_.pending_requests.Withdraw(lookups_[chunk].unanswered);
+    if (WaitsForWriter(then, chunk, answer)) return Wake();
     const StopReason outcome = OutcomeOf(read.key(), answer);
     const auto* hit = outcome == StopReason::kNone ? std::get<const wire::LookupAnswer*>(answer) : nullptr;
     if (hit != nullptr) {
@@ -141,8 +147,21 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     agenda_.Add(chunk);
     Wake();
   };
-  lookups_[chunk] = context_.pending_requests.Ask(now, read.key(), write, listen);
+  lookups_[chunk].unanswered = context_.pending_requests.Ask(now, read.key(), write, listen);
   renew_at_ = std::min(renew_at_, now + term * 2 / 3);
+}
+
+// It asks again ever less often. The chunks that one frame has answered for are asked for again in one.
+bool RestoreCall::WaitsForWriter(Instant now, size_t chunk, const Answer& answer) {
+  const auto* found = std::get_if<const wire::LookupAnswer*>(&answer);
+  Instant& again_at = lookups_[chunk].again_at = kNever;
+  if (found == nullptr || !(*found)->being_written() || chunks_[chunk].found() || now >= wait_until_)
+    return false;
+  KVTARN_REACHED("restore_waits_for_a_put");
+  const Duration pause = std::clamp((now - started_at_) / 4, timing().resend / 20, timing().resend);
+  again_at = std::min(now + pause, wait_until_);
+  agenda_.Add(chunk, again_at);
+  return true;
 }
 
 }  // namespace kvtarn::client

@@ -13,6 +13,7 @@ struct RestoreRequest {
   bool past_gaps = false;
   bool optional = false;  // The caller can compute the chunks, so it would rather stop short than wait long.
   std::function<void(size_t count)> on_ready;  // May be null.
+  Duration wait = {};                          // For chunks that are being written.
 };
 
 class RestoreCall final : public Call {
@@ -21,6 +22,11 @@ class RestoreCall final : public Call {
               std::function<void(ReadResult)> done);
 
  private:
+  struct Lookup {
+    Tag unanswered{};
+    Instant again_at = kNever;  // Set while the chunk is being written, and the restore waits for it.
+  };
+
   void Expire(StopReason why) override;
   Instant Advance(Instant now) override;
 
@@ -30,17 +36,19 @@ class RestoreCall final : public Call {
   void RenewLeases(Instant now);
   Duration LeaseTerm(Instant now) const;
   void LookUp(Instant now, size_t chunk, Duration term);
+  bool WaitsForWriter(Instant now, size_t chunk, const Answer& answer);
   void Report(Instant now);
 
   const Instant started_at_;
+  const Instant wait_until_;
   const uint64_t buffer_bytes_;
   const bool past_gaps_;
   std::function<void(ReadResult)> done_;
   std::function<void(size_t count)> on_ready_;
 
   std::vector<ChunkRead> chunks_;
-  std::vector<Tag> lookups_;  // For each chunk, the one that is unanswered.
-  Agenda agenda_;             // Whoever changes a chunk adds it here.
+  std::vector<Lookup> lookups_;  // For each chunk.
+  Agenda agenda_;                // Whoever changes a chunk adds it here.
   RangeReads reads_;
 
   size_t ready_ = 0;     // The chunks before this one are verified.

@@ -44,6 +44,16 @@ def test_a_restore_stops_at_the_first_gap(client):
     assert buffers[3] == b"D"
 
 
+def test_a_restore_can_wait_for_a_put_that_is_under_way(client):
+    data, buffer = bytes(range(256)) * 32768, bytearray(8 << 20)
+    assert client.restore(["next"], [buffer], wait=2).stopped_by == "miss"
+    publish = client.start_publish(["next"], [data])
+    assert client.restore(["next"], [buffer], wait=2).count == 1
+    assert (buffer == data, publish.result()) == (True, [PutResult.STORED])
+    with pytest.raises(ValueError, match="wait"):
+        client.restore(["next"], [buffer], wait=-1)
+
+
 def test_a_prefix_need_not_be_cached_and_is_not_published(client):
     assert client.publish(["c"], [b"C"], prefix=["a", "b"]) == [PutResult.STORED]
     assert client.start_lookup(["a", "b", "c"]).result().found == [False, False, True]

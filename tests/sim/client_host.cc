@@ -102,7 +102,8 @@ CallId ClientHost::Lookup(Items items, Duration timeout, std::function<void(Read
 CallId ClientHost::Restore(Items items, Duration timeout, std::function<void(ReadResult)> done,
                            bool past_gaps) {
   return Begin(timeout, [=, this](client::CallStart start, Call& call) {
-    client::RestoreRequest request{.keys = KeysOf(items), .past_gaps = past_gaps, .optional = true};
+    client::RestoreRequest request{
+        .keys = KeysOf(items), .past_gaps = past_gaps, .optional = true, .wait = wait};
     for (const Item& item : items) {
       request.buffers.push_back(
           [this, &buffer = call.buffers.emplace_back(), expected = item.size_bytes](size_t size) {

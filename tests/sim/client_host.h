@@ -34,6 +34,8 @@ class ClientHost final : public Process {
   EndpointSettings endpoint_settings;
   Party party;
 
+  Duration wait = {};  // Of its restores, for chunks that are being written.
+
  private:
   struct Call {
     Time began_at;

@@ -45,6 +45,7 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
     if (dice_.Chance(0.5)) client.settings.local_node = dice_.Pick(world.nodes).name();
     if (dice_.Chance(namespaces_ == Raw(kLimitedNamespace) ? 0.9 : 0.2))
       client.party = {.tenant = dice_.Between(1, 2), .token = 1 + client.index()};
+    if (dice_.Chance(0.3)) client.wait = dice_.Spread(1ms, 1s);
     if (dice_.Chance(0.1)) client.endpoint_settings.most_connections = dice_.Between(2, 6);
   }
 }

@@ -170,6 +170,26 @@ TEST_F(Publish, TwoBatchesEachHoldAClaimThatTheOtherAwaits) {
   EXPECT_EQ(results[1], (std::vector{PutResult::kExists, PutResult::kStored}));
 }
 
+TEST_F(Publish, ARestoreWaitsOnlyForAPutThatIsUnderWayAndOnlyAsLongAsItMay) {
+  Boot({});
+  const Item item = NewItem();
+  const auto timed_get = [&] {
+    const Time began = world().scheduler.now();
+    const StopReason stopped_by = Get(item);
+    return std::pair(stopped_by, (world().scheduler.now() - began) / 100ms);
+  };
+  client().wait = 250ms;
+  EXPECT_EQ(timed_get(), std::pair(StopReason::kMiss, int64_t{0}));
+
+  for (NodeHost& node : world().nodes) node.step_pause = 400ms;
+  BeginPut(item, 5s, 1);
+  RunFor(10ms);
+  for (NodeHost& node : world().nodes) node.step_pause = 0s;
+  EXPECT_EQ(timed_get(), std::pair(StopReason::kMiss, int64_t{2}));
+  EXPECT_EQ(timed_get(), std::pair(StopReason::kNone, int64_t{1}));
+  EXPECT_EQ(leader().Status().counters().at("lookup_misses_writing"), 2u);
+}
+
 TEST_F(Publish, KeysOfDeadNodesComeBackEvenIfMostNodesAreDead) {
   Boot({.nodes = 4, .replicas = 1});
   const Item item = Saved();

@@ -98,6 +98,8 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, ui
   }
   if (!record && !leadership.rebuilding()) {
     const bool writing = leader.claims.Live(key) != nullptr;
+    answer.set_being_written(writing);
+    if (request.waiting()) return answer.set_outcome(wire::LookupAnswer::MISS);
     ++(writing ? counters.lookup_misses_writing : counters.lookup_misses_unknown);
     ++(writing ? activity.misses_writing : activity.misses_unknown);
     return answer.set_outcome(wire::LookupAnswer::MISS);
