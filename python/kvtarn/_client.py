@@ -99,9 +99,9 @@ class Client:
         after the first failure are read too, for batches that are not a prefix; the result's `found` says
         which arrived.
 
-        It waits up to `wait` seconds, and half of the timeout at most, for chunks whose Puts are under way. That
-        is off, since it pays only where computing them takes longer. Turn it on for agents, whose next turn
-        often comes before the last is saved. journal/waiting-for-puts.md has the gain.
+        It waits up to `wait` seconds, and half of the timeout at most, for chunks whose Puts are under way.
+        That is off, since it pays only where computing them takes longer. Turn it on for agents, whose next
+        turn often comes before the last is saved. journal/waiting-for-puts.md has the gain.
         """
         return run(self._restore(keys, buffers, past_gaps, wait, timeout))
 
