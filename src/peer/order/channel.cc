@@ -29,7 +29,7 @@ Duration SlackOf(Direction direction) {
 }
 
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
-int64_t Fine(uint64_t bytes) { return static_cast<int64_t>(bytes) * 2 * kHorizonsToLapse; }
+int64_t Fine(uint64_t bytes) { return static_cast<int64_t>(bytes) * kHorizonsToLapse * (kFetchersSlack / kBackgroundSlack); }
 
 }  // namespace
 
@@ -81,13 +81,7 @@ void Channel::Through(Instant now, FlowId id, uint64_t until) {
   gauge_.Carried(now, progress.through - flow->progress.through);
   const auto* range = flow->ranges.begin();
   for (; range != flow->ranges.end() && range->until <= until; ++range)
-    {
-    const Duration took = now - range->granted_at;
-    gauge_.RangeEnded(took, gauge_.carried_bytes() - range->link_bytes);
-    // A sender's round trip is its wait behind others' bytes on this machine. It hears promptly only if full.
-    if (!inbound() &&  gauge_.pressed())
-      gauge_.NoteRoundTrip( std::max(took - 2 * Measure().range_time, Duration::zero()));
-  }
+    gauge_.RangeEnded(now - range->granted_at, gauge_.carried_bytes() - range->link_bytes);
   flow->ranges.erase(flow->ranges.begin(), range);
   LineOf(*flow).Update(*flow, progress);
 }
@@ -125,67 +119,55 @@ Channel::Sizes Channel::Measure() const {
   sizes.range = std::min((bytes_in({}, kRangeTime) + least / 2) / least * least, kMostRangeBytes);
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
-  const Duration round_trip = gauge_.round_trip() * int(KVTARN_TRIAL("rtt", 1)) + std::max(gauge_.round_trip() - 4ms, Duration::zero()) * static_cast<int>(KVTARN_TRIAL("trips", 2));
-  const std::array slacks = {
-      std::chrono::duration_cast<Duration>(SlackOf(direction_) * gauge_.gain()),
-      inbound() ? kBackgroundSlack : std::chrono::duration_cast<Duration>(kBackgroundSlack * gauge_.gain())};
+  const Duration round_trip = gauge_.round_trip() * int(KVTARN_TRIAL("rtt", 1));
+  const std::array slacks = {std::chrono::duration_cast<Duration>(SlackOf(direction_) * (inbound() || KVTARN_TRIAL("ogain", 1) ? gauge_.gain() : 1)),
+                             kBackgroundSlack};
   for (const Priority priority : {kRestores, kBackground}) {
-    const uint64_t window = sizes.window[priority] = bytes_in(round_trip, slacks[priority]);
-    // A peer may keep one job waiting, for a drive or for its own source, and serve the next at once. But
-    // what is sent to a peer leaves in order.
-    sizes.peer[priority] =
-        inbound()
-            ? Line::PeerLimits{bytes_in(round_trip,
-                                        slacks[priority] * static_cast<int>(KVTARN_TRIAL("peer", 50)) / 100), priority == kBackground && KVTARN_TRIAL("owed", 0.5) ? bytes_in(round_trip, slacks[priority] * int(10 * KVTARN_TRIAL("owed", 0.5)) / 10) : UINT64_MAX}
-            : Line::PeerLimits{window, window};
+    const Duration slack = slacks[priority];
+    sizes.window[priority] = bytes_in(round_trip, slack);
+    const uint64_t share = bytes_in(round_trip, inbound() ? slack * int(KVTARN_TRIAL("peer", 50)) / 100 : slack);
+    // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
+    sizes.peer[priority] = {share, (inbound() && priority == kRestores) || !KVTARN_TRIAL("owed", 1) ? UINT64_MAX : share};
+    sizes.horizon[priority] = round_trip + std::max(slack, kFetchersSlack) * sizes.range_time.count() / kRangeTime.count();
   }
-  sizes.horizon = round_trip +
-                  std::max(slacks[kRestores], kFetchersSlack) * sizes.range_time.count() / kRangeTime.count();
   return sizes;
 }
 
 Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
   if (!flows_.empty()) neighbours_.Refresh(now, kRangeTime / 2);
   const Sizes sizes = Measure();
-  const Duration patience = kHorizonsToLapse * sizes.horizon;
+  const auto lapse = [&] { return std::min(Lapse(now, kRestores, sizes), Lapse(now, kBackground, sizes)); };
   JudgeNewcomers(now, decisions);
-  Lapse(now, patience);
+  lapse();
   Instant again_at = GrantAll(now, sizes, decisions);
   again_at = std::min(again_at, TurnAwayLate(now, decisions));
-  if (full()) again_at = std::min(again_at, Lapse(now, patience));
-  gauge_.SetPressed(now, full());
+  if (full()) again_at = std::min(again_at, lapse());
+  const Gauge::Pressure pressure = full() ? Gauge::Pressure::kBackground : Gauge::Pressure::kNone;
+  gauge_.SetPressed(now, lines_[kRestores].waits() ? Gauge::Pressure::kRestores : pressure);
   return std::min(again_at, TellNeighbours(now, sizes));
 }
 
-Instant Channel::Lapse(Instant now, Duration patience) {
-  for (; !granted_.empty(); granted_.pop_front()) {
-    const Granted& oldest = granted_.front();
+Instant Channel::Lapse(Instant now, Priority priority, const Sizes& sizes) {
+  const Duration patience = kHorizonsToLapse * sizes.horizon[priority];
+  for (std::deque<Granted>& granted = granted_[priority]; !granted.empty(); granted.pop_front()) {
+    const Granted& oldest = granted.front();
     Flow* flow = Find(oldest.flow);
     if (flow == nullptr || flow->progress.through >= oldest.until) continue;
     if (now < oldest.at + patience) return oldest.at + patience;
     Progress progress = flow->progress;
     progress.lapsed = std::clamp(oldest.until, progress.lapsed, progress.granted);
-    LineOf(*flow).Update(*flow, progress, Fine(flow->progress.counted() - progress.counted()));
+    lines_[priority].Update(*flow, progress, Fine(flow->progress.counted() - progress.counted()));
   }
   return kNever;
 }
 
 Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisions& decisions) {
-  if (full() && neighbours_.use().counted_bytes == LinkUse{}.counted_bytes) {
-    const bool empty = lines_[kRestores].counted() + lines_[kBackground].counted() == 0;
-    if (empty && gauge_.NoteIdle(now)) ping_at_ = now;
-    if (gauge_.NeedsIdle(now)) return kNever;
-  }
   while (Flow* flow = Next(now, sizes)) {
     if (paced_until_ > now) return paced_until_;
-    if (HasRoom(*flow, sizes) && (PriorityOf(flow->demand) == kRestores || lines_[kRestores].First(sizes.peer[kRestores]) == nullptr)) had_room_at_[PriorityOf(flow->demand)] = now;
     Grant(now, *flow, sizes.range, decisions);
   }
   // Nobody says when another process makes room.
-  const LinkUse& others = neighbours_.use();
-  const bool shared =
-      others.counted_bytes != LinkUse{}.counted_bytes || others.first_due != LinkUse{}.first_due;
-  return full() && shared ? now + sizes.range_time : kNever;
+  return full() && !neighbours_.use().idle() ? now + sizes.range_time : kNever;
 }
 
 Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
@@ -195,8 +177,11 @@ Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
   const bool outranked = restore != nullptr && (lines_[kRestores].counted() > 0 || HasRoom(*restore, sizes));
   const bool owed = !outranked || restored_bytes_ >= kRangesPerStarvedRange * sizes.range;
   if (other != nullptr && owed && IsStarved(now, *other)) return other;
-  if (restore != nullptr) return HasRoom(*restore, sizes) || IsStarved(now, *restore) ? restore : nullptr;
-  return other != nullptr && HasRoom(*other, sizes) ? other : nullptr;
+  Flow* first = restore != nullptr ? restore : other;
+  if (first == nullptr) return nullptr;
+  if (!HasRoom(*first, sizes)) return IsStarved(now, *first) ? first : nullptr;
+  had_room_at_[PriorityOf(first->demand)] = now;
+  return first;
 }
 
 // Restores count only restores. The rest count everything.
@@ -225,7 +210,7 @@ void Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decis
   progress.granted += bytes;
   flow.ranges.push_back({progress.granted, now, gauge_.carried_bytes()});
   LineOf(flow).Update(flow, progress, static_cast<int64_t>(bytes));
-  granted_.push_back({flow.id, progress.granted, now});
+  granted_[PriorityOf(flow.demand)].push_back({flow.id, progress.granted, now});
   restored_bytes_ = PriorityOf(flow.demand) == kRestores ? restored_bytes_ + bytes : 0;
   if (settings_.cap_bytes_per_s > 0)
     paced_until_ = std::max(paced_until_, now - kCapsBurst) + TimeToCarry(bytes, WithinCap(0));
@@ -259,7 +244,7 @@ bool Channel::TakePing(Instant now) {
 
 InboundLink Channel::link() const {
   return {.bytes_per_s = static_cast<uint64_t>(WithinCap(gauge_.rate())),
-          .horizon = Measure().horizon,
+          .horizon = Measure().horizon[kRestores],
           .backlog_bytes = lines_[kRestores].backlog()};
 }
 

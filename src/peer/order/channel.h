@@ -39,9 +39,10 @@ class Channel {
   struct Sizes {
     uint64_t range;
     Duration range_time;
+    // These are by priority.
     std::array<uint64_t, 2> window;
     std::array<Line::PeerLimits, 2> peer;
-    Duration horizon;  // How long the link takes to carry a window.
+    std::array<Duration, 2> horizon;  // How long a range takes if the link is full.
   };
 
   struct Granted {
@@ -59,7 +60,7 @@ class Channel {
   Sizes Measure() const;
 
   // Each of these returns when it next has something to do.
-  Instant Lapse(Instant now, Duration patience);
+  Instant Lapse(Instant now, Priority priority, const Sizes& sizes);
   Instant GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisions& decisions);
   Instant TellNeighbours(Instant now, const Sizes& sizes);
 
@@ -79,12 +80,12 @@ class Channel {
   Neighbours neighbours_;
   absl::node_hash_map<FlowId, Flow> flows_;
   std::array<Line, 2> lines_;
-  std::deque<Granted> granted_;  // Oldest first. Some are through already.
+  std::array<std::deque<Granted>, 2> granted_;  // Oldest first. Some are through already.
   std::vector<FlowId> newcomers_;
   Seats<Line::Rank, Line::Work> admitted_;  // Optional jobs, by when they must have begun.
   uint64_t restored_bytes_ = 0;             // Granted to restores since anything else was.
   Instant paced_until_;
-  std::array<Instant, 2> had_room_at_{};
+  std::array<Instant, 2> had_room_at_{};  // When each line last had a grant that was not for being starved.
   Instant ping_at_;
 };
 

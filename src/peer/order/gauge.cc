@@ -18,17 +18,19 @@ const Duration kBelievedPerPing = KVTARN_TRIAL_MS("believe", 0.25);
 constexpr Duration kProofLasts = 10s;
 // If nothing moves for this long, it is this process or its peers that stand still, and not the link.
 constexpr Duration kLongestSilence = 250ms;
-const double kMostGain = KVTARN_TRIAL("gain", 1);
+const double kMostGain = KVTARN_TRIAL("gain", 8);
 
 }  // namespace
 
-void Gauge::SetPressed(Instant now, bool pressed) {
+void Gauge::SetPressed(Instant now, Pressure pressure) {
   const Duration passed = now - std::exchange(pressed_noted_at_, now);
-  if (std::exchange(pressed_, pressed)) sample_.pressed += passed;
+  if (pressure_ != Pressure::kNone) sample_.pressed += passed;
+  if (pressure_ == Pressure::kRestores) sample_.pressed_by_restores += passed;
+  pressure_ = pressure;
 }
 
 void Gauge::Carried(Instant now, uint64_t bytes) {
-  SetPressed(now, pressed_);
+  SetPressed(now, pressure_);
   carried_bytes_ += bytes;
   sample_.bytes += bytes;
   if (now - std::exchange(carried_at_, now) > kLongestSilence) sample_ = {.began_at = now};
@@ -50,13 +52,17 @@ void Gauge::EndSample(Instant now) {
     period_ = {};
     best_ = {0, best_[0]};
   }
+  Probe(seen, sample.pressed_by_restores > took * 3 / 4);
   best_[0] = std::max(best_[0], seen);
-  if (KVTARN_TRIAL("log", 0)) fprintf(stderr, "G %p slack %ld rtt %.2f seen %.0f best %.0f gl %.0f p %d\n", static_cast<void*>(this), slack_.count()/1000000, ToSeconds(round_trip())*1e3, seen/1e6, best()/1e6, glimpse_/1e6, pressed);
-  
+  if (KVTARN_TRIAL("log", 0)) fprintf(stderr, "G slack %ld %.1f %.0f %.0f\n", slack_.count()/1000000, gain_, seen/1e6, best()/1e6);
+}
 
+// Behind somebody else's queue, a link gives as much more as the window is wider. Nothing else tells that
+// from a slow link.
+void Gauge::Probe(double seen, bool pressed) {
   if (!pressed) {
-    gain_ *= 0.9;
-  } else if (seen < 0.8 * best()) {
+    gain_ *= KVTARN_TRIAL("relax", 0.8);
+  } else if (seen < 0.8 * best() || (gain_ > 1 && seen > 1.1 * best())) {
     gain_ *= 1.5;
   } else {
     gain_ *= ++pressed_samples_ % 8 == 0 ? 2 : 0.8;
@@ -68,7 +74,7 @@ void Gauge::EndSample(Instant now) {
 void Gauge::RangeEnded(Duration took, uint64_t bytes) {
   const Duration horizon = round_trip() + slack_;
   const double seen = static_cast<double>(bytes) / ToSeconds(std::max(took, horizon / 3));
-  if (seen > glimpse_ || (took > horizon && pressed_)) glimpse_ = seen;
+  if (seen > glimpse_ || (took > horizon && pressure_ != Pressure::kNone)) glimpse_ = seen;
 }
 
 void Gauge::NoteRoundTrip(Duration took) {
@@ -82,8 +88,6 @@ bool Gauge::NoteIdle(Instant now) {
   pings_ = {Pings{}, pings_[0]};
   return true;
 }
-
-bool Gauge::NeedsIdle(Instant now) const { return now > pings_began_at_ + kPingPeriod + KVTARN_TRIAL_MS("drain", 1000); }
 
 // Most pings meet this pool's own bytes in some queue, so only the least of many is believed.
 Duration Gauge::round_trip() const {

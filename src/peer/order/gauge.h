@@ -22,25 +22,24 @@ class Gauge {
   // `slack` is the queue that the window aims for.
   Gauge(Duration slack, uint64_t least_range_bytes) : slack_(slack), least_range_bytes_(least_range_bytes) {}
 
-  // Whether bytes wait for a grant from now on.
-  void SetPressed(Instant now, bool pressed);
+  // Whose bytes wait for a grant from now on.
+  enum class Pressure : uint8_t { kNone, kBackground, kRestores };
+  void SetPressed(Instant now, Pressure pressure);
   void Carried(Instant now, uint64_t bytes);
   // A range is through, `took` after its grant. Meanwhile the link has carried `bytes`.
   void RangeEnded(Duration took, uint64_t bytes);
   void NoteRoundTrip(Duration took);
   // Bytes are about to enter an empty window. Returns whether it needs the round trip that they meet.
   bool NoteIdle(Instant now);
-  // Whether the window has been in use for so long that it must be emptied, to measure the round trip anew.
-  bool NeedsIdle(Instant now) const;
 
-  bool pressed() const { return pressed_; }
+  
   uint64_t carried_bytes() const { return carried_bytes_; }
   Duration round_trip() const;
   // To size the window by. It may be a guess, or zero.
   double rate() const { return glimpse_ > 2 * best() ? glimpse_ : best(); }
   // Zero unless the link has lately been measured while bytes waited for it.
   double ProvenRate(Instant now) const;
-  // How many times the slack the link needs at present, to hold its own against other traffic.
+  // How many times the slack restores need at present, to hold their own against other traffic.
   double gain() const { return gain_; }
 
  private:
@@ -48,6 +47,7 @@ class Gauge {
     Instant began_at;
     uint64_t bytes = 0;
     Duration pressed{};
+    Duration pressed_by_restores{};
   };
 
   struct Pings {
@@ -57,12 +57,13 @@ class Gauge {
 
   double best() const { return std::max(best_[0], best_[1]); }
   void EndSample(Instant now);
+  void Probe(double seen, bool pressed);
 
   const Duration slack_;
   const uint64_t least_range_bytes_;
   uint64_t carried_bytes_ = 0;
   Instant carried_at_;
-  bool pressed_ = false;
+  Pressure pressure_ = Pressure::kNone;
   Instant pressed_noted_at_;
   Sample sample_;
   std::array<double, 2> best_{};  // Of this period and the last.

@@ -8,10 +8,6 @@ constexpr Duration kRateLasts = 10s;
 // No sum of such counts overflows.
 constexpr uint64_t kMostBytes = uint64_t{1} << 40;
 
-bool IsIdle(const LinkUse& use) {
-  return use.counted_bytes == LinkUse{}.counted_bytes && use.first_due == LinkUse{}.first_due;
-}
-
 }  // namespace
 
 void Neighbours::Refresh(Instant now, Duration interval) {
@@ -41,11 +37,11 @@ Instant Neighbours::Tell(Instant now, const LinkUse& use, uint64_t range_bytes) 
     const auto [least, most] = std::minmax(use.counted_bytes[priority], told_.use.counted_bytes[priority]);
     return most - least >= range_bytes || (least == 0 && told_.use.counted_bytes[priority] > 0);
   };
-  const auto renew_at = [&] { return IsIdle(told_.use) ? kNever : told_.written_at + kEntryLasts / 2; };
+  const auto renew_at = [&] { return told_.use.idle() ? kNever : told_.written_at + kEntryLasts / 2; };
   // An idle neighbour needs to know only whether the link is in use, for when it begins.
-  const bool news = IsIdle(sum_) && KVTARN_TRIAL("lazy", 1) ? IsIdle(told_.use) && (differs(0) || differs(1))
+  const bool news = sum_.idle() && KVTARN_TRIAL("lazy", 1) ? told_.use.idle() && (differs(0) || differs(1))
                                  : use.first_due != told_.use.first_due || differs(0) || differs(1);
-  if (news || (IsIdle(use) && !IsIdle(told_.use)) || now >= renew_at()) {
+  if (news || (use.idle() && !told_.use.idle()) || now >= renew_at()) {
     told_ = {now, use};
     ledger_->Write(direction_, told_);
   }

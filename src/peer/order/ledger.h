@@ -16,6 +16,7 @@ enum class Direction { kInbound, kOutbound };
 // One process's use of one direction. The arrays are by priority: restores, and then the rest.
 struct LinkUse {
   bool operator==(const LinkUse&) const = default;
+  bool idle() const { return counted_bytes == LinkUse{}.counted_bytes && first_due == LinkUse{}.first_due; }
 
   std::array<uint64_t, 2> counted_bytes{};
   std::array<Instant, 2> first_due{kNever, kNever};  // Of the jobs that wait for room in the window.
