@@ -123,13 +123,14 @@ void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& driv
   net::ActorLoop loop(options.identity);
   loop.TuneDialled(net::RetransmitPromptly);  // They carry heartbeats, beside payload.
   SharedNode* shared = nullptr;
-  const auto post = [&](std::function<void(Instant)> event) {
-    loop.Post([&shared, event = std::move(event)](Instant) {
-      shared->With([&](StorageNode&, Instant now) { event(now); });
-    });
+  const auto run = [&shared](const FileDisk::Event& event) {
+    shared->With([&](StorageNode&, Instant now) { event(now); });
+  };
+  const auto post = [&loop, run](FileDisk::Event event) {
+    loop.Post([run, event = std::move(event)](Instant) { run(event); });
   };
   drives.Attach(std::move(folders), options.ssd_bytes / std::max<size_t>(options.ssd_folders.size(), 1),
-                post);
+                {.post = post, .run = run});
   const std::vector<Disk*> disks = drives.disks();
   SocketCarrier carrier(
       {.link = {.cap_bytes_per_s = options.max_bytes_per_s}, .most_connections = kConnectionsToOtherNodes},
@@ -164,8 +165,8 @@ void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& driv
   server.Finish(kTimeToFinishTransfers);
   loop.Stop();
   actor.join();
-  carrier.Stop();
   drives.Detach();
+  carrier.Stop();
   node.With([&](StorageNode& logic, Instant now) {
     for (size_t i = 0; i < disks.size(); ++i) {
       if (logic.drive(i).sound()) drives[i].VouchForContents();

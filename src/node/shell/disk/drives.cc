@@ -2,19 +2,23 @@
 
 namespace kvtarn::node {
 
-void Drives::Attach(std::vector<Folder> folders, uint64_t bytes, FileDisk::Post post) {
-  listener_->post = std::move(post);
-  const auto pass_event = [listener = listener_](std::function<void(Instant)> event) {
-    const std::lock_guard lock(listener->mutex);
-    if (listener->post) listener->post(std::move(event));
-  };
-  for (Folder& folder : folders)
-    disks_.push_back(std::make_unique<FileDisk>(std::move(folder), bytes, pass_event));
+void Drives::Door::Pass(FileDisk::Event event) {
+  const std::lock_guard lock(mutex);
+  if (to) to(std::move(event));
+}
+
+void Drives::Attach(std::vector<Folder> folders, uint64_t bytes, FileDisk::Logic logic) {
+  post_->to = std::move(logic.post);
+  run_->to = std::move(logic.run);
+  const FileDisk::Logic doors{std::bind_front(&Door::Pass, post_), std::bind_front(&Door::Pass, run_)};
+  for (Folder& folder : folders) disks_.push_back(std::make_unique<FileDisk>(std::move(folder), bytes, doors));
 }
 
 void Drives::Detach() {
-  const std::lock_guard lock(listener_->mutex);
-  listener_->post = nullptr;
+  for (Door* door : {run_.get(), post_.get()}) {
+    const std::lock_guard lock(door->mutex);
+    door->to = nullptr;
+  }
 }
 
 std::vector<Disk*> Drives::disks() const {

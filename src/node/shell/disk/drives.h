@@ -11,8 +11,8 @@ namespace kvtarn::node {
 
 class Drives {
  public:
-  // Each gets `bytes`. Until Detach, their events go to `post`.
-  void Attach(std::vector<Folder> folders, uint64_t bytes, FileDisk::Post post);
+  // Each gets `bytes`. Until Detach, their events go to `logic`.
+  void Attach(std::vector<Folder> folders, uint64_t bytes, FileDisk::Logic logic);
   void Detach();
 
   std::vector<Disk*> disks() const;
@@ -24,12 +24,16 @@ class Drives {
   bool AwaitClosed(Duration patience);
 
  private:
-  struct Listener {
+  struct Door {
+    void Pass(FileDisk::Event event);
+
     std::mutex mutex;
-    FileDisk::Post post;
+    std::function<void(FileDisk::Event)> to;  // Null once it has been shut.
   };
 
-  const std::shared_ptr<Listener> listener_ = std::make_shared<Listener>();
+  // Two, since an event that is run may post another.
+  const std::shared_ptr<Door> post_ = std::make_shared<Door>();
+  const std::shared_ptr<Door> run_ = std::make_shared<Door>();
   std::vector<std::unique_ptr<FileDisk>> disks_;
   std::vector<std::future<void>> closed_;
 };

@@ -50,10 +50,10 @@ std::vector<ReplicaId> RemoveLost(const Segments& segments, std::vector<Catalogu
 
 }  // namespace
 
-FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Post post)
+FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Logic logic)
     : folder_(std::move(folder)),
       wanted_bytes_(wanted_bytes),
-      post_(std::move(post)),
+      logic_(std::move(logic)),
       serving_buffers_(std::make_shared<Staging>(kServingBuffers)) {
   for (int i = 0; i < kThreads; ++i)
     threads_.emplace_back([this](const std::stop_token& stop) { Work(stop); });
@@ -75,7 +75,7 @@ FileDisk::~FileDisk() {
 void FileDisk::Open(PoolId pool, Opened opened) {
   Enqueue([this, pool, opened = std::move(opened)](Staging&) {
     auto contents = std::make_shared<absl::StatusOr<DiskContents>>(OpenFiles(pool));
-    post_([opened, contents](Instant now) { opened(now, std::move(*contents)); });
+    logic_.post([opened, contents](Instant now) { opened(now, std::move(*contents)); });
   });
 }
 
@@ -92,10 +92,11 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
   if (!catalogue.ok()) return catalogue.status();
   KVTARN_TRY(folder_.Sync());  // The catalogue, before any segment.
   contents.notebook = TakeNotebook(contents.entries);
-  std::unique_ptr<IoQueue> ring = MakeRingQueue();
+  const AfterBurst report = [this] { ReportFetched(); };
+  std::unique_ptr<IoQueue> ring = MakeRingQueue(report);
   const bool has_ring = ring != nullptr;
   auto segments =
-      Segments::Open(folder_.path(), wanted_bytes_, has_ring ? std::move(ring) : MakeThreadQueue(),
+      Segments::Open(folder_.path(), wanted_bytes_, has_ring ? std::move(ring) : MakeThreadQueue(report),
                      Segments::kSegmentBytes, EndOf(contents.entries));
   if (!segments.ok()) return segments.status();
   segments_ = *std::move(segments);
@@ -166,9 +167,27 @@ void FileDisk::Read(ReplicaId replica, const Extents& extents, uint64_t offset, 
                     Fetched fetched) {
   const Staging::Buffer buffer =
       FetchStretch(*segments_, *serving_buffers_, *serving_buffers_, {replica, offset}, extents, length);
-  buffer->WhenFilled(OnActor([buffer, fetched = std::move(fetched)](Instant now, const absl::Status& status) {
-    status.ok() ? fetched(now, buffer) : fetched(now, status);
-  }));
+  const auto event_for = [buffer, fetched = std::move(fetched)](const absl::Status& status) -> Event {
+    return [=](Instant now) { status.ok() ? fetched(now, buffer) : fetched(now, status); };
+  };
+  const auto ended = buffer->Result([this, event_for](const absl::Status& status) {
+    const std::lock_guard lock(fetched_mutex_);
+    fetched_.push_back(event_for(status));
+  });
+  if (ended) logic_.post(event_for(*ended));
+}
+
+// Not by way of the actor, which would cost every stretch a wake-up and a poll of the whole node.
+void FileDisk::ReportFetched() {
+  std::unique_lock lock(fetched_mutex_);
+  const std::vector<Event> events = std::exchange(fetched_, {});
+  lock.unlock();
+  if (events.empty()) return;
+  static const bool posts = getenv("N_post");
+  if (posts) return logic_.post([events](Instant now) { for (const Event& event : events) event(now); });
+  logic_.run([&events](Instant now) {
+    for (const Event& event : events) event(now);
+  });
 }
 
 void FileDisk::Enqueue(Job job) {
@@ -191,7 +210,7 @@ void FileDisk::Work(const std::stop_token& stop) {
 
 Committer::Done FileDisk::OnActor(Done done) {
   return [this, done = std::move(done)](const absl::Status& status) {
-    post_([done, status](Instant now) { done(now, status); });
+    logic_.post([done, status](Instant now) { done(now, status); });
   };
 }
 

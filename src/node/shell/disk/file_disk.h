@@ -14,10 +14,14 @@ namespace kvtarn::node {
 // client. The destructor waits for the work that has begun, and drops the rest.
 class FileDisk final : public Disk {
  public:
-  // Hands an event to the node's actor, from any thread.
-  using Post = std::function<void(std::function<void(Instant now)> event)>;
+  using Event = std::function<void(Instant now)>;
+  // The ways to the node's logic.
+  struct Logic {
+    std::function<void(Event)> post;  // From any thread: has its actor run the event later.
+    std::function<void(Event)> run;   // From a thread that is not inside it: runs the event now.
+  };
 
-  FileDisk(Folder folder, uint64_t wanted_bytes, Post post);
+  FileDisk(Folder folder, uint64_t wanted_bytes, Logic logic);
   ~FileDisk() override;
 
   // The logic has stopped, and had nothing unchecked. The next Open will then say that it was closed cleanly.
@@ -41,10 +45,13 @@ class FileDisk final : public Disk {
   void Enqueue(Job job);
   void Work(const std::stop_token& stop);
   Committer::Done OnActor(Done done);
+  void ReportFetched();
 
   Folder folder_;
   const uint64_t wanted_bytes_;
-  const Post post_;
+  const Logic logic_;
+  std::mutex fetched_mutex_;
+  std::vector<Event> fetched_;  // Until the end of their burst.
   const std::shared_ptr<Staging> serving_buffers_;
   std::atomic<uint64_t> progress_ = 0;
   std::unique_ptr<Segments> segments_;

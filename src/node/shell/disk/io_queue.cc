@@ -34,6 +34,7 @@ bool Advance(IoRequest& request, int64_t result) {
 // One thread owns the ring, because submitting can block too. Others reach it through a doorbell.
 class RingQueue final : public IoQueue {
  public:
+  explicit RingQueue(AfterBurst after_burst) : after_burst_(std::move(after_burst)) {}
   ~RingQueue() override {
     if (thread_.joinable()) {
       std::unique_lock lock(mutex_);
@@ -56,9 +57,9 @@ class RingQueue final : public IoQueue {
   void Submit(IoRequest request) override {
     std::unique_lock lock(mutex_);
     waiting_.push_back(std::move(request));
-    const bool first = waiting_.size() == 1;
+    const bool asleep = std::exchange(asleep_, false);
     lock.unlock();
-    if (first) eventfd_write(doorbell_.get(), 1);
+    if (asleep) eventfd_write(doorbell_.get(), 1);
   }
 
  private:
@@ -67,7 +68,12 @@ class RingQueue final : public IoQueue {
   void Run() {
     ListenForDoorbell();
     while (PrepareWaiting()) {
-      io_uring_submit_and_wait(&ring_, 1);
+      static const unsigned share = getenv("N_batch") ? atoi(getenv("N_batch")) : 4;
+      io_uring_submit_and_wait(&ring_, std::max(1U, in_flight_ / share));
+      {
+        const std::lock_guard lock(mutex_);
+        asleep_ = false;
+      }
       for (io_uring_cqe* event; io_uring_peek_cqe(&ring_, &event) == 0;) {
         std::unique_ptr<IoRequest> request(static_cast<IoRequest*>(io_uring_cqe_get_data(event)));
         const int result = event->res;
@@ -79,6 +85,7 @@ class RingQueue final : public IoQueue {
         --in_flight_;
         if (!Advance(*request, result)) Prepare(std::move(request));
       }
+      after_burst_();
     }
   }
 
@@ -96,6 +103,7 @@ class RingQueue final : public IoQueue {
     for (; !waiting_.empty() && in_flight_ < kDepth; waiting_.pop_front()) {
       Prepare(std::make_unique<IoRequest>(std::move(waiting_.front())));
     }
+    asleep_ = true;
     return !stopping_ || in_flight_ > 0;
   }
 
@@ -108,19 +116,21 @@ class RingQueue final : public IoQueue {
     ++in_flight_;
   }
 
+  const AfterBurst after_burst_;
   net::Fd doorbell_{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
   io_uring ring_{};
   bool has_ring_ = false;
   unsigned in_flight_ = 0;
-  std::mutex mutex_;  // Guards the next two.
+  std::mutex mutex_;  // Guards the next three.
   std::deque<IoRequest> waiting_;
+  bool asleep_ = false;  // The thread will not look at `waiting_` again unless it is woken.
   bool stopping_ = false;
   std::thread thread_;
 };
 
 class ThreadQueue final : public IoQueue {
  public:
-  ThreadQueue() {
+  explicit ThreadQueue(AfterBurst after_burst) : after_burst_(std::move(after_burst)) {
     for (int i = 0; i < kThreads; ++i) threads_.emplace_back([this](std::stop_token stop) { Run(stop); });
   }
 
@@ -150,9 +160,11 @@ class ThreadQueue final : public IoQueue {
       lock.unlock();
       while (!Advance(request, Attempt(request))) {
       }
+      after_burst_();
     }
   }
 
+  const AfterBurst after_burst_;
   std::mutex mutex_;
   std::condition_variable_any submitted_;
   std::deque<IoRequest> waiting_;
@@ -161,12 +173,12 @@ class ThreadQueue final : public IoQueue {
 
 }  // namespace
 
-std::unique_ptr<IoQueue> MakeRingQueue() {
-  auto queue = std::make_unique<RingQueue>();
+std::unique_ptr<IoQueue> MakeRingQueue(AfterBurst after_burst) {
+  auto queue = std::make_unique<RingQueue>(std::move(after_burst));
   if (!queue->Start()) return nullptr;
   return queue;
 }
 
-std::unique_ptr<IoQueue> MakeThreadQueue() { return std::make_unique<ThreadQueue>(); }
+std::unique_ptr<IoQueue> MakeThreadQueue(AfterBurst after_burst) { return std::make_unique<ThreadQueue>(std::move(after_burst)); }
 
 }  // namespace kvtarn::node

@@ -28,9 +28,12 @@ class IoQueue {
   virtual void Submit(IoRequest request) = 0;
 };
 
+// Called on a queue's thread after each burst of `done`, so that a user can act on them together.
+using AfterBurst = std::function<void()>;
+
 // On io_uring. Null where the kernel refuses that, as it does in most containers.
-std::unique_ptr<IoQueue> MakeRingQueue();
+std::unique_ptr<IoQueue> MakeRingQueue(AfterBurst after_burst = [] {});
 // On a few threads that block.
-std::unique_ptr<IoQueue> MakeThreadQueue();
+std::unique_ptr<IoQueue> MakeThreadQueue(AfterBurst after_burst = [] {});
 
 }  // namespace kvtarn::node

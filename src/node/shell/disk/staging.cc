@@ -20,16 +20,9 @@ void Staging::Slot::Filled(const absl::Status& result) {
   for (const auto& then : waiters) then(result);
 }
 
-void Staging::Slot::WhenFilled(std::function<void(const absl::Status&)> then) {
-  std::unique_lock lock(mutex_);
-  if (!result_) return waiters_.push_back(std::move(then));
-  const absl::Status result = *result_;
-  lock.unlock();
-  then(result);
-}
-
-std::optional<absl::Status> Staging::Slot::Result() {
+std::optional<absl::Status> Staging::Slot::Result(std::function<void(const absl::Status&)> then) {
   std::lock_guard lock(mutex_);
+  if (!result_ && then) waiters_.push_back(std::move(then));
   return result_;
 }
 

@@ -46,13 +46,11 @@ class Staging : public std::enable_shared_from_this<Staging> {
     void Expose() override { exposed_ = true; }
     // The read into this buffer has ended.
     void Filled(const absl::Status& result);
-    // Calls `then` with how it ended: at once if it has, or else on the thread that ends it.
-    void WhenFilled(std::function<void(const absl::Status&)> then);
+    // How it ended; or nothing yet, and then `then`, if there is one, is called by the thread that ends it.
+    std::optional<absl::Status> Result(std::function<void(const absl::Status&)> then = nullptr);
 
    private:
     friend class Staging;
-
-    std::optional<absl::Status> Result();
 
     std::byte* data_ = nullptr;
     std::atomic<bool> exposed_ = false;

@@ -31,8 +31,8 @@ std::span<std::byte> Stage(const ConstPieces& slice, std::byte* buffer, PayloadS
 
 absl::Status AwaitFilled(Staging::Slot& buffer) {
   const auto result = std::make_shared<std::promise<absl::Status>>();
-  buffer.WhenFilled([result](const absl::Status& status) { result->set_value(status); });
-  return result->get_future().get();
+  const auto ended = buffer.Result([result](const absl::Status& status) { result->set_value(status); });
+  return ended ? *ended : result->get_future().get();
 }
 
 }  // namespace

@@ -42,7 +42,7 @@ Stored MakeStored(uint64_t id, uint64_t offset, uint32_t size) {
 class Life {
  public:
   explicit Life(const fs::path& path, uint64_t bytes = 64 * kMiB)
-      : disk_(Folder::Lock(path).value(), bytes, [](const auto& event) { event(Now()); }) {}
+      : disk_(Folder::Lock(path).value(), bytes, {RunNow, RunNow}) {}
 
   absl::StatusOr<DiskContents> Open(PoolId pool = kPool) {
     return Await<absl::StatusOr<DiskContents>>([&](auto done) { disk_.Open(pool, done); });
@@ -81,6 +81,8 @@ class Life {
   }
 
  private:
+  static void RunNow(const FileDisk::Event& event) { event(Now()); }
+
   template <typename Result = absl::Status>
   Result Await(const auto& start) {
     const auto result = std::make_shared<std::promise<Result>>();
