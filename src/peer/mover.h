@@ -53,6 +53,7 @@ struct ReadPart {
   // these. Each is as long as `into`, and is either that very memory or must not change until the transfer
   // has ended.
   std::vector<ConstPieces> xor_with = {};
+  bool on_ssd = false;  // Its node is then told at once, so that the drive works ahead of the pulls.
 };
 
 struct WritePart {

@@ -30,6 +30,7 @@ wire::Data& Outbound::AddData(const Range& range, Cargo cargo, std::shared_ptr<S
   next_.payload_bytes += range.bytes;
   if (hold && cargo.lent) {
     data.set_wants_receipt(true);
+    frame_wants_receipt_ = true;
     if (!KVTARN_MUTANT("loan_ends_when_sent"))
       loans_.emplace(std::pair(range.number, range.until), Loan{hold, sent_bytes_ + next_.payload_bytes});
   }
@@ -56,6 +57,7 @@ void Outbound::Send() {
   wire::AppendFrame(*frame_, header);
   frame_.reset();
   frame_bytes_ = 0;
+  frame_wants_receipt_ = false;
 
   for (Departure& departure : std::span(departures_).last(cargo_.size()))
     departure.ends_at += sent_bytes_ + header.size();

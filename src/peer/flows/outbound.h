@@ -44,7 +44,7 @@ class Outbound {
   void Close(Instant now);
 
   bool idle() const { return !frame_ && parcels_.empty() && loans_.empty(); }
-  uint64_t frame_payload_bytes() const { return next_.payload_bytes; }
+  bool frame_wants_receipt() const { return frame_wants_receipt_; }
   // These two are as of the latest NoteDepartures.
   bool departing() const { return !departures_.empty(); }
   uint64_t departed_bytes() const { return departed_bytes_; }
@@ -75,6 +75,7 @@ class Outbound {
 
   std::unique_ptr<wire::NodeMessage> frame_;
   size_t frame_bytes_ = 0;  // No less than its size.
+  bool frame_wants_receipt_ = false;
   std::vector<Cargo> cargo_;
   Shipped next_;
 

@@ -80,9 +80,8 @@ void ServedRead::OnGrant(Instant now, uint64_t until) {
 bool ServedRead::MayLend(uint64_t bytes) const {
   if (visit_.visitor().encrypted) return false;
   if (visit_.visitor().narrow() && !KVTARN_MUTANT("lends_to_narrow_token")) return false;
-  const uint64_t least = hub().settings.link.least_range_bytes;
-  static const uint64_t worth = getenv("N_lend") ? atoi(getenv("N_lend")) : kRangesWorthAReceipt;
-  return trial_ || (bytes >= least && visit_.Out().frame_payload_bytes() + bytes >= worth * least);
+  const uint64_t ranges = visit_.Out().frame_wants_receipt() ? 1 : kRangesWorthAReceipt;
+  return trial_ || bytes >= ranges * hub().settings.link.least_range_bytes;
 }
 
 void ServedRead::SendSlice(Instant now, Store::Source::Slice slice) {

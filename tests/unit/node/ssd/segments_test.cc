@@ -22,13 +22,13 @@ bool Move(Segments& segments, IoDirection direction, const Extents& extents, uin
   return moved->get_future().get();
 }
 
-class SegmentsTest : public testing::TestWithParam<std::unique_ptr<IoQueue> (*)()> {
+class SegmentsTest : public testing::TestWithParam<std::unique_ptr<IoQueue> (*)(AfterBurst)> {
  protected:
   void SetUp() override {
-    if (!GetParam()()) GTEST_SKIP() << "this kernel refuses io_uring";
+    if (!GetParam()([] {})) GTEST_SKIP() << "this kernel refuses io_uring";
   }
   std::unique_ptr<Segments> Open(uint64_t bytes) {
-    return Segments::Open(folder_.path(), bytes, GetParam()(), kSegment).value();
+    return Segments::Open(folder_.path(), bytes, GetParam()([] {}), kSegment).value();
   }
 
   Scratch folder_;
