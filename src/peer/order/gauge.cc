@@ -1,5 +1,6 @@
 #include "peer/order/gauge.h"
 
+#include <cstdio>
 #include <span>
 #include <utility>
 
@@ -10,11 +11,14 @@ namespace {
 constexpr int kWindowsPerSample = 12;
 constexpr uint64_t kRangesPerSample = 32;
 // A rate is forgotten after the link has been pressed for one or two periods without reaching it.
-constexpr Duration kPeriod = 2s;
+const Duration kPeriod = KVTARN_TRIAL_MS("period", 2000);
+// So is a round trip, after one or two of these. Each begins with an idle link.
+const Duration kPingPeriod = KVTARN_TRIAL_MS("pp", 5000);
+const Duration kBelievedPerPing = KVTARN_TRIAL_MS("believe", 0.25);
 constexpr Duration kProofLasts = 10s;
 // If nothing moves for this long, it is this process or its peers that stand still, and not the link.
 constexpr Duration kLongestSilence = 250ms;
-const double kMostGain = KVTARN_TRIAL("gain", 8);
+const double kMostGain = KVTARN_TRIAL("gain", 1);
 
 }  // namespace
 
@@ -28,7 +32,7 @@ void Gauge::Carried(Instant now, uint64_t bytes) {
   carried_bytes_ += bytes;
   sample_.bytes += bytes;
   if (now - std::exchange(carried_at_, now) > kLongestSilence) sample_ = {.began_at = now};
-  if (now - sample_.began_at >= kWindowsPerSample * (round_trip_ + slack_) &&
+  if (now - sample_.began_at >= kWindowsPerSample * (round_trip() + slack_) &&
       sample_.bytes >= kRangesPerSample * least_range_bytes_)
     EndSample(now);
 }
@@ -47,6 +51,8 @@ void Gauge::EndSample(Instant now) {
     best_ = {0, best_[0]};
   }
   best_[0] = std::max(best_[0], seen);
+  if (KVTARN_TRIAL("log", 0)) fprintf(stderr, "G %p slack %ld rtt %.2f seen %.0f best %.0f gl %.0f p %d\n", static_cast<void*>(this), slack_.count()/1000000, ToSeconds(round_trip())*1e3, seen/1e6, best()/1e6, glimpse_/1e6, pressed);
+  
 
   if (!pressed) {
     gain_ *= 0.9;
@@ -60,15 +66,29 @@ void Gauge::EndSample(Instant now) {
 
 // While ranges come back early, this triples the window in each round trip.
 void Gauge::RangeEnded(Duration took, uint64_t bytes) {
-  const Duration horizon = round_trip_ + slack_;
+  const Duration horizon = round_trip() + slack_;
   const double seen = static_cast<double>(bytes) / ToSeconds(std::max(took, horizon / 3));
   if (seen > glimpse_ || (took > horizon && pressed_)) glimpse_ = seen;
 }
 
 void Gauge::NoteRoundTrip(Duration took) {
-  if (took > kLongestSilence) return;
-  round_trips_[pings_++ % round_trips_.size()] = took;
-  round_trip_ = std::ranges::min(std::span(round_trips_).first(std::min(pings_, round_trips_.size())));
+  pings_[0].least = std::min(pings_[0].least, took);
+  ++pings_[0].count;
+}
+
+bool Gauge::NoteIdle(Instant now) {
+  if (now < pings_began_at_ + kPingPeriod) return false;
+  pings_began_at_ = now;
+  pings_ = {Pings{}, pings_[0]};
+  return true;
+}
+
+bool Gauge::NeedsIdle(Instant now) const { return now > pings_began_at_ + kPingPeriod + KVTARN_TRIAL_MS("drain", 1000); }
+
+// Most pings meet this pool's own bytes in some queue, so only the least of many is believed.
+Duration Gauge::round_trip() const {
+  const Duration believable = kBelievedPerPing * (pings_[0].count + pings_[1].count);
+  return std::min({pings_[0].least, pings_[1].least, believable, kLongestSilence});
 }
 
 double Gauge::ProvenRate(Instant now) const { return now < proven_until_ ? best() : 0; }
