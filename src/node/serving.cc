@@ -121,6 +121,7 @@ std::unique_ptr<Store::Space> StorageNode::BeginWrite(Instant now, const wire::W
                                               /*held_back=*/ticket == Tickets::Standing::kInDoubt);
   if (!reservation) return nullptr;
   reservation->replica().depth = request.depth();
+  reservation->SetJob(request.job().id());
   reservation_queue_.NoteTicket(request.target().into_room(), now);
   ssd_.PutArrives();
   // Even before it is sealed, so that a writer who trickles bytes cannot keep the space of a dead ticket.
