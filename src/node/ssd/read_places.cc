@@ -7,20 +7,6 @@
 #include "base/probe.h"
 
 namespace kvtarn::node {
-namespace {
-
-template <typename Owner>
-void AddTo(absl::btree_map<Owner, int64_t>& counts, const Owner& owner, int64_t change) {
-  if ((counts[owner] += change) == 0) counts.erase(owner);
-}
-
-template <typename Owner>
-int64_t CountOf(const absl::btree_map<Owner, int64_t>& counts, const Owner& owner) {
-  const auto found = counts.find(owner);
-  return found == counts.end() ? 0 : found->second;
-}
-
-}  // namespace
 
 void ReadPlaces::Remove(Name name) {
   Want(name, std::nullopt);
@@ -97,8 +83,8 @@ ReadPlaces::Need ReadPlaces::WorthOf(Instant now, const Read& read) const {
 
 int64_t ReadPlaces::Lead(Party one, Party other) const {
   if (one == other) return 0;
-  if (one.tenant == other.tenant) return CountOf(places_by_party_, one) - CountOf(places_by_party_, other);
-  return CountOf(places_by_tenant_, one.tenant) - CountOf(places_by_tenant_, other.tenant);
+  if (one.tenant == other.tenant) return places_by_party_.Of(one) - places_by_party_.Of(other);
+  return places_by_tenant_.Of(one.tenant) - places_by_tenant_.Of(other.tenant);
 }
 
 void ReadPlaces::Count(Name name, Read& read, int64_t places) {
@@ -106,8 +92,8 @@ void ReadPlaces::Count(Name name, Read& read, int64_t places) {
   read.places += places;
   taken_ += places;
   KVTARN_INVARIANT(read.places <= taken_ && taken_ <= kPlaces);
-  AddTo(places_by_party_, read.party, places);
-  AddTo(places_by_tenant_, read.party.tenant, places);
+  places_by_party_.Add(read.party, places);
+  places_by_tenant_.Add(read.party.tenant, places);
   if (read.places == 0) {
     holders_.erase(name);
   } else {

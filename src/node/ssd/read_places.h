@@ -11,6 +11,7 @@
 #include <array>
 #include <optional>
 
+#include "node/ssd/tally.h"
 #include "peer/schedule.h"
 
 namespace kvtarn::node {
@@ -78,8 +79,8 @@ class ReadPlaces {
   absl::btree_map<Name, Read> reads_;
   std::array<Line, 3> lines_;
   absl::btree_set<Name> holders_;
-  absl::btree_map<Party, int64_t> places_by_party_;
-  absl::btree_map<uint64_t, int64_t> places_by_tenant_;
+  Tally<Party> places_by_party_;
+  Tally<uint64_t> places_by_tenant_;
   size_t taken_ = 0;
   uint64_t turns_ = 0;
 };

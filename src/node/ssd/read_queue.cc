@@ -5,28 +5,33 @@
 namespace kvtarn::node {
 namespace {
 
-// Small chunks come one after another, each waiting its turn, so few bytes can still make a long restore.
-constexpr size_t kMostReads = 16;
+// A restore pulls only a little at a time, so few bytes can still stand for a long wait.
+constexpr size_t kMostJobs = 16;
 // Traffic comes in spells, and each time the queue has to prove itself again, some restores wait for long.
 constexpr int kBehindTerms = 10;
 
 }  // namespace
 
-void ReadQueue::Join(Instant now, Awaits what, uint64_t bytes_left) {
-  CountBusyTime(now);
-  ++all_.reads, all_.bytes += bytes_left;
-  if (what == Awaits::kDisk) ++for_disk_.reads, for_disk_.bytes += bytes_left;
+void ReadQueue::Waiting::Count(ReadJob job, int64_t reads, uint64_t bytes_each) {
+  bytes += reads * bytes_each;
+  reads_by_job.Add(job, reads);
 }
 
-void ReadQueue::Leave(Instant now, Awaits what, uint64_t bytes_left) {
+void ReadQueue::Join(Instant now, Awaits what, ReadJob job, uint64_t bytes_left) {
   CountBusyTime(now);
-  --all_.reads, all_.bytes -= bytes_left;
-  if (what == Awaits::kDisk) --for_disk_.reads, for_disk_.bytes -= bytes_left;
+  all_.Count(job, 1, bytes_left);
+  if (what == Awaits::kDisk) for_disk_.Count(job, 1, bytes_left);
+}
+
+void ReadQueue::Leave(Instant now, Awaits what, ReadJob job, uint64_t bytes_left) {
+  CountBusyTime(now);
+  all_.Count(job, -1, bytes_left);
+  if (what == Awaits::kDisk) for_disk_.Count(job, -1, bytes_left);
 }
 
 void ReadQueue::CountBusyTime(Instant now) {
   if (now < counted_until_) return;
-  if (for_disk_.reads > 0) busy_s_ += ToSeconds(std::min(now - counted_until_, timing_.resend));
+  if (for_disk_.jobs() > 0) busy_s_ += ToSeconds(std::min(now - counted_until_, timing_.resend));
   counted_until_ = now;
 }
 
@@ -36,10 +41,10 @@ bool ReadQueue::LongerThan(const Waiting& waiting, Duration limit) const {
 
 bool ReadQueue::Sheds(Duration waited, bool has_place) {
   Waiting& ahead = has_place ? for_disk_ : all_;
-  if (ahead.behind_for == Duration::zero() || ahead.reads == 0) return false;
-  if (ahead.reads < kMostReads && !LongerThan(ahead, patience() - waited)) return false;
+  if (ahead.behind_for == Duration::zero() || ahead.jobs() == 0) return false;
+  if (ahead.jobs() < kMostJobs && !LongerThan(ahead, patience() - waited)) return false;
   ++reads_shed_;
-  if (ahead.reads > kLoneReads) ahead.behind_for = kBehindTerms * timing_.claim_term;
+  if (ahead.jobs() > 1) ahead.behind_for = kBehindTerms * timing_.claim_term;
   return true;
 }
 
@@ -61,7 +66,7 @@ void ReadQueue::Tick(Instant now) {
 void ReadQueue::Age(Waiting& waiting, Duration passed) const {
   waiting.behind_for = std::max(Duration::zero(), waiting.behind_for - passed);
   const bool is_long =
-      waiting.reads > 2 * kMostReads || (waiting.reads > kLoneReads && LongerThan(waiting, patience()));
+      waiting.jobs() > 2 * kMostJobs || (waiting.jobs() > 1 && LongerThan(waiting, patience()));
   waiting.long_for =
       is_long ? waiting.long_for + passed : std::max(Duration::zero(), waiting.long_for - passed);
   if (waiting.long_for < timing_.claim_term / 2) return;

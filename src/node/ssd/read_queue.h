@@ -2,27 +2,34 @@
 //
 // A restore that is turned away computes the chunk, which beats waiting seconds for it. Nobody is turned away
 // until a long queue has stood for half a claim term. From then on a restore must get to the head of the
-// queue soon after it began, for as long as that keeps taking refusals.
+// queue soon after it began, for as long as that keeps taking refusals. One job is no queue, however many reads it has.
 #pragma once
 
 #include "base/timing.h"
 #include "node/ssd/awake_clock.h"
+#include "node/ssd/tally.h"
+#include "peer/schedule.h"
 
 namespace kvtarn::node {
 
+// The restore or repair that a read is part of.
+struct ReadJob {
+  auto operator<=>(const ReadJob&) const = default;
+
+  Party party = {};
+  uint64_t id = 0;
+};
+
 class ReadQueue {
  public:
-  // What one restore keeps going, which is no queue however long it takes.
-  static constexpr size_t kLoneReads = 8;
-
   explicit ReadQueue(const Timing& timing) : timing_(timing) {}
 
   enum class Awaits { kDisk, kPlace };  // See read_places.h.
 
   // A read with this much still to send begins, or ceases, to wait. One that waits for its reader is not in
   // the queue.
-  void Join(Instant now, Awaits what, uint64_t bytes_left);
-  void Leave(Instant now, Awaits what, uint64_t bytes_left);
+  void Join(Instant now, Awaits what, ReadJob job, uint64_t bytes_left);
+  void Leave(Instant now, Awaits what, ReadJob job, uint64_t bytes_left);
   void Delivered(uint64_t bytes) { delivered_bytes_ += static_cast<double>(bytes); }
 
   // Whether to refuse an optional read, whose restore has been going for `waited`. Counts it if so. One for
@@ -35,7 +42,10 @@ class ReadQueue {
 
  private:
   struct Waiting {
-    size_t reads = 0;
+    void Count(ReadJob job, int64_t reads, uint64_t bytes_each);
+    size_t jobs() const { return reads_by_job.owners(); }
+
+    Tally<ReadJob> reads_by_job;
     uint64_t bytes = 0;
     Duration long_for{};
     Duration behind_for{};

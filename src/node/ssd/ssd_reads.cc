@@ -9,39 +9,41 @@ namespace kvtarn::node {
 
 class SsdReads::BufferHold final : public Store::Hold {
  public:
-  BufferHold(SsdReads& reads, uint64_t token, DiskBuffer::Shared buffer)
-      : reads_(reads), token_(token), buffer_(std::move(buffer)) {
-    if (token_ != 0) ++reads_.held_by_token_[token_];
+  BufferHold(SsdReads& reads, ReadJob job, DiskBuffer::Shared buffer) : reads_(reads), job_(job), buffer_(std::move(buffer)) {
+    if (job_.party.token == 0) return;
+    reads_.held_by_job_.Add(job_, 1);
+    reads_.held_by_token_.Add(job_.party.token, 1);
   }
   ~BufferHold() override {
-    if (token_ != 0) reads_.LetGo(token_);
+    if (job_.party.token != 0) reads_.LetGo(job_);
   }
 
   void Expose() override { buffer_->Expose(); }
 
  private:
   SsdReads& reads_;
-  uint64_t token_;
+  ReadJob job_;
   DiskBuffer::Shared buffer_;
 };
 
 class SsdReads::Read final : public Source {
  public:
-  Read(SsdReads& reads, Pin pin, uint64_t offset, uint64_t length, Party reader, Store::Wake wake)
+  Read(SsdReads& reads, Pin pin, uint64_t offset, uint64_t length, ReadJob job, Store::Wake wake)
       : reads_(reads),
         name_(reads.opened_++),
-        token_(reader.token),
+        job_(job),
         pin_(std::move(pin)),
         wake_(std::move(wake)),
         next_(offset),
         end_(offset + length) {
     reads_.reads_.emplace(name_, this);
-    reads_.places_.Add(name_, reader);
+    reads_.places_.Add(name_, job.party);
     WantMore();
   }
   ~Read() override {
     Await(std::nullopt);
     reads_.reads_.erase(name_);
+    reads_.held_up_.erase({job_, name_});
     reads_.places_.Remove(name_);
     if (!stretches_.empty()) reads_.Fetch();
   }
@@ -79,13 +81,10 @@ class SsdReads::Read final : public Source {
     stretches_[index] = {buffer.value_or(nullptr), reads_.now_};
     if (index > 0 || !pulled_) return;
     reads_.places_.Pulled(name_, reads_.now_);
-    WakeIfWaiting();
+    if (awaits_) wake_();
     Await(std::nullopt);
   }
 
-  void WakeIfWaiting() const {
-    if (awaits_) wake_();
-  }
   const Replica& replica() const { return pin_.replica(); }
 
  private:
@@ -107,13 +106,18 @@ class SsdReads::Read final : public Source {
   }
 
   Slice Take(uint64_t most) {
-    if (stretches_.empty() || !reads_.MayHoldMore(token_)) return WaitInLine();
+    if (!reads_.MayHoldMore(job_)) {
+      Await(std::nullopt);
+      reads_.held_up_.try_emplace({job_, name_}, wake_);
+      return {.in_line = reads_.held_by_job_.Of(job_) > 0};
+    }
+    if (stretches_.empty()) return WaitInLine();
     if (stretches_.front().buffer == nullptr) return WaitForDisk();
     Await(std::nullopt);
     const DiskBuffer::Shared& buffer = stretches_.front().buffer;
     const uint64_t length = std::min({most, end_ - next_, OffsetOf(1) - next_});
     Slice slice{.bytes = {buffer->bytes().subspan(next_ - OffsetOf(0), length)},
-                .hold = std::make_unique<BufferHold>(reads_, token_, buffer),
+                .hold = std::make_unique<BufferHold>(reads_, job_, buffer),
                 .stored_sum = replica().payload_sum,
                 .lendable = true,
                 .scarce = true};
@@ -148,17 +152,17 @@ class SsdReads::Read final : public Source {
 
   void Await(std::optional<Awaits> what) {
     if (awaits_ == what) return;
-    if (awaits_) reads_.queue_.Leave(reads_.now_, *awaits_, end_ - next_);
-    if (awaits_ == Awaits::kPlace) reads_.in_line_.erase({token_, name_});
+    if (awaits_) reads_.queue_.Leave(reads_.now_, *awaits_, job_, end_ - next_);
+    if (awaits_ == Awaits::kPlace) reads_.awaiting_places_.Add(job_.party, -1);
     awaits_ = what;
     waiting_since_ = reads_.now_;
-    if (awaits_) reads_.queue_.Join(reads_.now_, *awaits_, end_ - next_);
-    if (awaits_ == Awaits::kPlace) reads_.in_line_.emplace(std::pair(token_, name_), this);
+    if (awaits_) reads_.queue_.Join(reads_.now_, *awaits_, job_, end_ - next_);
+    if (awaits_ == Awaits::kPlace) reads_.awaiting_places_.Add(job_.party, 1);
   }
 
   SsdReads& reads_;
   const Name name_;
-  const uint64_t token_;
+  const ReadJob job_;
   const Pin pin_;
   const Store::Wake wake_;
   uint64_t next_;
@@ -169,10 +173,10 @@ class SsdReads::Read final : public Source {
   Instant waiting_since_;
 };
 
-std::unique_ptr<Source> SsdReads::Open(Instant now, Pin pin, uint64_t offset, uint64_t length, Party reader,
+std::unique_ptr<Source> SsdReads::Open(Instant now, Pin pin, uint64_t offset, uint64_t length, ReadJob job,
                                        Store::Wake wake) {
   now_ = now;
-  auto read = std::make_unique<Read>(*this, std::move(pin), offset, length, reader, std::move(wake));
+  auto read = std::make_unique<Read>(*this, std::move(pin), offset, length, job, std::move(wake));
   Fetch();
   return read;
 }
@@ -206,29 +210,29 @@ void SsdReads::Fetched(Name name, uint64_t offset, const absl::StatusOr<DiskBuff
   Fetch();
 }
 
-bool SsdReads::MayHoldMore(uint64_t token) const {
-  const auto held = held_by_token_.find(token);
-  return held == held_by_token_.end() || held->second < kMostHeldByToken;
+// Many clients may share a token, and some be paused. So a job gets a fifth of what the others leave.
+bool SsdReads::MayHoldMore(ReadJob job) const {
+  return 4 * held_by_job_.Of(job) + held_by_token_.Of(job.party.token) < kMostHeldByToken;
 }
 
-void SsdReads::LetGo(uint64_t token) {
-  if (!MayHoldMore(token)) {
-    for (auto it = in_line_.lower_bound({token, 0}); it != in_line_.end() && it->first.first == token; ++it)
-      it->second->WakeIfWaiting();
-  }
-  if (--held_by_token_.at(token) == 0) held_by_token_.erase(token);
+void SsdReads::LetGo(ReadJob job) {
+  held_by_job_.Add(job, -1);
+  held_by_token_.Add(job.party.token, -1);
+  // One buffer is of use to one read: of the same job if there is one, and otherwise of the token's next.
+  const auto of_party = [&](auto it) { return it != held_up_.end() && it->first.first.party == job.party; };
+  auto next = held_up_.lower_bound({job, 0});
+  if (!of_party(next)) next = held_up_.lower_bound({{.party = job.party}, 0});
+  if (of_party(next)) held_up_.extract(next).mapped()();
 }
 
 bool SsdReads::Sheds(Duration waited, Party reader) {
-  const auto first = in_line_.lower_bound({reader.token, 0});
-  return queue_.Sheds(waited, /*has_place=*/first == in_line_.end() || first->first.first != reader.token);
+  return queue_.Sheds(waited, /*has_place=*/awaiting_places_.Of(reader) == 0);
 }
 
 void SsdReads::Tick(Instant now) {
   now_ = now;
   queue_.Tick(now);
   Fetch();
-  for (const auto& [name, read] : reads_) read->WakeIfWaiting();
 }
 
 }  // namespace kvtarn::node

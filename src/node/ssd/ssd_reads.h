@@ -11,6 +11,7 @@
 #include "node/ssd/disk_health.h"
 #include "node/ssd/read_places.h"
 #include "node/ssd/read_queue.h"
+#include "node/ssd/tally.h"
 
 namespace kvtarn::node {
 
@@ -21,14 +22,14 @@ class SsdReads {
   static constexpr size_t kMostAtDisk = 32;
   // The stretches of one read. Drives finish requests in bursts, so a lone read needs several under way.
   static constexpr size_t kMostAhead = 8;
-  static constexpr size_t kMostHeldByToken = 64;
+  static constexpr int64_t kMostHeldByToken = 64;
 
   // `suspect` is told of a replica that the drive has failed to read, or to read in time.
   SsdReads(Disk& disk, DiskHealth& health, const Timing& timing, std::function<void(ReplicaId)> suspect)
       : disk_(disk), health_(health), timing_(timing), suspect_(std::move(suspect)) {}
 
   // The range must lie within a sealed replica on this drive.
-  std::unique_ptr<Source> Open(Instant now, Pin pin, uint64_t offset, uint64_t length, Party reader,
+  std::unique_ptr<Source> Open(Instant now, Pin pin, uint64_t offset, uint64_t length, ReadJob job,
                                Store::Wake wake);
   // As ReadQueue::Sheds.
   bool Sheds(Duration waited, Party reader);
@@ -44,8 +45,8 @@ class SsdReads {
   // Gives the drive all the work that it has room for.
   void Fetch();
   void Fetched(Name name, uint64_t offset, const absl::StatusOr<DiskBuffer::Shared>& buffer);
-  bool MayHoldMore(uint64_t token) const;
-  void LetGo(uint64_t token);
+  bool MayHoldMore(ReadJob job) const;
+  void LetGo(ReadJob job);
 
   Disk& disk_;
   DiskHealth& health_;
@@ -54,8 +55,11 @@ class SsdReads {
   ReadQueue queue_{timing_};
   ReadPlaces places_{timing_.resend};
   absl::btree_map<Name, Read*> reads_;
-  absl::btree_map<std::pair<uint64_t, Name>, Read*> in_line_;  // By token: those that await a place.
-  absl::btree_map<uint64_t, size_t> held_by_token_;
+  Tally<Party> awaiting_places_;
+  // These three are of narrow tokens alone. The last has the reads that wait until a buffer has been let go.
+  Tally<ReadJob> held_by_job_;
+  Tally<uint64_t> held_by_token_;
+  absl::btree_map<std::pair<ReadJob, Name>, Store::Wake> held_up_;
   Name opened_ = 0;
   size_t at_disk_ = 0;
   Instant now_{};  // Of the latest event, for destructors.

@@ -184,6 +184,7 @@ class NodeTest : public testing::Test {
     read.mutable_key()->set_high(n);
     read.set_replica(n);
     read.set_length(length);
+    read.mutable_job()->set_id(++restores_);
     return read;
   }
 
@@ -218,6 +219,7 @@ class NodeTest : public testing::Test {
   std::map<const Store::Space*, uint64_t> objects_;
   std::map<uint64_t, int> writers_woken_;
   int wakes_ = 0;
+  uint64_t restores_ = 0;
   bool one_publish_ = false;
 };
 

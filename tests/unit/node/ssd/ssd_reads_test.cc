@@ -31,7 +31,7 @@ class SsdReadsTest : public testing::Test {
   }
 
   std::unique_ptr<Source> Open(Party reader = {}, uint64_t length = kReplicaBytes, uint64_t offset = 0) {
-    return reads_.Open(now_, Pin(table_, *replica_), offset, length, reader, [this] { ++wakes_; });
+    return reads_.Open(now_, Pin(table_, *replica_), offset, length, {reader, one_job_ ? 0 : ++jobs_}, [this] { ++wakes_; });
   }
   // Opens a read of one stretch, pulls so many bytes of it if they come, and leaves it open.
   void Dawdle(Party reader, uint64_t bytes) {
@@ -68,6 +68,8 @@ class SsdReadsTest : public testing::Test {
   DiskHealth health_{timing_};
   SsdReads reads_{disk_, health_, timing_, [](ReplicaId) {}};
   int wakes_ = 0;
+  uint64_t jobs_ = 0;
+  bool one_job_ = false;
   std::vector<std::unique_ptr<Source>> others_;
 };
 
@@ -110,7 +112,7 @@ TEST_F(SsdReadsTest, AReaderThatStopsLosesItsPlaceEvenToItsOwnPartyAndLaterGoesO
 TEST_F(SsdReadsTest, BuffersThatAreHeldStopOnlyTheirOwnNarrowToken) {
   std::vector<Source::Slice> held;
   for (const Party reader : {Party{}, kTenant}) {
-    for (size_t i = 0; i < (reader == kTenant ? SsdReads::kMostHeldByToken : 500); ++i) {
+    for (int i = 0; i < (reader == kTenant ? SsdReads::kMostHeldByToken : 500); ++i) {
       const auto source = Open(reader, kStretch);
       disk_.FinishReads(now_);
       ASSERT_EQ(Checked(held.emplace_back(source->Next(now_, kStretch)), 0), kStretch);
@@ -126,6 +128,19 @@ TEST_F(SsdReadsTest, BuffersThatAreHeldStopOnlyTheirOwnNarrowToken) {
   held.pop_back();
   EXPECT_EQ(wakes_, 1);
   EXPECT_EQ(Checked(source->Next(now_, 1), 0), 1);
+}
+
+TEST_F(SsdReadsTest, APausedRestoreLeavesBuffersForTheOthersOfItsToken) {
+  one_job_ = true;
+  std::vector<Source::Slice> held;
+  for (int i = 0; i < 200; ++i) {
+    const auto source = Open(kTenant, kStretch);
+    disk_.FinishReads(now_);
+    held.push_back(source->Next(now_, kStretch));
+  }
+  EXPECT_TRUE(held.back().in_line);
+  one_job_ = false;
+  EXPECT_EQ(WaitsToRead(kTenant), 3);
 }
 
 TEST_F(SsdReadsTest, AReadWaitsInALineThatMovesAndIsToldBusyInOneThatDoesNot) {
@@ -156,7 +171,7 @@ TEST_F(SsdReadsTest, ManyReadersThatPullOnlyWhenWokenAllGetTheirOwnBytes) {
     const uint64_t token = random.Below(6);
     reader.at = random.Below(40) * BlockBytes();
     reader.source = reads_.Open(now_, Pin(table_, *replica_), reader.at, kReplicaBytes - reader.at,
-                                {(token + 1) / 2, token}, [&reader] { reader.asleep = false; });
+                                {.party = {(token + 1) / 2, token}}, [&reader] { reader.asleep = false; });
   }
   size_t left = readers.size();
   for (int step = 0; step < 1'000'000 && left > 0; ++step) {  // No time passes, so no tick wakes anybody.
