@@ -12,6 +12,8 @@ namespace kvtarn {
 inline constexpr uint32_t kMostHeaderBytes = 64 << 10;
 // Flows that are open on one connection.
 inline constexpr size_t kMostOpenFlows = 512;
+// Reads that one narrow token has open on a node, and likewise writes. Any more are ended as BUSY.
+inline constexpr size_t kMostFlowsOfAToken = 8192;
 // A node hangs up on a caller that for so long takes nothing, or owes it a move and says nothing.
 inline constexpr Duration kLongestSilence = 5s;
 // A node ends a flow that has hardly moved for so long, whoever keeps it waiting.

@@ -9,6 +9,7 @@ from typing import Any
 import pytest
 from harness import KIB, MIB, SANITIZED, Pool, missing, payload, peak_memory, repeatedly, save, wait_until
 from harness.wire import (
+    BUSY,
     DAMAGED,
     MOST_OPEN_FLOWS,
     NO_REPLICA,
@@ -33,6 +34,7 @@ class Attacker:
 
     def __init__(self, pool: Pool, lines: contextlib.ExitStack) -> None:
         self.pool, self.lines, self.token = pool, lines, pool.token("--write=evil/*")
+        self.opened: list[NodeLine] = []
         self.client = pool.client(namespace=EVIL, token=self.token)
         self.data = save(self.client, "own", 1, SIZE)["own-0"]
         self.meta = lines.enter_context(Line.logged_in(pool.address, self.token, EVIL))
@@ -40,7 +42,8 @@ class Attacker:
         self.own = {"key": key, "replica": self.meta.locations([key])[0][0].replica, "length": SIZE}
 
     def connect(self, token: str = "") -> NodeLine:
-        return self.lines.enter_context(NodeLine(self.pool["store-a"].listen, token or self.token, EVIL))
+        self.opened.append(NodeLine(self.pool["store-a"].listen, token or self.token, EVIL))
+        return self.lines.enter_context(self.opened[-1])
 
     def ticket(self, name: str, size: int = SIZE) -> dict[str, Any]:
         """Asking again renews its claim."""
@@ -117,6 +120,16 @@ def test_too_many_flows(attacker: Attacker) -> None:
     line.tell(closes=flows[:1])
     assert line.read(**attacker.own) == (OK, attacker.data)
     assert_hung_up_on(line, reads=[line.numbered(**attacker.own) for _ in range(2)])
+
+
+def test_too_many_flows_on_many_connections(attacker: Attacker) -> None:
+    for _ in range(400):
+        line = attacker.connect()
+        line.tell(reads=[line.numbered(**attacker.own) for _ in range(MOST_OPEN_FLOWS - 1)], ping=7)
+        while line.hear().pong != 7:
+            pass
+    ends = {flow.end.status for line in attacker.opened for flow in line.flows.values()}
+    assert ends == {BUSY}
 
 
 def test_a_flow_number_that_is_in_use(attacker: Attacker) -> None:

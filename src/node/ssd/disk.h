@@ -114,7 +114,8 @@ class Disk {
   virtual void Rewrite(uint64_t offset, bool is_free, Done done) = 0;
 
   // Reads one whole stretch, unverified. Reads of the same one may share their work and their buffer. A
-  // caller that no longer wants the bytes need not keep the extents. `fetched` is part of the data path, so the node is polled after it only if it `needs_poll`.
+  // caller that no longer wants the bytes need not keep the extents. `fetched` is part of the data path, so
+  // the node is polled after it only if it `needs_poll`.
   virtual void Read(ReplicaId replica, const Extents& extents, uint64_t offset, uint64_t length,
                     Fetched fetched) = 0;
 };

@@ -11,7 +11,7 @@
 #include <array>
 #include <optional>
 
-#include "node/ssd/tally.h"
+#include "base/tally.h"
 #include "peer/schedule.h"
 
 namespace kvtarn::node {

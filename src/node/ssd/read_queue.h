@@ -2,12 +2,13 @@
 //
 // A restore that is turned away computes the chunk, which beats waiting seconds for it. Nobody is turned away
 // until a long queue has stood for half a claim term. From then on a restore must get to the head of the
-// queue soon after it began, for as long as that keeps taking refusals. One job is no queue, however many reads it has.
+// queue soon after it began, for as long as that keeps taking refusals. One job is no queue, however many
+// reads it has.
 #pragma once
 
+#include "base/tally.h"
 #include "base/timing.h"
 #include "node/ssd/awake_clock.h"
-#include "node/ssd/tally.h"
 #include "peer/schedule.h"
 
 namespace kvtarn::node {

@@ -9,7 +9,8 @@ namespace kvtarn::node {
 
 class SsdReads::BufferHold final : public Store::Hold {
  public:
-  BufferHold(SsdReads& reads, ReadJob job, DiskBuffer::Shared buffer) : reads_(reads), job_(job), buffer_(std::move(buffer)) {
+  BufferHold(SsdReads& reads, ReadJob job, DiskBuffer::Shared buffer)
+      : reads_(reads), job_(job), buffer_(std::move(buffer)) {
     if (job_.party.token == 0) return;
     reads_.held_by_job_.Add(job_, 1);
     reads_.held_by_token_.Add(job_.party.token, 1);

@@ -6,12 +6,12 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/tally.h"
 #include "node/replicas/sources.h"
 #include "node/ssd/disk.h"
 #include "node/ssd/disk_health.h"
 #include "node/ssd/read_places.h"
 #include "node/ssd/read_queue.h"
-#include "node/ssd/tally.h"
 
 namespace kvtarn::node {
 

@@ -114,7 +114,8 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
 std::unique_ptr<Source> SsdStore::Read(Instant now, Replica& replica, const wire::Read& request, Party reader,
                                        Store::Wake wake) {
   scrubber_.NoteOtherWork();
-  return reads_.Open(now, Pin(table_, replica), request.offset(), request.length(), {reader, request.job().id()}, std::move(wake));
+  return reads_.Open(now, Pin(table_, replica), request.offset(), request.length(),
+                     {reader, request.job().id()}, std::move(wake));
 }
 
 void SsdStore::Recheck(ReplicaId id) {

@@ -302,8 +302,8 @@ bool SsdTier::Sheds(const Replica& replica, const wire::Read& read, Party reader
   if (replica.tier != wire::SSD || !read.job().optional()) return false;
   constexpr uint32_t kRangesOfOneRestore = 8;
   // A restore may read a chunk in several ranges at once, which are worth nothing without one another.
-  const bool sibling = read.length() < replica.object.piece_bytes() && replica.pins > 0 &&
-                       replica.pins < kRangesOfOneRestore;
+  const bool sibling =
+      read.length() < replica.object.piece_bytes() && replica.pins > 0 && replica.pins < kRangesOfOneRestore;
   const Duration waited = FromMicros(std::min(read.job().waited_us(), ToMicros(timing_.max_lease)));
   return !sibling && store(replica.drive).Sheds(waited, reader);
 }

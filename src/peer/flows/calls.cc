@@ -70,8 +70,8 @@ void Part::NoteAwaited(Instant since) const {
 // ---- Reads ----
 
 // A read is asked for only with its first pull, so a restore that is in line holds nothing on the node. But a
-// relay or a drive has to fetch the bytes first. And a read that has had to give a grant back takes the room at once, or
-// all such reads would be woken for each place.
+// relay or a drive has to fetch the bytes first. And a read that has had to give a grant back takes the room
+// at once, or all such reads would be woken for each place.
 void ReadCall::OnRoom(Instant now, Dialled& connection) {
   const bool at_once = part_.read().request.relay() || part_.read().on_ssd || part_.awaits_room();
   part_.Schedule(now, *this, connection);

@@ -101,6 +101,11 @@ void ServedRead::Review(Instant now) {
   if (starved_) Resume(now);  // The source's excuse may change without a wake.
 }
 
+void ServedRead::Release() {
+  source_.reset();
+  hub().reads_by_token.Add(visit_.visitor().party.token, -1);
+}
+
 // ---- Writes ----
 
 void ServedWrite::Resume(Instant now) {
@@ -164,6 +169,7 @@ void ServedWrite::Review(Instant now) {
 void ServedWrite::Release() {
   Inflow::Release();
   space_.reset();
+  hub().writes_by_token.Add(visit_.visitor().party.token, -1);
 }
 
 }  // namespace kvtarn::flows

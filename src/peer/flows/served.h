@@ -31,7 +31,7 @@ class ServedRead final : public Outflow {
 
  private:
   Excuse excuse() const override { return starved_.value_or(Excuse::kInLine); }
-  void Release() override { source_.reset(); }
+  void Release() override;
   bool MayLend(uint64_t bytes) const;
   void SendSlice(Instant now, Store::Source::Slice slice);
 

@@ -55,12 +55,22 @@ bool Visit::MayOpen(uint64_t number) const {
   return flow_count() < kMostOpenFlows && Find(number) == nullptr;
 }
 
+bool Visit::CountOrRefuse(Tally<uint64_t>& flows_by_token, uint64_t number) {
+  if (visitor_.narrow() && flows_by_token.Of(visitor_.party.token) == kMostFlowsOfAToken) {
+    AddEnd(*this, number).set_status(wire::BUSY);
+    return false;
+  }
+  flows_by_token.Add(visitor_.party.token, 1);
+  return true;
+}
+
 bool Visit::OpenRead(Instant now, const wire::Read& request) {
   if (!MayOpen(request.flow())) return false;
   if (request.length() == 0 || request.length() > kMaxObjectBytes) {
     AddEnd(*this, request.flow()).set_status(wire::NO_REPLICA);
     return true;
   }
+  if (!CountOrRefuse(hub().reads_by_token, request.flow())) return true;
   const bool restore = request.job().kind() == wire::Job::RESTORE;
   LinkSchedule::Demand demand =
       DemandOf(now, request.job(), restore ? wire::Job::RESTORE : wire::Job::REPAIR);
@@ -80,6 +90,7 @@ bool Visit::OpenRead(Instant now, const wire::Read& request) {
 bool Visit::OpenWrite(Instant now, const wire::Write& request) {
   const uint64_t bytes = store_.BytesOf(request).value_or(0);
   if (!MayOpen(request.flow()) || bytes == 0 || bytes > kMaxObjectBytes) return false;
+  if (!CountOrRefuse(hub().writes_by_token, request.flow())) return true;
   Admit(now, hub().Make<ServedWrite>(now, *this, request, bytes), request.flow(),
         DemandOf(now, request.job(), wire::Job::PUT));
   return true;

@@ -29,7 +29,9 @@ Duration SlackOf(Direction direction) {
 }
 
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
-int64_t Fine(uint64_t bytes) { return static_cast<int64_t>(bytes) * kHorizonsToLapse * (kFetchersSlack / kBackgroundSlack); }
+int64_t Fine(uint64_t bytes) {
+  return static_cast<int64_t>(bytes) * kHorizonsToLapse * (kFetchersSlack / kBackgroundSlack);
+}
 
 }  // namespace
 
@@ -108,7 +110,8 @@ double Channel::WithinCap(double measured) const {
 double Channel::ProvenRate(Instant now) const { return WithinCap(gauge_.ProvenRate(now)); }
 
 Channel::Sizes Channel::Measure() const {
-  const double rate = KVTARN_TRIAL("rate", 0) && settings_.ledger ? KVTARN_TRIAL("rate", 0) : WithinCap(gauge_.rate());
+  const double rate =
+      KVTARN_TRIAL("rate", 0) && settings_.ledger ? KVTARN_TRIAL("rate", 0) : WithinCap(gauge_.rate());
   const uint64_t least = settings_.least_range_bytes;
   // However slow the link, each millisecond of slack is a range.
   const auto bytes_in = [&](Duration round_trip, Duration slack) {
@@ -120,15 +123,20 @@ Channel::Sizes Channel::Measure() const {
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
   const Duration round_trip = gauge_.round_trip() * int(KVTARN_TRIAL("rtt", 1));
-  const std::array slacks = {std::chrono::duration_cast<Duration>(SlackOf(direction_) * (inbound() || KVTARN_TRIAL("ogain", 1) ? gauge_.gain() : 1)),
-                             kBackgroundSlack};
+  const std::array slacks = {
+      std::chrono::duration_cast<Duration>(SlackOf(direction_) *
+                                           (inbound() || KVTARN_TRIAL("ogain", 1) ? gauge_.gain() : 1)),
+      kBackgroundSlack};
   for (const Priority priority : {kRestores, kBackground}) {
     const Duration slack = slacks[priority];
     sizes.window[priority] = bytes_in(round_trip, slack);
-    const uint64_t share = bytes_in(round_trip, inbound() ? slack * int(KVTARN_TRIAL("peer", 50)) / 100 : slack);
+    const uint64_t share =
+        bytes_in(round_trip, inbound() ? slack * int(KVTARN_TRIAL("peer", 50)) / 100 : slack);
     // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
-    sizes.peer[priority] = {share, (inbound() && priority == kRestores) || !KVTARN_TRIAL("owed", 1) ? UINT64_MAX : share};
-    sizes.horizon[priority] = round_trip + std::max(slack, kFetchersSlack) * sizes.range_time.count() / kRangeTime.count();
+    sizes.peer[priority] = {
+        share, (inbound() && priority == kRestores) || !KVTARN_TRIAL("owed", 1) ? UINT64_MAX : share};
+    sizes.horizon[priority] =
+        round_trip + std::max(slack, kFetchersSlack) * sizes.range_time.count() / kRangeTime.count();
   }
   return sizes;
 }
@@ -200,7 +208,9 @@ bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
 
 bool Channel::IsStarved(Instant now, const Flow& flow) const {
   const Priority priority = PriorityOf(flow.demand);
-  return lines_[priority].counted() == 0 && std::max(flow.strand->work->since, KVTARN_TRIAL("held", 1) ? had_room_at_[priority] : Instant()) <= now - kLongestGivingWay[priority];
+  return lines_[priority].counted() == 0 &&
+         std::max(flow.strand->work->since, KVTARN_TRIAL("held", 1) ? had_room_at_[priority] : Instant()) <=
+             now - kLongestGivingWay[priority];
 }
 
 void Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions) {

@@ -54,7 +54,9 @@ void Gauge::EndSample(Instant now) {
   }
   Probe(seen, sample.pressed_by_restores > took * 3 / 4);
   best_[0] = std::max(best_[0], seen);
-  if (KVTARN_TRIAL("log", 0)) fprintf(stderr, "G slack %ld %.1f %.0f %.0f\n", slack_.count()/1000000, gain_, seen/1e6, best()/1e6);
+  if (KVTARN_TRIAL("log", 0))
+    fprintf(stderr, "G slack %ld %.1f %.0f %.0f\n", slack_.count() / 1000000, gain_, seen / 1e6,
+            best() / 1e6);
 }
 
 // Behind somebody else's queue, a link gives as much more as the window is wider. Nothing else tells that

@@ -32,7 +32,6 @@ class Gauge {
   // Bytes are about to enter an empty window. Returns whether it needs the round trip that they meet.
   bool NoteIdle(Instant now);
 
-  
   uint64_t carried_bytes() const { return carried_bytes_; }
   Duration round_trip() const;
   // To size the window by. It may be a guess, or zero.
@@ -70,7 +69,7 @@ class Gauge {
   Duration period_{};
   Instant proven_until_ = Instant::min();
   double glimpse_ = 0;  // By single ranges, which is quick and rough.
-  
+
   double gain_ = 1;
   uint64_t pressed_samples_ = 0;
   std::array<Pings, 2> pings_;  // Of this period and the last.

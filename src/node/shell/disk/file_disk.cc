@@ -184,7 +184,10 @@ void FileDisk::ReportFetched() {
   lock.unlock();
   if (events.empty()) return;
   static const bool posts = getenv("N_post");
-  if (posts) return logic_.post([events](Instant now) { for (const Event& event : events) event(now); });
+  if (posts)
+    return logic_.post([events](Instant now) {
+      for (const Event& event : events) event(now);
+    });
   logic_.run([&events](Instant now) {
     for (const Event& event : events) event(now);
   });

@@ -179,6 +179,8 @@ std::unique_ptr<IoQueue> MakeRingQueue(AfterBurst after_burst) {
   return queue;
 }
 
-std::unique_ptr<IoQueue> MakeThreadQueue(AfterBurst after_burst) { return std::make_unique<ThreadQueue>(std::move(after_burst)); }
+std::unique_ptr<IoQueue> MakeThreadQueue(AfterBurst after_burst) {
+  return std::make_unique<ThreadQueue>(std::move(after_burst));
+}
 
 }  // namespace kvtarn::node

@@ -31,7 +31,8 @@ class SsdReadsTest : public testing::Test {
   }
 
   std::unique_ptr<Source> Open(Party reader = {}, uint64_t length = kReplicaBytes, uint64_t offset = 0) {
-    return reads_.Open(now_, Pin(table_, *replica_), offset, length, {reader, one_job_ ? 0 : ++jobs_}, [this] { ++wakes_; });
+    return reads_.Open(now_, Pin(table_, *replica_), offset, length, {reader, one_job_ ? 0 : ++jobs_},
+                       [this] { ++wakes_; });
   }
   // Opens a read of one stretch, pulls so many bytes of it if they come, and leaves it open.
   void Dawdle(Party reader, uint64_t bytes) {

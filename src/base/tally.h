@@ -5,7 +5,7 @@
 
 #include "base/probe.h"
 
-namespace kvtarn::node {
+namespace kvtarn {
 
 template <typename Owner>
 class Tally {
@@ -25,4 +25,4 @@ class Tally {
   absl::btree_map<Owner, int64_t> counts_;
 };
 
-}  // namespace kvtarn::node
+}  // namespace kvtarn
