@@ -38,7 +38,7 @@ class Store {
    public:
     struct Slice {
       wire::TransferStatus status = wire::OK;  // Anything else ends the flow.
-      ConstPieces bytes = {};                  // None yet: call again once woken, and at each reminder.
+      ConstPieces bytes = {};                  // None yet: call again once woken.
       std::unique_ptr<Hold> hold = {};         // Comes with the bytes.
       Checksum stored_sum = {};                // Likewise.
       bool lendable = false;

@@ -14,9 +14,9 @@ void ReadPlaces::Remove(Name name) {
   reads_.erase(name);
 }
 
-void ReadPlaces::Want(Name name, std::optional<Need> need) {
+bool ReadPlaces::Want(Name name, std::optional<Need> need) {
   Read& read = reads_.at(name);
-  if (read.need == need) return;
+  if (read.need == need) return false;
   if (read.need) {
     auto& queues = LineFor(*read.need).queues;
     const auto queue = queues.find(read.party);
@@ -24,9 +24,10 @@ void ReadPlaces::Want(Name name, std::optional<Need> need) {
     if (queue->second.names.empty()) queues.erase(queue);
   }
   read.need = need;
-  if (!need) return;
+  if (!need) return true;
   const auto queue = LineFor(*need).queues.try_emplace(read.party, Queue{.last_turn = turns_}).first;
   queue->second.names.insert(name);
+  return true;
 }
 
 void ReadPlaces::Release(Name name, size_t places) {
@@ -65,10 +66,9 @@ ReadPlaces::Name ReadPlaces::Rotate(Line& line) {
 // The party that is furthest ahead pays, with the stretch that it will want last.
 std::optional<ReadPlaces::Name> ReadPlaces::FindVictim(Instant now, Party taker, Need need) const {
   std::optional<std::tuple<int64_t, int, Name>> best;
-  for (const Name name : holders_) {
-    const Read& read = reads_.at(name);
-    const Need worth = WorthOf(now, read);
-    const int64_t lead = Lead(read.party, taker);
+  for (const auto& [name, read] : holders_) {
+    const Need worth = WorthOf(now, *read);
+    const int64_t lead = Lead(read->party, taker);
     if (worth > need || (worth == need && lead < 2)) continue;
     const std::tuple rank(lead, -static_cast<int>(worth), name);
     if (!best || rank > *best) best = rank;
@@ -97,7 +97,7 @@ void ReadPlaces::Count(Name name, Read& read, int64_t places) {
   if (read.places == 0) {
     holders_.erase(name);
   } else {
-    holders_.insert(name);
+    holders_.try_emplace(name, &read);
   }
 }
 

@@ -7,11 +7,12 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include <array>
 #include <optional>
 
-#include "base/tally.h"
+#include "base/counts.h"
 #include "peer/schedule.h"
 
 namespace kvtarn::node {
@@ -40,8 +41,8 @@ class ReadPlaces {
 
   void Add(Name name, Party party) { reads_.emplace(name, Read{.party = party}); }
   void Remove(Name name);
-  // Puts the read in line for one more place, or with no need takes it out.
-  void Want(Name name, std::optional<Need> need);
+  // Puts the read in line for one more place, or with no need takes it out. Returns whether that is a change.
+  bool Want(Name name, std::optional<Need> need);
   // Its reader has pulled the read's first stretch, which came at that time, or has yet to: kNever.
   void Pulled(Name name, Instant came_at) { reads_.at(name).came_at = came_at; }
   void Release(Name name, size_t places);
@@ -76,11 +77,11 @@ class ReadPlaces {
   void Count(Name name, Read& read, int64_t places);
 
   Duration term_;
-  absl::btree_map<Name, Read> reads_;
+  absl::node_hash_map<Name, Read> reads_;
   std::array<Line, 3> lines_;
-  absl::btree_set<Name> holders_;
-  Tally<Party> places_by_party_;
-  Tally<uint64_t> places_by_tenant_;
+  absl::btree_map<Name, const Read*> holders_;
+  Counts<Party> places_by_party_;
+  Counts<uint64_t> places_by_tenant_;
   size_t taken_ = 0;
   uint64_t turns_ = 0;
 };

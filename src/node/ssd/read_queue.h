@@ -6,7 +6,7 @@
 // reads it has.
 #pragma once
 
-#include "base/tally.h"
+#include "base/counts.h"
 #include "base/timing.h"
 #include "node/ssd/awake_clock.h"
 #include "peer/schedule.h"
@@ -46,7 +46,7 @@ class ReadQueue {
     void Count(ReadJob job, int64_t reads, uint64_t bytes_each);
     size_t jobs() const { return reads_by_job.owners(); }
 
-    Tally<ReadJob> reads_by_job;
+    Counts<ReadJob> reads_by_job;
     uint64_t bytes = 0;
     Duration long_for{};
     Duration behind_for{};

@@ -52,11 +52,11 @@ class SsdReads::Read final : public Source {
   Slice Next(Instant now, uint64_t most) override {
     KVTARN_INVARIANT(next_ < end_);
     reads_.now_ = now;
+    if (!reads_.MayHoldMore(job_)) return WaitForOwnBuffers();
     pulled_ = true;
     Slice slice = Take(most);
     reads_.places_.Pulled(name_, stretches_.empty() ? kNever : stretches_.front().came_at);
-    WantMore();
-    reads_.Fetch();
+    if (WantMore() || !slice.bytes.empty()) reads_.Fetch();
     return slice;
   }
 
@@ -86,6 +86,9 @@ class SsdReads::Read final : public Source {
     Await(std::nullopt);
   }
 
+  void WakeIfAnswerChanged() const {
+    if (Stalled() || InLine() != said_in_line_) wake_();
+  }
   const Replica& replica() const { return pin_.replica(); }
 
  private:
@@ -99,19 +102,14 @@ class SsdReads::Read final : public Source {
 
   uint64_t OffsetOf(size_t stretch) const { return (next_ / StretchBytes() + stretch) * StretchBytes(); }
 
-  void WantMore() {
+  bool WantMore() {
     std::optional<Need> need;
     if (next_ < end_ && OffsetOf(stretches_.size()) < end_ && stretches_.size() < kMostAhead)
       need = !pulled_ ? Need::kOpened : (awaits_ && stretches_.empty() ? Need::kPulled : Need::kAhead);
-    reads_.places_.Want(name_, need);
+    return reads_.places_.Want(name_, need);
   }
 
   Slice Take(uint64_t most) {
-    if (!reads_.MayHoldMore(job_)) {
-      Await(std::nullopt);
-      reads_.held_up_.try_emplace({job_, name_}, wake_);
-      return {.in_line = reads_.held_by_job_.Of(job_) > 0};
-    }
     if (stretches_.empty()) return WaitInLine();
     if (stretches_.front().buffer == nullptr) return WaitForDisk();
     Await(std::nullopt);
@@ -130,21 +128,36 @@ class SsdReads::Read final : public Source {
     return slice;
   }
 
-  // A line that moves is waited in, however long it is. At first, and while the line stands, the reader is
-  // told nothing, so that it tries another node.
+  Slice WaitForOwnBuffers() {
+    Await(std::nullopt);
+    reads_.places_.Want(name_, std::nullopt);
+    reads_.held_up_.try_emplace({job_, name_}, wake_);
+    return {.in_line = reads_.held_by_job_.Of(job_) > 0};
+  }
+
   Slice WaitInLine() {
     Await(Awaits::kPlace);
-    const Duration waited = reads_.now_ - waiting_since_;
-    const Duration stood = std::min(waited, reads_.now_ - reads_.fetched_at_);
-    if (stood >= reads_.timing_.write_stall) return {.status = wire::BUSY};
+    if (Stalled()) return {.status = wire::BUSY};
+    said_in_line_ = InLine();
+    return {.in_line = said_in_line_};
+  }
+
+  // A line that moves is waited in, however long it is.
+  Duration StoodFor() const {
+    return reads_.now_ - std::max(waiting_since_, awaits_ == Awaits::kPlace ? reads_.fetched_at_ : Instant());
+  }
+  bool Stalled() const { return StoodFor() >= reads_.timing_.write_stall; }
+  // At first, and while the line stands, the reader is told nothing, so that it tries another node.
+  bool InLine() const {
     const Duration silence = 2 * reads_.timing_.node_heartbeat;
-    return {.in_line = waited >= silence && stood < silence};
+    return reads_.now_ - waiting_since_ >= silence && StoodFor() < silence;
   }
 
   Slice WaitForDisk() {
     Await(Awaits::kDisk);
     const bool failed = stretches_.front().came_at != kNever;
-    if (!failed && reads_.now_ - waiting_since_ < reads_.timing_.write_stall) return {};
+    said_in_line_ = false;
+    if (!failed && !Stalled()) return {};
     // The recheck condemns the replica, or the whole disk, so that the key does not stay unreadable.
     KVTARN_REACHED("ssd_read_failed");
     reads_.suspect_(replica().id);
@@ -155,6 +168,8 @@ class SsdReads::Read final : public Source {
     if (awaits_ == what) return;
     if (awaits_) reads_.queue_.Leave(reads_.now_, *awaits_, job_, end_ - next_);
     if (awaits_ == Awaits::kPlace) reads_.awaiting_places_.Add(job_.party, -1);
+    if (!awaits_) reads_.waiting_.emplace(name_, this);
+    if (!what) reads_.waiting_.erase(name_);
     awaits_ = what;
     waiting_since_ = reads_.now_;
     if (awaits_) reads_.queue_.Join(reads_.now_, *awaits_, job_, end_ - next_);
@@ -170,6 +185,7 @@ class SsdReads::Read final : public Source {
   const uint64_t end_;
   absl::InlinedVector<Stretch, kMostAhead> stretches_;  // One for each of its places. The first has `next_`.
   bool pulled_ = false;
+  bool said_in_line_ = false;
   std::optional<Awaits> awaits_;  // Set while its reader waits for it.
   Instant waiting_since_;
 };
@@ -226,6 +242,23 @@ void SsdReads::LetGo(ReadJob job) {
   if (of_party(next)) held_up_.extract(next).mapped()();
 }
 
+// A read that LetGo has woken may never take its buffer, since its connection may be stuck.
+void SsdReads::WakeSomeHeldUp() {
+  for (auto it = held_up_.begin(); it != held_up_.end();) {
+    const Party party = it->first.first.party;
+    int64_t room = kMostHeldByToken - held_by_token_.Of(party.token);
+    while (room > 0 && it != held_up_.end() && it->first.first.party == party) {
+      const ReadJob job = it->first.first;
+      if (MayHoldMore(job)) {
+        held_up_.extract(it).mapped()();
+        --room;
+      }
+      it = held_up_.upper_bound({job, UINT64_MAX});
+    }
+    it = held_up_.upper_bound({{party, UINT64_MAX}, UINT64_MAX});
+  }
+}
+
 bool SsdReads::Sheds(Duration waited, Party reader) {
   return queue_.Sheds(waited, /*has_place=*/awaiting_places_.Of(reader) == 0);
 }
@@ -234,6 +267,8 @@ void SsdReads::Tick(Instant now) {
   now_ = now;
   queue_.Tick(now);
   Fetch();
+  for (const auto& [name, read] : waiting_) read->WakeIfAnswerChanged();
+  WakeSomeHeldUp();
 }
 
 }  // namespace kvtarn::node

@@ -5,8 +5,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
-#include "base/tally.h"
+#include "base/counts.h"
 #include "node/replicas/sources.h"
 #include "node/ssd/disk.h"
 #include "node/ssd/disk_health.h"
@@ -47,6 +48,7 @@ class SsdReads {
   void Fetched(Name name, uint64_t offset, const absl::StatusOr<DiskBuffer::Shared>& buffer);
   bool MayHoldMore(ReadJob job) const;
   void LetGo(ReadJob job);
+  void WakeSomeHeldUp();
 
   Disk& disk_;
   DiskHealth& health_;
@@ -54,11 +56,12 @@ class SsdReads {
   std::function<void(ReplicaId)> suspect_;
   ReadQueue queue_{timing_};
   ReadPlaces places_{timing_.resend};
-  absl::btree_map<Name, Read*> reads_;
-  Tally<Party> awaiting_places_;
+  absl::flat_hash_map<Name, Read*> reads_;
+  absl::btree_map<Name, Read*> waiting_;  // For a place or for the drive.
+  Counts<Party> awaiting_places_;
   // These three are of narrow tokens alone. The last has the reads that wait until a buffer has been let go.
-  Tally<ReadJob> held_by_job_;
-  Tally<uint64_t> held_by_token_;
+  Counts<ReadJob> held_by_job_;
+  Counts<uint64_t> held_by_token_;
   absl::btree_map<std::pair<ReadJob, Name>, Store::Wake> held_up_;
   Name opened_ = 0;
   size_t at_disk_ = 0;

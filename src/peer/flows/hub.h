@@ -5,7 +5,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include "base/tally.h"
+#include "base/counts.h"
 #include "peer/endpoint.h"
 
 namespace kvtarn::flows {
@@ -55,8 +55,8 @@ struct Hub {
   std::vector<ConnectionId> departing = {};  // Their payload may not all have left this machine.
   absl::btree_set<std::pair<Instant, ConnectionId>> reviews = {};
   absl::flat_hash_map<FlowId, std::unique_ptr<Flow>> flows = {};
-  Tally<uint64_t> reads_by_token = {};  // Of visitors.
-  Tally<uint64_t> writes_by_token = {};
+  Counts<uint64_t> reads_by_token = {};  // Of visitors.
+  Counts<uint64_t> writes_by_token = {};
   std::vector<std::unique_ptr<Flow>> ended = {};  // Poll destroys them, so a flow may end itself.
 };
 

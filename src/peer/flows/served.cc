@@ -98,7 +98,6 @@ void ServedRead::Stop(Instant now, wire::TransferStatus status) {
 void ServedRead::Review(Instant now) {
   if (headway_.Lacking(now, framed(), hub().settings.link)) return Stop(now, wire::BEHIND);
   Flow::Review(now);
-  if (starved_) Resume(now);  // The source's excuse may change without a wake.
 }
 
 void ServedRead::Release() {

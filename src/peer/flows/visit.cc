@@ -55,7 +55,7 @@ bool Visit::MayOpen(uint64_t number) const {
   return flow_count() < kMostOpenFlows && Find(number) == nullptr;
 }
 
-bool Visit::CountOrRefuse(Tally<uint64_t>& flows_by_token, uint64_t number) {
+bool Visit::CountOrRefuse(Counts<uint64_t>& flows_by_token, uint64_t number) {
   if (visitor_.narrow() && flows_by_token.Of(visitor_.party.token) == kMostFlowsOfAToken) {
     AddEnd(*this, number).set_status(wire::BUSY);
     return false;

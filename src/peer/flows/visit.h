@@ -33,7 +33,7 @@ class Visit final : public Connection {
   bool ReceiveLast(Instant now, const wire::NodeMessage& frame) override;
   bool MayOpen(uint64_t number) const;
   // Returns whether the new flow has been counted against its token.
-  bool CountOrRefuse(Tally<uint64_t>& flows_by_token, uint64_t number);
+  bool CountOrRefuse(Counts<uint64_t>& flows_by_token, uint64_t number);
   bool OpenRead(Instant now, const wire::Read& request);
   bool OpenWrite(Instant now, const wire::Write& request);
   void Admit(Instant now, Flow& flow, uint64_t number, LinkSchedule::Demand demand);

@@ -154,9 +154,15 @@ TEST_F(SsdReadsTest, AReadWaitsInALineThatMovesAndIsToldBusyInOneThatDoesNot) {
     EXPECT_EQ(Checked(others_[second]->Next(now_, kStretch), 0), kStretch);
     EXPECT_TRUE(others_.back()->Next(now_, 1).in_line);
   }
-  Pass(1s);
+  others_.erase(others_.begin(), others_.end() - 1);
+  wakes_ = 0;
+  Pass(100ms);
+  EXPECT_EQ(wakes_, 0);
+  Pass(900ms);
+  EXPECT_EQ(wakes_, 1);
   EXPECT_FALSE(others_.back()->Next(now_, 1).in_line);
   Pass(1s);
+  EXPECT_EQ(wakes_, 2);
   EXPECT_EQ(others_.back()->Next(now_, 1).status, wire::BUSY);
 }
 

@@ -8,7 +8,7 @@
 namespace kvtarn {
 
 template <typename Owner>
-class Tally {
+class Counts {
  public:
   void Add(const Owner& owner, int64_t change) {
     const int64_t count = counts_[owner] += change;
