@@ -68,5 +68,5 @@ for at in range(8, 40, 8):
     wait, end = time_restores(victim, keys[at : at + 8], 4 * MIB, count=1)
     waits.append(wait)
     ends |= {how: ends.get(how, 0) + 1 for how in end}
-print("problems:", pool.status()["problems"])
+print("problems:", pool.status()["problems"], "shed by the drives:", pool.total("ssd_reads_shed"))
 verdict(*judge_restores(normal, (sorted(waits)[1], ends)))

@@ -259,8 +259,11 @@ void SsdReads::WakeSomeHeldUp() {
   }
 }
 
+// Parties take turns, so one with far less than its share of the line for places does not wait in that.
 bool SsdReads::Sheds(Duration waited, Party reader) {
-  return queue_.Sheds(waited, /*has_place=*/awaiting_places_.Of(reader) == 0);
+  const auto parties = static_cast<int64_t>(awaiting_places_.owners());
+  return queue_.Sheds(waited,
+                      /*has_place=*/2 * parties * awaiting_places_.Of(reader) <= awaiting_places_.total());
 }
 
 void SsdReads::Tick(Instant now) {
