@@ -9,39 +9,42 @@ namespace kvtarn::node {
 
 class SsdReads::BufferHold final : public Store::Hold {
  public:
-  BufferHold(SsdReads& reads, uint64_t token, DiskBuffer::Shared buffer)
-      : reads_(reads), token_(token), buffer_(std::move(buffer)) {
-    if (token_ != 0) ++reads_.held_by_token_[token_];
+  BufferHold(SsdReads& reads, ReadJob job, DiskBuffer::Shared buffer)
+      : reads_(reads), job_(job), buffer_(std::move(buffer)) {
+    if (job_.party.token == 0) return;
+    reads_.held_by_job_.Add(job_, 1);
+    reads_.held_by_token_.Add(job_.party.token, 1);
   }
   ~BufferHold() override {
-    if (token_ != 0) reads_.LetGo(token_);
+    if (job_.party.token != 0) reads_.LetGo(job_);
   }
 
   void Expose() override { buffer_->Expose(); }
 
  private:
   SsdReads& reads_;
-  uint64_t token_;
+  ReadJob job_;
   DiskBuffer::Shared buffer_;
 };
 
 class SsdReads::Read final : public Source {
  public:
-  Read(SsdReads& reads, Pin pin, uint64_t offset, uint64_t length, Party reader, Store::Wake wake)
+  Read(SsdReads& reads, Pin pin, uint64_t offset, uint64_t length, ReadJob job, Store::Wake wake)
       : reads_(reads),
         name_(reads.opened_++),
-        token_(reader.token),
+        job_(job),
         pin_(std::move(pin)),
         wake_(std::move(wake)),
         next_(offset),
         end_(offset + length) {
     reads_.reads_.emplace(name_, this);
-    reads_.places_.Add(name_, reader);
+    reads_.places_.Add(name_, job.party);
     WantMore();
   }
   ~Read() override {
     Await(std::nullopt);
     reads_.reads_.erase(name_);
+    reads_.held_up_.erase({job_, name_});
     reads_.places_.Remove(name_);
     if (!stretches_.empty()) reads_.Fetch();
   }
@@ -49,11 +52,11 @@ class SsdReads::Read final : public Source {
   Slice Next(Instant now, uint64_t most) override {
     KVTARN_INVARIANT(next_ < end_);
     reads_.now_ = now;
+    if (!reads_.MayHoldMore(job_)) return WaitForOwnBuffers();
     pulled_ = true;
     Slice slice = Take(most);
     reads_.places_.Pulled(name_, stretches_.empty() ? kNever : stretches_.front().came_at);
-    WantMore();
-    reads_.Fetch();
+    if (WantMore() || !slice.bytes.empty()) reads_.Fetch();
     return slice;
   }
 
@@ -79,12 +82,12 @@ class SsdReads::Read final : public Source {
     stretches_[index] = {buffer.value_or(nullptr), reads_.now_};
     if (index > 0 || !pulled_) return;
     reads_.places_.Pulled(name_, reads_.now_);
-    WakeIfWaiting();
+    if (awaits_) wake_();
     Await(std::nullopt);
   }
 
-  void WakeIfWaiting() const {
-    if (awaits_) wake_();
+  void WakeIfAnswerChanged() const {
+    if (Stalled() || InLine() != said_in_line_) wake_();
   }
   const Replica& replica() const { return pin_.replica(); }
 
@@ -99,21 +102,21 @@ class SsdReads::Read final : public Source {
 
   uint64_t OffsetOf(size_t stretch) const { return (next_ / StretchBytes() + stretch) * StretchBytes(); }
 
-  void WantMore() {
+  bool WantMore() {
     std::optional<Need> need;
     if (next_ < end_ && OffsetOf(stretches_.size()) < end_ && stretches_.size() < kMostAhead)
       need = !pulled_ ? Need::kOpened : (awaits_ && stretches_.empty() ? Need::kPulled : Need::kAhead);
-    reads_.places_.Want(name_, need);
+    return reads_.places_.Want(name_, need);
   }
 
   Slice Take(uint64_t most) {
-    if (stretches_.empty() || !reads_.MayHoldMore(token_)) return WaitInLine();
+    if (stretches_.empty()) return WaitInLine();
     if (stretches_.front().buffer == nullptr) return WaitForDisk();
     Await(std::nullopt);
     const DiskBuffer::Shared& buffer = stretches_.front().buffer;
     const uint64_t length = std::min({most, end_ - next_, OffsetOf(1) - next_});
     Slice slice{.bytes = {buffer->bytes().subspan(next_ - OffsetOf(0), length)},
-                .hold = std::make_unique<BufferHold>(reads_, token_, buffer),
+                .hold = std::make_unique<BufferHold>(reads_, job_, buffer),
                 .stored_sum = replica().payload_sum,
                 .lendable = true,
                 .scarce = true};
@@ -125,21 +128,36 @@ class SsdReads::Read final : public Source {
     return slice;
   }
 
-  // A line that moves is waited in, however long it is. At first, and while the line stands, the reader is
-  // told nothing, so that it tries another node.
+  Slice WaitForOwnBuffers() {
+    Await(std::nullopt);
+    reads_.places_.Want(name_, std::nullopt);
+    reads_.held_up_.try_emplace({job_, name_}, wake_);
+    return {.in_line = reads_.held_by_job_.Of(job_) > 0};
+  }
+
   Slice WaitInLine() {
     Await(Awaits::kPlace);
-    const Duration waited = reads_.now_ - waiting_since_;
-    const Duration stood = std::min(waited, reads_.now_ - reads_.fetched_at_);
-    if (stood >= reads_.timing_.write_stall) return {.status = wire::BUSY};
+    if (Stalled()) return {.status = wire::BUSY};
+    said_in_line_ = InLine();
+    return {.in_line = said_in_line_};
+  }
+
+  // A line that moves is waited in, however long it is.
+  Duration StoodFor() const {
+    return reads_.now_ - std::max(waiting_since_, awaits_ == Awaits::kPlace ? reads_.fetched_at_ : Instant());
+  }
+  bool Stalled() const { return StoodFor() >= reads_.timing_.write_stall; }
+  // At first, and while the line stands, the reader is told nothing, so that it tries another node.
+  bool InLine() const {
     const Duration silence = 2 * reads_.timing_.node_heartbeat;
-    return {.in_line = waited >= silence && stood < silence};
+    return reads_.now_ - waiting_since_ >= silence && StoodFor() < silence;
   }
 
   Slice WaitForDisk() {
     Await(Awaits::kDisk);
     const bool failed = stretches_.front().came_at != kNever;
-    if (!failed && reads_.now_ - waiting_since_ < reads_.timing_.write_stall) return {};
+    said_in_line_ = false;
+    if (!failed && !Stalled()) return {};
     // The recheck condemns the replica, or the whole disk, so that the key does not stay unreadable.
     KVTARN_REACHED("ssd_read_failed");
     reads_.suspect_(replica().id);
@@ -148,38 +166,42 @@ class SsdReads::Read final : public Source {
 
   void Await(std::optional<Awaits> what) {
     if (awaits_ == what) return;
-    if (awaits_) reads_.queue_.Leave(reads_.now_, *awaits_, end_ - next_);
-    if (awaits_ == Awaits::kPlace) reads_.in_line_.erase({token_, name_});
+    if (awaits_) reads_.queue_.Leave(reads_.now_, *awaits_, job_, end_ - next_);
+    if (awaits_ == Awaits::kPlace) reads_.awaiting_places_.Add(job_.party, -1);
+    if (!awaits_) reads_.waiting_.emplace(name_, this);
+    if (!what) reads_.waiting_.erase(name_);
     awaits_ = what;
     waiting_since_ = reads_.now_;
-    if (awaits_) reads_.queue_.Join(reads_.now_, *awaits_, end_ - next_);
-    if (awaits_ == Awaits::kPlace) reads_.in_line_.emplace(std::pair(token_, name_), this);
+    if (awaits_) reads_.queue_.Join(reads_.now_, *awaits_, job_, end_ - next_);
+    if (awaits_ == Awaits::kPlace) reads_.awaiting_places_.Add(job_.party, 1);
   }
 
   SsdReads& reads_;
   const Name name_;
-  const uint64_t token_;
+  const ReadJob job_;
   const Pin pin_;
   const Store::Wake wake_;
   uint64_t next_;
   const uint64_t end_;
   absl::InlinedVector<Stretch, kMostAhead> stretches_;  // One for each of its places. The first has `next_`.
   bool pulled_ = false;
+  bool said_in_line_ = false;
   std::optional<Awaits> awaits_;  // Set while its reader waits for it.
   Instant waiting_since_;
 };
 
-std::unique_ptr<Source> SsdReads::Open(Instant now, Pin pin, uint64_t offset, uint64_t length, Party reader,
+std::unique_ptr<Source> SsdReads::Open(Instant now, Pin pin, uint64_t offset, uint64_t length, ReadJob job,
                                        Store::Wake wake) {
   now_ = now;
-  auto read = std::make_unique<Read>(*this, std::move(pin), offset, length, reader, std::move(wake));
+  auto read = std::make_unique<Read>(*this, std::move(pin), offset, length, job, std::move(wake));
   Fetch();
   return read;
 }
 
 void SsdReads::Fetch() {
   while (at_disk_ < kMostAtDisk) {
-    const auto least = at_disk_ < kMostAtDisk / 2 ? ReadPlaces::Need::kOpened : ReadPlaces::Need::kPulled;
+    static const size_t depth = getenv("N_depth") ? atoi(getenv("N_depth")) : kMostAtDisk / 2;
+    const auto least = at_disk_ < depth ? ReadPlaces::Need::kOpened : ReadPlaces::Need::kPulled;
     const std::optional<ReadPlaces::Turn> turn = places_.Next(now_, least);
     if (!turn) return;
     if (turn->robbed) reads_.at(*turn->robbed)->Shorten();
@@ -205,29 +227,51 @@ void SsdReads::Fetched(Name name, uint64_t offset, const absl::StatusOr<DiskBuff
   Fetch();
 }
 
-bool SsdReads::MayHoldMore(uint64_t token) const {
-  const auto held = held_by_token_.find(token);
-  return held == held_by_token_.end() || held->second < kMostHeldByToken;
+// Many clients may share a token, and some be paused. So a job gets a fifth of what the others leave.
+bool SsdReads::MayHoldMore(ReadJob job) const {
+  return 4 * held_by_job_.Of(job) + held_by_token_.Of(job.party.token) < kMostHeldByToken;
 }
 
-void SsdReads::LetGo(uint64_t token) {
-  if (!MayHoldMore(token)) {
-    for (auto it = in_line_.lower_bound({token, 0}); it != in_line_.end() && it->first.first == token; ++it)
-      it->second->WakeIfWaiting();
+void SsdReads::LetGo(ReadJob job) {
+  held_by_job_.Add(job, -1);
+  held_by_token_.Add(job.party.token, -1);
+  // One buffer is of use to one read: of the same job if there is one, and otherwise of the token's next.
+  const auto of_party = [&](auto it) { return it != held_up_.end() && it->first.first.party == job.party; };
+  auto next = held_up_.lower_bound({job, 0});
+  if (!of_party(next)) next = held_up_.lower_bound({{.party = job.party}, 0});
+  if (of_party(next)) held_up_.extract(next).mapped()();
+}
+
+// A read that LetGo has woken may never take its buffer, since its connection may be stuck.
+void SsdReads::WakeSomeHeldUp() {
+  for (auto it = held_up_.begin(); it != held_up_.end();) {
+    const Party party = it->first.first.party;
+    int64_t room = kMostHeldByToken - held_by_token_.Of(party.token);
+    while (room > 0 && it != held_up_.end() && it->first.first.party == party) {
+      const ReadJob job = it->first.first;
+      if (MayHoldMore(job)) {
+        held_up_.extract(it).mapped()();
+        --room;
+      }
+      it = held_up_.upper_bound({job, UINT64_MAX});
+    }
+    it = held_up_.upper_bound({{party, UINT64_MAX}, UINT64_MAX});
   }
-  if (--held_by_token_.at(token) == 0) held_by_token_.erase(token);
 }
 
+// Parties take turns, so one with far less than its share of the line for places does not wait in that.
 bool SsdReads::Sheds(Duration waited, Party reader) {
-  const auto first = in_line_.lower_bound({reader.token, 0});
-  return queue_.Sheds(waited, /*has_place=*/first == in_line_.end() || first->first.first != reader.token);
+  const auto parties = static_cast<int64_t>(awaiting_places_.owners());
+  return queue_.Sheds(waited,
+                      /*has_place=*/2 * parties * awaiting_places_.Of(reader) <= awaiting_places_.total());
 }
 
 void SsdReads::Tick(Instant now) {
   now_ = now;
   queue_.Tick(now);
   Fetch();
-  for (const auto& [name, read] : reads_) read->WakeIfWaiting();
+  for (const auto& [name, read] : waiting_) read->WakeIfAnswerChanged();
+  WakeSomeHeldUp();
 }
 
 }  // namespace kvtarn::node

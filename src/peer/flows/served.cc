@@ -98,7 +98,11 @@ void ServedRead::Stop(Instant now, wire::TransferStatus status) {
 void ServedRead::Review(Instant now) {
   if (headway_.Lacking(now, framed(), hub().settings.link)) return Stop(now, wire::BEHIND);
   Flow::Review(now);
-  if (starved_) Resume(now);  // The source's excuse may change without a wake.
+}
+
+void ServedRead::Release() {
+  source_.reset();
+  hub().reads_by_token.Add(visit_.visitor().party.token, -1);
 }
 
 // ---- Writes ----
@@ -164,6 +168,7 @@ void ServedWrite::Review(Instant now) {
 void ServedWrite::Release() {
   Inflow::Release();
   space_.reset();
+  hub().writes_by_token.Add(visit_.visitor().party.token, -1);
 }
 
 }  // namespace kvtarn::flows
