@@ -148,7 +148,7 @@ Dialled* Peers::Choose(Instant now, Peer& peer, const Flow& flow) {
     if (best == nullptr || connection->LoadFor(flow) < best->LoadFor(flow)) best = connection;
   }
   if (!peer.connections.empty() && peer.connections.size() < kMostConnectionsToAPeer &&
-      peer.connections.back()->connected() && connections_.size() < hub_.settings.most_connections &&
+      peer.connections.back()->connected() && has_room() && undialled_.empty() &&
       peer.dial_failed_at <= now - kLongestSilence) {
     Dial(now, peer.address, &peer);
   }
@@ -161,7 +161,9 @@ void Peers::Await(Peer& peer, Call& call) {
 }
 
 Dialled* Peers::Probe(Instant now, const Address& node, Dialled::Probe probe) {
-  return MakeRoom() ? &Dial(now, node, nullptr, std::move(probe)) : nullptr;
+  if (has_room()) return &Dial(now, node, nullptr, std::move(probe));
+  MakeRoom(undialled_.size() + 1);
+  return nullptr;
 }
 
 Dialled& Peers::Dial(Instant now, const Address& node, Peer* peer, Dialled::Probe probe) {
@@ -176,27 +178,27 @@ Dialled& Peers::Dial(Instant now, const Address& node, Peer* peer, Dialled::Prob
   return connection;
 }
 
-// Whether another may be dialled now. Of those that no peer depends on, an idle one makes way before a busy
-// one, and then the one that has been unused for longest.
-bool Peers::MakeRoom() {
-  if (connections_.size() < hub_.settings.most_connections) return true;
-  const auto rank = [](const Dialled& connection) {
-    return std::pair(!connection.idle(), connection.heard_at());
-  };
-  size_t open = 0;
-  Dialled* spare = nullptr;
+// Closes connections until so many places are free, or soon will be. Of those that no peer depends on, an
+// idle one makes way before a busy one, and then the one that has been unused for longest.
+void Peers::MakeRoom(size_t places) {
+  size_t staying = 0;
+  std::vector<Dialled*> spare;
   for (const auto& [id, connection] : connections_) {
     if (connection->hung_up()) continue;
-    ++open;
+    ++staying;
     const Peer* peer = connection->peer();
-    if (peer == nullptr || (peer->transfers > 0 && peer->connections.front() == connection.get())) continue;
-    if (spare == nullptr || rank(*connection) < rank(*spare)) spare = connection.get();
+    if (peer != nullptr && (peer->transfers == 0 || peer->connections.front() != connection.get()))
+      spare.push_back(connection.get());
   }
-  if (open < hub_.settings.most_connections) return true;
-  if (spare == nullptr) return false;
-  spare->Retire();
-  if (spare->idle()) spare->HangUp();
-  return spare->hung_up();
+  const auto rank = [](const Dialled* connection) {
+    return std::pair(!connection->idle(), connection->heard_at());
+  };
+  for (; staying + places > hub_.settings.most_connections && !spare.empty(); --staying) {
+    const auto first = std::ranges::min_element(spare, {}, rank);
+    (*first)->Retire();
+    if ((*first)->idle()) (*first)->HangUp();
+    spare.erase(first);
+  }
 }
 
 Dialled* Peers::Find(ConnectionId id) const {
@@ -206,7 +208,7 @@ Dialled* Peers::Find(ConnectionId id) const {
 
 void Peers::Forget(ConnectionId id) {
   connections_.erase(id);
-  for (const Address& node : std::exchange(crowded_out_, {})) Note(Of(node));
+  has_closed_ = true;
 }
 
 void Peers::RetireAll() {
@@ -223,20 +225,28 @@ void Peers::Serve(Instant now, Peer& peer) {
     }
   }
   if (!peer.connections.empty() || !IsAwaited(hub_, peer)) return;
-  if (MakeRoom()) {
-    Dial(now, peer.address, &peer);
-  } else if (std::ranges::find(crowded_out_, peer.address) == crowded_out_.end()) {
-    crowded_out_.push_back(peer.address);
+  if (std::ranges::find(undialled_, peer.address) == undialled_.end()) undialled_.push_back(peer.address);
+}
+
+void Peers::DialForWaiting(Instant now) {
+  for (; !undialled_.empty() && has_room(); undialled_.pop_front()) {
+    const auto found = peers_.find(undialled_.front());
+    if (found != peers_.end() && IsAwaited(hub_, *found->second))
+      Dial(now, found->first, found->second.get());
   }
+  if (!undialled_.empty()) MakeRoom(undialled_.size());
 }
 
 void Peers::Poll(Instant now) {
+  if (!needs_poll()) return;
+  has_closed_ = false;
   for (; !noted_.empty(); noted_.pop_front()) {
     Peer& peer = *noted_.front();
     Serve(now, peer);
     peer.noted = false;
     if (peer.transfers == 0 && peer.connections.empty()) peers_.erase(peers_.find(peer.address));
   }
+  DialForWaiting(now);
 }
 
 }  // namespace kvtarn::flows

@@ -111,19 +111,23 @@ class Peers {
   // It has been Closed.
   void Forget(ConnectionId id);
   void RetireAll();
-  bool needs_poll() const { return !noted_.empty(); }
+  bool needs_poll() const { return !noted_.empty() || has_closed_; }
   void Poll(Instant now);
 
  private:
   void Serve(Instant now, Peer& peer);
-  bool MakeRoom();
+  void DialForWaiting(Instant now);
+  // A connection counts until it has closed.
+  bool has_room() const { return connections_.size() < hub_.settings.most_connections; }
+  void MakeRoom(size_t places);
   Dialled& Dial(Instant now, const Address& node, Peer* peer, Dialled::Probe probe = nullptr);
 
   Hub& hub_;
   absl::flat_hash_map<Address, std::unique_ptr<Peer>> peers_;
   absl::btree_map<ConnectionId, std::unique_ptr<Dialled>> connections_;
   std::deque<Peer*> noted_;
-  std::vector<Address> crowded_out_;  // These wait for any connection to close.
+  std::deque<Address> undialled_;  // These have no connection, and wait for room for one.
+  bool has_closed_ = false;        // A connection, since the last Poll.
 };
 
 }  // namespace kvtarn::flows

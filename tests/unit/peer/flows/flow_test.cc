@@ -170,6 +170,7 @@ TEST_F(FlowTest, ALineIsToldFromAStall) {
   EXPECT_LT(caller().ProgressOf(read.id).heard_at, began);
 
   store_.awaits_source = true;
+  store_.WakeAll();
   wires_->Run(2 * kLongestSilence);
   EXPECT_TRUE(caller().ProgressOf(read.id).waiting);
   EXPECT_GE(caller().ProgressOf(read.id).heard_at, wires_->now - Timing().node_heartbeat);

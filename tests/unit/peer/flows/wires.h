@@ -31,7 +31,8 @@ struct Plug {
 // One process.
 class Side final : private Carrier {
  public:
-  explicit Side(const EndpointSettings& settings) : endpoint_(settings, *this) {}
+  explicit Side(const EndpointSettings& settings)
+      : most_connections_(settings.most_connections), endpoint_(settings, *this) {}
 
   Endpoint& endpoint() { return endpoint_; }
   std::deque<Plug>& plugs() { return plugs_; }
@@ -103,7 +104,10 @@ class Side final : private Carrier {
 
   Plug& At(ConnectionId id) { return *std::ranges::find(plugs_, id, &Plug::id); }
 
-  void Dial(ConnectionId id, const Address& node) override { plugs_.push_back({.id = id, .node = node}); }
+  void Dial(ConnectionId id, const Address& node) override {
+    KVTARN_CHECK(open_plugs() < most_connections_);
+    plugs_.push_back({.id = id, .node = node});
+  }
   void Send(ConnectionId id, std::unique_ptr<Parcel> parcel) override {
     if (!At(id).closed) At(id).parcels.push_back(std::move(parcel));
   }
@@ -115,6 +119,7 @@ class Side final : private Carrier {
   }
   void Report(std::function<void(Instant)> event) override { reports_.push_back(std::move(event)); }
 
+  const size_t most_connections_;
   Endpoint endpoint_;
   std::deque<Plug> plugs_;
   std::vector<std::function<void(Instant)>> reports_;
