@@ -8,7 +8,9 @@ line_quadratic [READERS=8000]
 import select
 import sys
 import time
+from typing import Any
 
+from greedy import FORK, start
 from harness import KIB, save
 from harness.wire import NodeLine
 from lib import Raw, key_of, new_pool
@@ -20,39 +22,38 @@ save(pool.client(), "p", 1, SIZE)
 key = key_of("p-0", "default")
 where = Raw(pool.address, "", "default").locations([key])[0][0]
 read = {"key": key, "replica": where.replica, "length": SIZE}
-poll, lines, sink = select.epoll(), {}, bytearray(SIZE)
-for _ in range(readers):
-    line = NodeLine(where.node, "", "default")
-    line.left, line.lacking, lines[line.socket.fileno()] = 0, SIZE, line
-    poll.register(line.socket, select.EPOLLIN)
-for line in lines.values():
-    line.open_read(**read)
+moved = FORK.Value("q", 0)
 
 
-def bytes_per_second(seconds):
-    began, moved = time.monotonic(), 0
-    while time.monotonic() < began + seconds:
-        for fd, _ in poll.poll(0.05):
+def read_on(connected: Any, count: int) -> None:
+    poll, lines = select.epoll(), {}
+    for _ in range(count):
+        line = NodeLine(where.node, "", "default")
+        lines[line.socket.fileno()] = line
+        poll.register(line.socket, select.EPOLLIN)
+    connected.set()
+    begin.wait()
+    for line in lines.values():
+        line.open_read(**read)
+    while True:
+        for fd, _ in poll.poll():
             line = lines[fd]
-            if line.left:
-                got = line.socket.recv_into(sink, line.left)
-                line.left, moved = line.left - got, moved + got
-                line.lacking -= got
-            else:
-                heard = line.get()
-                line.left = sum(data.length for data in heard.data)
-                assert not heard.ends, heard
-                line.receipts = [{"flow": data.flow, "until": SIZE} for data in heard.data]
-            if not line.lacking:
-                again, line.lacking = line.numbered(**read), SIZE
-                line.tell(
-                    receipts=line.receipts, reads=[again], pulls=[{"flow": again["flow"], "until": SIZE}]
-                )
-    return moved / (time.monotonic() - began)
+            for data in line.hear().data:
+                moved.value += data.length
+                if len(line.flows[data.flow].data) == SIZE:
+                    line.flows.clear()
+                    line.open_read(**read)
 
 
-bytes_per_second(2)
-rate = bytes_per_second(6)
+# One process could not even read the reminders of so many.
+begin = FORK.Event()
+processes = [start(read_on, readers // 4) for _ in range(4)]
+begin.set()
+time.sleep(2)
+before, began = moved.value, time.monotonic()
+time.sleep(6)
+rate = (moved.value - before) / (time.monotonic() - began)
+assert all(process.is_alive() for process in processes), "the node hung up on a reader"
 verdict(
     rate < 0.8 * CAP,
     f"with {readers} readers waiting, the node delivers {rate / 1e6:.0f} MB/s, {rate / CAP:.0%} of its cap",

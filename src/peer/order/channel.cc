@@ -164,7 +164,10 @@ Instant Channel::Lapse(Instant now, Priority priority, const Sizes& sizes) {
 Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisions& decisions) {
   while (Flow* flow = Next(now, sizes)) {
     if (paced_until_ > now) return paced_until_;
-    Grant(now, *flow, sizes.range, decisions);
+    // A range spans small flows, so that they share frames.
+    const Line::Strand& strand = *flow->strand;
+    for (uint64_t bytes = 0; flow != nullptr && bytes < sizes.range * 2 / 3; flow = KVTARN_TRIAL("span", 1) ? strand.waiting.first() : nullptr)
+      bytes += Grant(now, *flow, sizes.range, decisions);
   }
   // Nobody says when another process makes room.
   return full() && !neighbours_.use().idle() ? now + sizes.range_time : kNever;
@@ -203,7 +206,7 @@ bool Channel::IsStarved(Instant now, const Flow& flow) const {
   return lines_[priority].counted() == 0 && std::max(flow.strand->work->since, KVTARN_TRIAL("held", 1) ? had_room_at_[priority] : Instant()) <= now - kLongestGivingWay[priority];
 }
 
-void Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions) {
+uint64_t Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions) {
   Progress progress = flow.progress;
   const uint64_t wanted = progress.ready - progress.granted;
   const uint64_t bytes = wanted < range + range / 2 ? wanted : range;
@@ -215,6 +218,7 @@ void Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decis
   if (settings_.cap_bytes_per_s > 0)
     paced_until_ = std::max(paced_until_, now - kCapsBurst) + TimeToCarry(bytes, WithinCap(0));
   decisions.grants.push_back({flow.id, progress.granted});
+  return bytes;
 }
 
 Instant Channel::TellNeighbours(Instant now, const Sizes& sizes) {

@@ -67,7 +67,8 @@ class Channel {
   Flow* Next(Instant now, const Sizes& sizes);
   bool HasRoom(const Flow& flow, const Sizes& sizes) const;
   bool IsStarved(Instant now, const Flow& flow) const;
-  void Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions);
+  // Returns how many bytes.
+  uint64_t Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions);
 
   // These are in admission.cc.
   void JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions);
