@@ -19,7 +19,7 @@ constexpr size_t kMostJobsCounted = 128;
 const size_t kRangesBeforeNextFlow = KVTARN_TRIAL("flows", 3);
 
 Instant DueTime(const Job& job) {
-  if (job.kind != wire::Job::RESTORE) return job.began_at;
+  if (job.kind != wire::Job::RESTORE && !KVTARN_TRIAL("sput", 0)) return job.began_at;
   const double shortness = kLongBytes / std::clamp(static_cast<double>(job.lacking_bytes), 1.0, kLongBytes);
   return job.began_at - std::chrono::duration_cast<Duration>(kHeadStart * std::log(shortness));
 }
