@@ -162,6 +162,6 @@ def test_long_puts_leave_connections_for_restores(make_pool):
     objects = save(client, "key", 4, 1000)
     data = payload("long", 64 * MIB)
     puts = [client.start_publish([f"long-{i}"], [data]) for i in range(8)]
-    wait_until(lambda: pool.total("reserved_bytes") >= 2 * len(data), "the Puts to begin")
+    wait_until(lambda: pool.total("reserved_bytes") >= len(data), "the first Put to begin")
     assert not missing(client, objects)
     assert not any(put.done() for put in puts)

@@ -7,7 +7,7 @@ from harness import run
 
 SHAPES = {
     "pieces too small to measure a link by": ["--link=0.01", "--lone=0.7s"],
-    "pieces that take turns": ["--link=0.02", "--chunk-bytes=600KB", "--lone=2s"],
+    "pieces of several ranges": ["--link=0.02", "--chunk-bytes=600KB", "--lone=2s"],
 }
 
 

@@ -9,7 +9,7 @@ namespace {
 // sender's is on this machine, and covers only its own late wake-ups.
 const Duration kFetchersSlack = KVTARN_TRIAL_MS("in", 6);
 const Duration kSendersSlack = KVTARN_TRIAL_MS("out", 2);
-const Duration kBackgroundSlack = KVTARN_TRIAL_MS("put", 2);
+const Duration kBackgroundSlack = KVTARN_TRIAL_MS("put", 4);
 constexpr Duration kRangeTime = 1ms;
 constexpr uint64_t kMostRangeBytes = 2 << 20;
 // On the slowest links, timers go by this and not by a range's time.
@@ -110,22 +110,23 @@ double Channel::ProvenRate(Instant now) const { return WithinCap(gauge_.ProvenRa
 Channel::Sizes Channel::Measure() const {
   const double rate = KVTARN_TRIAL("rate", 0) && settings_.ledger ? KVTARN_TRIAL("rate", 0) : WithinCap(gauge_.rate());
   const uint64_t least = settings_.least_range_bytes;
-  // However slow the link, each millisecond of slack is a range.
-  const auto bytes_in = [&](Duration round_trip, Duration slack) {
+  
+  const auto bytes_in = [&](Duration round_trip, Duration slack, double least_ranges) {
     return std::max(static_cast<uint64_t>(rate * ToSeconds(round_trip + slack)),
-                    least * slack.count() / kRangeTime.count());
+                    static_cast<uint64_t>(least * least_ranges));
   };
   Sizes sizes{};
-  sizes.range = std::min((bytes_in({}, kRangeTime) + least / 2) / least * least, kMostRangeBytes);
+  sizes.range = std::min((bytes_in({}, kRangeTime, 1) + least / 2) / least * least, kMostRangeBytes);
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
   const Duration round_trip = gauge_.round_trip() * int(KVTARN_TRIAL("rtt", 1));
   const std::array slacks = {std::chrono::duration_cast<Duration>(SlackOf(direction_) * (inbound() || KVTARN_TRIAL("ogain", 1) ? gauge_.gain() : 1)),
                              kBackgroundSlack};
   for (const Priority priority : {kRestores, kBackground}) {
-    const Duration slack = slacks[priority];
-    sizes.window[priority] = bytes_in(round_trip, slack);
-    const uint64_t share = bytes_in(round_trip, inbound() ? slack * int(KVTARN_TRIAL("peer", 50)) / 100 : slack);
+    const Duration slack = priority == kBackground && !inbound() ? KVTARN_TRIAL_MS("oput", 4) : slacks[priority];
+    const double ranges = priority == kRestores ? ToSeconds(slack) * 1e3 : 2;
+    sizes.window[priority] = bytes_in(round_trip, slack, ranges);
+    const uint64_t share = bytes_in(round_trip, inbound() ? slack * int(KVTARN_TRIAL("peer", 50)) / 100 : slack, inbound() ? ranges / 2 : ranges);
     // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
     sizes.peer[priority] = {share, (inbound() && priority == kRestores) || !KVTARN_TRIAL("owed", 1) ? UINT64_MAX : share};
     sizes.horizon[priority] = round_trip + std::max(slack, kFetchersSlack) * sizes.range_time.count() / kRangeTime.count();
