@@ -5,38 +5,50 @@
 namespace kvtarn::order {
 namespace {
 
-// The queue that a window aims for. The fetcher's is in the network, and covers peers that answer late. The
-// sender's is on this machine, and covers only its own late wake-ups.
-const Duration kFetchersSlack = KVTARN_TRIAL_MS("in", 6);
-const Duration kSendersSlack = KVTARN_TRIAL_MS("out", 2);
-const Duration kBackgroundSlack = KVTARN_TRIAL_MS("put", 4);
+// The queue that a window aims for.
+struct Slack {
+  Slack Times(double factor) const {
+    return {std::chrono::duration_cast<Duration>(time * factor), least_ranges * factor};
+  }
+
+  Duration time;
+  double least_ranges;
+};
+
+// The fetcher's is in the network, and covers peers that answer late, as they do behind Puts. The sender's is
+// on this machine, and covers only its own late wake-ups.
+constexpr Slack kFetchersSlack{6ms, 6};
+constexpr Slack kSendersSlack{2ms, 2};
+constexpr Slack kBackgroundSlack{4ms, 2};
 constexpr Duration kRangeTime = 1ms;
 constexpr uint64_t kMostRangeBytes = 2 << 20;
 // On the slowest links, timers go by this and not by a range's time.
 constexpr Duration kLongestRangeTime = 50ms;
 // A range leaves the window when it has taken so many times as long as a full window does.
-const int kHorizonsToLapse = KVTARN_TRIAL("lapse", 2);
-// By priority: a job that is this old may have a range whatever else fills the window. Most bursts of
-// restores have passed by then.
-const std::array<Duration, 2> kLongestGivingWay = {2s, KVTARN_TRIAL_MS("starved", 2000)};
+constexpr int kHorizonsToLapse = 2;
+// A job that has been kept waiting for this long may have a range whatever else fills the window. Most bursts
+// of restores have passed by then.
+constexpr Duration kLongestGivingWay = 2s;
 constexpr uint64_t kRangesPerStarvedRange = 9;
 // A capped link saves up this much while idle, which makes up for timers that fire late.
 constexpr Duration kCapsBurst = 10ms;
-const Duration kPingInterval = KVTARN_TRIAL_MS("ping", 20);
+constexpr Duration kPingInterval = 20ms;
 
-Duration SlackOf(Direction direction) {
+Slack SlackOf(Direction direction) {
   return direction == Direction::kInbound ? kFetchersSlack : kSendersSlack;
 }
 
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
-int64_t Fine(uint64_t bytes) { return static_cast<int64_t>(bytes) * kHorizonsToLapse * (kFetchersSlack / kBackgroundSlack); }
+int64_t Fine(uint64_t bytes) {
+  return static_cast<int64_t>(bytes) * (kHorizonsToLapse * kFetchersSlack.time / kSendersSlack.time);
+}
 
 }  // namespace
 
 Channel::Channel(Direction direction, const LinkSettings& settings)
     : direction_(direction),
       settings_(settings),
-      gauge_(SlackOf(direction), settings.least_range_bytes),
+      gauge_(SlackOf(direction).time, settings.least_range_bytes),
       neighbours_(settings.ledger, direction) {}
 
 Channel::Flow* Channel::Find(FlowId id) {
@@ -108,28 +120,25 @@ double Channel::WithinCap(double measured) const {
 double Channel::ProvenRate(Instant now) const { return WithinCap(gauge_.ProvenRate(now)); }
 
 Channel::Sizes Channel::Measure() const {
-  const double rate = KVTARN_TRIAL("rate", 0) && settings_.ledger ? KVTARN_TRIAL("rate", 0) : WithinCap(gauge_.rate());
+  const double rate = WithinCap(gauge_.rate());
   const uint64_t least = settings_.least_range_bytes;
-  
-  const auto bytes_in = [&](Duration round_trip, Duration slack, double least_ranges) {
-    return std::max(static_cast<uint64_t>(rate * ToSeconds(round_trip + slack)),
-                    static_cast<uint64_t>(least * least_ranges));
+  const auto bytes_in = [&](Duration time, double least_ranges) {
+    return static_cast<uint64_t>(std::max(rate * ToSeconds(time), static_cast<double>(least) * least_ranges));
   };
   Sizes sizes{};
-  sizes.range = std::min((bytes_in({}, kRangeTime, 1) + least / 2) / least * least, kMostRangeBytes);
+  sizes.range = std::min((bytes_in(kRangeTime, 1) + least / 2) / least * least, kMostRangeBytes);
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
-  const Duration round_trip = gauge_.round_trip() * int(KVTARN_TRIAL("rtt", 1));
-  const std::array slacks = {std::chrono::duration_cast<Duration>(SlackOf(direction_) * (inbound() || KVTARN_TRIAL("ogain", 1) ? gauge_.gain() : 1)),
-                             kBackgroundSlack};
+  const Duration round_trip = gauge_.round_trip();
   for (const Priority priority : {kRestores, kBackground}) {
-    const Duration slack = priority == kBackground && !inbound() ? KVTARN_TRIAL_MS("oput", 4) : slacks[priority];
-    const double ranges = priority == kRestores ? ToSeconds(slack) * 1e3 : 2;
-    sizes.window[priority] = bytes_in(round_trip, slack, ranges);
-    const uint64_t share = bytes_in(round_trip, inbound() ? slack * int(KVTARN_TRIAL("peer", 50)) / 100 : slack, inbound() ? ranges / 2 : ranges);
+    const Slack slack = priority == kRestores ? SlackOf(direction_).Times(gauge_.gain()) : kBackgroundSlack;
+    const Slack peers = slack.Times(inbound() ? 0.5 : 1);
+    const uint64_t share = bytes_in(round_trip + peers.time, peers.least_ranges);
+    sizes.window[priority] = bytes_in(round_trip + slack.time, slack.least_ranges);
     // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
-    sizes.peer[priority] = {share, (inbound() && priority == kRestores) || !KVTARN_TRIAL("owed", 1) ? UINT64_MAX : share};
-    sizes.horizon[priority] = round_trip + std::max(slack, kFetchersSlack) * sizes.range_time.count() / kRangeTime.count();
+    sizes.peer[priority] = {share, inbound() && priority == kRestores ? UINT64_MAX : share};
+    sizes.horizon[priority] =
+        round_trip + std::max(slack.time, kFetchersSlack.time) / kRangeTime * sizes.range_time;
   }
   return sizes;
 }
@@ -163,11 +172,13 @@ Instant Channel::Lapse(Instant now, Priority priority, const Sizes& sizes) {
 }
 
 Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisions& decisions) {
+  const bool empty = lines_[kRestores].counted() + lines_[kBackground].counted() == 0;
+  if (full() && empty && neighbours_.use().idle() && gauge_.NoteIdle(now)) ping_at_ = now;
   while (Flow* flow = Next(now, sizes)) {
     if (paced_until_ > now) return paced_until_;
     // A range spans small flows, so that they share frames.
     const Line::Strand& strand = *flow->strand;
-    for (uint64_t bytes = 0; flow != nullptr && bytes < sizes.range * 2 / 3; flow = KVTARN_TRIAL("span", 1) ? strand.waiting.first() : nullptr)
+    for (uint64_t bytes = 0; flow != nullptr && bytes < sizes.range * 2 / 3; flow = strand.waiting.first())
       bytes += Grant(now, *flow, sizes.range, decisions);
   }
   // Nobody says when another process makes room.
@@ -196,7 +207,6 @@ bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
   uint64_t counted = lines_[kRestores].counted() + others.counted_bytes[kRestores];
   if (priority == kBackground) {
     if (others.first_due[kRestores] != kNever) return false;
-    if (KVTARN_TRIAL("strict", 0) && inbound() && counted > 0) return false;
     counted += lines_[kBackground].counted() + others.counted_bytes[kBackground];
   }
   return counted < sizes.window[priority];
@@ -204,7 +214,8 @@ bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
 
 bool Channel::IsStarved(Instant now, const Flow& flow) const {
   const Priority priority = PriorityOf(flow.demand);
-  return lines_[priority].counted() == 0 && std::max(flow.strand->work->since, KVTARN_TRIAL("held", 1) ? had_room_at_[priority] : Instant()) <= now - kLongestGivingWay[priority];
+  return lines_[priority].counted() == 0 &&
+         std::max(flow.strand->work->since, had_room_at_[priority]) <= now - kLongestGivingWay;
 }
 
 uint64_t Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions) {
@@ -248,7 +259,7 @@ bool Channel::TakePing(Instant now) {
 }
 
 InboundLink Channel::link() const {
-  return {.bytes_per_s = static_cast<uint64_t>(WithinCap(gauge_.rate())),
+  return {.bytes_per_s = static_cast<uint64_t>(WithinCap(gauge_.known_rate())),
           .horizon = Measure().horizon[kRestores],
           .backlog_bytes = lines_[kRestores].backlog()};
 }

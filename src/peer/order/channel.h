@@ -27,7 +27,7 @@ class Channel {
   LinkSchedule::Demand DemandOf(FlowId id) const;
   bool full() const { return lines_[kRestores].waits() || lines_[kBackground].waits(); }
   bool TakePing(Instant now);
-  void NoteRoundTrip(Duration took) { gauge_.NoteRoundTrip( took); }
+  void NoteRoundTrip(Duration took) { gauge_.NoteRoundTrip(took); }
   InboundLink link() const;
   double ProvenRate(Instant now) const;
 
@@ -52,7 +52,7 @@ class Channel {
   };
 
   bool inbound() const { return direction_ == Direction::kInbound; }
-  
+
   Flow* Find(FlowId id);
   Priority PriorityOf(const LinkSchedule::Demand& demand) const;
   Line& LineOf(const Flow& flow) { return lines_[PriorityOf(flow.demand)]; }

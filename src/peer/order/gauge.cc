@@ -1,7 +1,5 @@
 #include "peer/order/gauge.h"
 
-#include <cstdio>
-#include <span>
 #include <utility>
 
 namespace kvtarn::order {
@@ -10,15 +8,17 @@ namespace {
 // A sample spans so many windows and ranges, or a burst would pass for the rate.
 constexpr int kWindowsPerSample = 12;
 constexpr uint64_t kRangesPerSample = 32;
+// A shaped link lets fewer ranges than this through at any speed.
+constexpr uint64_t kRangesBeyondABurst = 4;
 // A rate is forgotten after the link has been pressed for one or two periods without reaching it.
-const Duration kPeriod = KVTARN_TRIAL_MS("period", 2000);
+constexpr Duration kPeriod = 2s;
 // So is a round trip, after one or two of these. Each begins with an idle link.
-const Duration kPingPeriod = KVTARN_TRIAL_MS("pp", 5000);
-const Duration kBelievedPerPing = KVTARN_TRIAL_MS("believe", 0.25);
+constexpr Duration kPingPeriod = 5s;
+constexpr Duration kBelievedPerPing = 250us;
 constexpr Duration kProofLasts = 10s;
 // If nothing moves for this long, it is this process or its peers that stand still, and not the link.
 constexpr Duration kLongestSilence = 250ms;
-const double kMostGain = KVTARN_TRIAL("gain", 8);
+constexpr double kMostGain = 8;
 
 }  // namespace
 
@@ -54,14 +54,13 @@ void Gauge::EndSample(Instant now) {
   }
   Probe(seen, sample.pressed_by_restores > took * 3 / 4);
   best_[0] = std::max(best_[0], seen);
-  if (KVTARN_TRIAL("log", 0)) fprintf(stderr, "G slack %ld %.1f %.0f %.0f\n", slack_.count()/1000000, gain_, seen/1e6, best()/1e6);
 }
 
 // Behind somebody else's queue, a link gives as much more as the window is wider. Nothing else tells that
 // from a slow link.
 void Gauge::Probe(double seen, bool pressed) {
   if (!pressed) {
-    gain_ *= KVTARN_TRIAL("relax", 0.8);
+    gain_ *= 0.8;
   } else if (seen < 0.8 * best() || (gain_ > 1 && seen > 1.1 * best())) {
     gain_ *= 1.5;
   } else {
@@ -74,7 +73,10 @@ void Gauge::Probe(double seen, bool pressed) {
 void Gauge::RangeEnded(Duration took, uint64_t bytes) {
   const Duration horizon = round_trip() + slack_;
   const double seen = static_cast<double>(bytes) / ToSeconds(std::max(took, horizon / 3));
-  if (seen > glimpse_ || (took > horizon && pressure_ != Pressure::kNone)) glimpse_ = seen;
+  const bool queued = took > horizon && pressure_ != Pressure::kNone;
+  if (seen > glimpse_ || queued) glimpse_ = seen;
+  if (bytes >= kRangesBeyondABurst * least_range_bytes_ && (seen > long_glimpse_ || queued))
+    long_glimpse_ = seen;
 }
 
 void Gauge::NoteRoundTrip(Duration took) {

@@ -7,7 +7,6 @@
 #include <array>
 
 #include "base/time.h"
-#include "peer/order/trial.h"
 
 namespace kvtarn::order {
 
@@ -32,11 +31,12 @@ class Gauge {
   // Bytes are about to enter an empty window. Returns whether it needs the round trip that they meet.
   bool NoteIdle(Instant now);
 
-  
   uint64_t carried_bytes() const { return carried_bytes_; }
   Duration round_trip() const;
   // To size the window by. It may be a guess, or zero.
   double rate() const { return glimpse_ > 2 * best() ? glimpse_ : best(); }
+  // To tell others. It is zero until more than a burst has crossed the link.
+  double known_rate() const { return long_glimpse_ > 2 * best() ? long_glimpse_ : best(); }
   // Zero unless the link has lately been measured while bytes waited for it.
   double ProvenRate(Instant now) const;
   // How many times the slack restores need at present, to hold their own against other traffic.
@@ -70,7 +70,8 @@ class Gauge {
   Duration period_{};
   Instant proven_until_ = Instant::min();
   double glimpse_ = 0;  // By single ranges, which is quick and rough.
-  
+
+  double long_glimpse_ = 0;
   double gain_ = 1;
   uint64_t pressed_samples_ = 0;
   std::array<Pings, 2> pings_;  // Of this period and the last.

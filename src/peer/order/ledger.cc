@@ -1,5 +1,4 @@
 #include "peer/order/ledger.h"
-#include "peer/order/trial.h"
 
 namespace kvtarn::order {
 namespace {
@@ -39,8 +38,8 @@ Instant Neighbours::Tell(Instant now, const LinkUse& use, uint64_t range_bytes) 
   };
   const auto renew_at = [&] { return told_.use.idle() ? kNever : told_.written_at + kEntryLasts / 2; };
   // An idle neighbour needs to know only whether the link is in use, for when it begins.
-  const bool news = sum_.idle() && KVTARN_TRIAL("lazy", 1) ? told_.use.idle() && (differs(0) || differs(1))
-                                 : use.first_due != told_.use.first_due || differs(0) || differs(1);
+  const bool news = sum_.idle() ? told_.use.idle() && (differs(0) || differs(1))
+                                : use.first_due != told_.use.first_due || differs(0) || differs(1);
   if (news || (use.idle() && !told_.use.idle()) || now >= renew_at()) {
     told_ = {now, use};
     ledger_->Write(direction_, told_);

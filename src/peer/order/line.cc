@@ -3,23 +3,22 @@
 #include <cmath>
 
 #include "base/probe.h"
-#include "peer/order/trial.h"
 
 namespace kvtarn::order {
 namespace {
 
 // A restore passes one that is e times as long, unless that has waited this much longer.
-const Duration kHeadStart = KVTARN_TRIAL_MS("head", 300);
+constexpr Duration kHeadStart = 300ms;
 // Restores of this size or more have no head start.
 constexpr double kLongBytes = 16e9;
 // No sum of jobs this large overflows.
 constexpr uint64_t kMostJobBytes = uint64_t{1} << 40;
 // A job that has more ahead of it counts as the last.
 constexpr size_t kMostJobsCounted = 128;
-const size_t kRangesBeforeNextFlow = KVTARN_TRIAL("flows", 3);
+constexpr size_t kRangesBeforeNextFlow = 3;
 
 Instant DueTime(const Job& job) {
-  if (job.kind != wire::Job::RESTORE && !KVTARN_TRIAL("sput", 0)) return job.began_at;
+  if (job.kind != wire::Job::RESTORE) return job.began_at;
   const double shortness = kLongBytes / std::clamp(static_cast<double>(job.lacking_bytes), 1.0, kLongBytes);
   return job.began_at - std::chrono::duration_cast<Duration>(kHeadStart * std::log(shortness));
 }
@@ -146,7 +145,7 @@ void Line::Seat(Strand& strand, int64_t charge) {
 void Line::Seat(Token& token, Peer& peer, bool has_room, int64_t charge) {
   std::optional<Peer::Key> key;
   if (const Strand* first = peer.waiting.first(); first != nullptr && has_room)
-    key.emplace(first->work->rank, KVTARN_TRIAL("spread", 1) ? peer.owed : 0, first->waiting.first()->number);
+    key.emplace(first->work->rank, peer.owed, first->waiting.first()->number);
   token.waiting.Move(peer, key);
   Tenant& tenant = *token.tenant;
   tenant.waiting.Update(token, charge, token.waiting.first() != nullptr);

@@ -57,7 +57,6 @@ class Line {
       uint64_t until;
       Instant granted_at;
       uint64_t link_bytes;  // What the link had carried by then.
-      
     };
 
     FlowId id{};

@@ -37,7 +37,7 @@ class Schedule final : public LinkSchedule {
   }
   bool full() const override { return link_.full() || loopback_.full(); }
   bool TakePing(Instant now) override { return link_.TakePing(now); }
-  void NoteRoundTrip(Instant /*now*/, Duration took) override { link_.NoteRoundTrip( took); }
+  void NoteRoundTrip(Instant /*now*/, Duration took) override { link_.NoteRoundTrip(took); }
 
   InboundLink link() const override { return main().link(); }
   uint64_t ProvenBytesPerSecond(Instant now) const override {
