@@ -19,7 +19,7 @@ struct Slack {
 // on this machine, and covers only its own late wake-ups.
 constexpr Slack kFetchersSlack{6ms, 6};
 constexpr Slack kSendersSlack{2ms, 2};
-constexpr Slack kBackgroundSlack{4ms, 2};
+constexpr Slack kFetchersBackgroundSlack{4ms, 2};
 constexpr Duration kRangeTime = 1ms;
 constexpr uint64_t kMostRangeBytes = 2 << 20;
 // On the slowest links, timers go by this and not by a range's time.
@@ -130,8 +130,10 @@ Channel::Sizes Channel::Measure() const {
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
   const Duration round_trip = gauge_.round_trip();
+  const std::array slacks = {SlackOf(direction_).Times(gauge_.gain()),
+                             inbound() ? kFetchersBackgroundSlack : kSendersSlack};
   for (const Priority priority : {kRestores, kBackground}) {
-    const Slack slack = priority == kRestores ? SlackOf(direction_).Times(gauge_.gain()) : kBackgroundSlack;
+    const Slack slack = slacks[priority];
     const Slack peers = slack.Times(inbound() ? 0.5 : 1);
     const uint64_t share = bytes_in(round_trip + peers.time, peers.least_ranges);
     sizes.window[priority] = bytes_in(round_trip + slack.time, slack.least_ranges);
