@@ -115,13 +115,11 @@ std::shared_ptr<Landing> ReadCall::OnData(Instant now, const wire::Data& data) {
   return Inflow::OnData(now, data);
 }
 
-void ReadCall::OnLanded(Instant now, uint64_t bytes, bool wants_receipt) {
-  Inflow::OnLanded(now, bytes, wants_receipt);
-  if (wants_receipt) {
-    wire::Receipt& receipt = *connection()->Out().Frame().add_receipts();
-    receipt.set_flow(number());
-    receipt.set_until(landed());
-  }
+void ReadCall::OnLanded(Instant now, uint64_t bytes, Owed receipt) {
+  Inflow::OnLanded(now, bytes, receipt);
+  if (receipt != Owed::kNothing) connection()->Out().AddReceipt(number(), landed());
+  // A relay may need one copy's room for the next.
+  if (receipt == Owed::kAtOnce || part_.read().request.relay()) connection()->Out().HastenReceipts();
   if (part_.read().on_bytes) part_.read().on_bytes(landed(), part_.result().stored_sum);
   if (landed() == size()) return Finish(now, wire::OK);
   if (ending_ && landed() == announced()) Finish(now, *ending_);
@@ -204,13 +202,13 @@ void WriteCall::OnGrant(Instant now, uint64_t until) {
   if (framed() == 0) PrepareSums();
   const uint64_t bytes = until - framed();
   Send(now, {.bytes = Slice(part_.write().from, framed(), bytes),
-             .lent = !is_parity_ && bytes >= hub().settings.link.least_range_bytes,
+             .lent = !is_parity_ && hub().WorthLending(bytes),
              .supply = supply_});
   if (framed() == size() && makes_sum()) connection()->Out().WakeWhenSent(id());
   SendSumIfKnown(now);
 }
 
-// Only a flow that has not been stopped gets here, so none of its bytes were replaced by zeros.
+// Only a flow that has not been stopped gets here, so the sum is of the caller's bytes, and never of zeros.
 void WriteCall::SendSumIfKnown(Instant now) {
   if (sum_sent_ || framed() < size()) return;
   if (makes_sum() ? moved_bytes() < size() : stripe_->of_data_pieces.empty()) return;

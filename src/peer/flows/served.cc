@@ -9,9 +9,6 @@ namespace {
 
 using SpaceState = Store::Space::State;
 
-// Copying so many of the least ranges costs as much as waking up for a receipt.
-constexpr uint64_t kRangesWorthAReceipt = 4;
-
 Store::Wake WakeFor(Hub& hub, FlowId flow) {
   return [&hub, flow] { hub.woken.push_back(flow); };
 }
@@ -80,8 +77,7 @@ void ServedRead::OnGrant(Instant now, uint64_t until) {
 bool ServedRead::MayLend(uint64_t bytes) const {
   if (visit_.visitor().encrypted) return false;
   if (visit_.visitor().narrow() && !KVTARN_MUTANT("lends_to_narrow_token")) return false;
-  const uint64_t ranges = visit_.Out().frame_wants_receipt() ? 1 : kRangesWorthAReceipt;
-  return trial_ || bytes >= ranges * hub().settings.link.least_range_bytes;
+  return trial_ || hub().WorthLending(bytes);
 }
 
 void ServedRead::SendSlice(Instant now, Store::Source::Slice slice) {
@@ -89,6 +85,7 @@ void ServedRead::SendSlice(Instant now, Store::Source::Slice slice) {
   const bool first = framed() == 0;
   wire::Data& data = Send(now, {.bytes = std::move(slice.bytes), .lent = slice.lendable && MayLend(bytes)},
                           std::move(slice.hold));
+  data.set_scarce(slice.scarce && data.wants_receipt());
   if (first) ToWire(slice.stored_sum, data.mutable_stored_sum());
   if (!trial_) visit_.store().CountPayload(bytes, 0);
 }
@@ -127,8 +124,8 @@ void ServedWrite::Heard(Instant now, const wire::Reminder* /*reminder*/) {
   if (SpaceIs(SpaceState::kOpen)) space_->Advanced(now);
 }
 
-void ServedWrite::OnLanded(Instant now, uint64_t bytes, bool wants_receipt) {
-  Inflow::OnLanded(now, bytes, wants_receipt);
+void ServedWrite::OnLanded(Instant now, uint64_t bytes, Owed receipt) {
+  Inflow::OnLanded(now, bytes, receipt);
   if (request_.trial() == 0) visit_.store().CountPayload(0, bytes);
   if (landed() == size() && KVTARN_MUTANT("seal_without_writers_sum"))
     writers_sum_ = landing()->summer().sum();
