@@ -61,6 +61,8 @@ absl::StatusOr<std::unique_ptr<Pool>> Pool::Start(launch::PoolSpec spec, const F
                                                   const FleetNodes& nodes) {
   const int count = static_cast<int>(std::exchange(spec.nodes, 0));
   spec.meta_host = Fleet::kSwitchHost;
+  spec.certified_ips = {spec.meta_host};
+  for (int server = 0; server < count; ++server) spec.certified_ips.push_back(Fleet::Host(server));
   if (spec.token.empty()) {  // Nobody else can reach the fleet's addresses.
     spec.meta_flags.push_back("--insecure");
     spec.node_flags.push_back("--insecure");

@@ -62,7 +62,9 @@ absl::Status SaveCertificate(const std::string& path, const Holder& holder) {
 
 }  // namespace
 
-absl::Status MakeCertificates(const std::string& dir) {
+absl::Status MakeCertificates(const std::string& dir, const std::vector<std::string>& more_ips) {
+  std::string names = "IP:127.0.0.1,DNS:localhost";
+  for (const std::string& ip : more_ips) names += ",IP:" + ip;
   const Holder authority;
   Certify(authority, "kvtarn local authority",
           {{NID_basic_constraints, "critical,CA:TRUE"},
@@ -75,7 +77,7 @@ absl::Status MakeCertificates(const std::string& dir) {
            {NID_key_usage, "critical,digitalSignature"},
            {NID_ext_key_usage, "serverAuth,clientAuth"},
            {NID_authority_key_identifier, "keyid"},
-           {NID_subject_alt_name, "IP:127.0.0.1,DNS:localhost"}},
+           {NID_subject_alt_name, names.c_str()}},
           authority);
 
   std::error_code ignored;  // Writing reports it.

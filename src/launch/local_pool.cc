@@ -78,7 +78,7 @@ absl::StatusOr<PoolFile> NewPool(const std::string& dir, const PoolSpec& spec) {
   KVTARN_TRY(Enrol(pool, Role::kNode, spec.nodes));
   fs::remove(pool.token_file());
   if (!spec.token.empty()) KVTARN_TRY(ReplaceFile(pool.token_file(), spec.token, 0600));
-  if (NeedsCertificates(spec)) KVTARN_TRY(MakeCertificates(pool.tls_dir()));
+  if (NeedsCertificates(spec)) KVTARN_TRY(MakeCertificates(pool.tls_dir(), spec.certified_ips));
   KVTARN_TRY(SavePoolFile(pool));
   return pool;
 }

@@ -22,6 +22,7 @@ struct PoolSpec {
   bool tls = false;
   // Where the first metadata servers listen, if not on loopback. It is for benchmarks, and is not kept.
   std::string meta_host;
+  std::vector<std::string> certified_ips;  // Likewise: what the certificate names beside loopback.
   // Further arguments for every `kvtarn meta` and every `kvtarn node`, such as "--shards=16".
   std::vector<std::string> meta_flags;
   std::vector<std::string> node_flags;
