@@ -11,7 +11,7 @@ const Duration kFetchersSlack = KVTARN_TRIAL_MS("in", 6);
 const Duration kSendersSlack = KVTARN_TRIAL_MS("out", 2);
 const Duration kBackgroundSlack = KVTARN_TRIAL_MS("put", 2);
 constexpr Duration kRangeTime = 1ms;
-constexpr uint64_t kMostRangeBytes = 2 << 20;
+constexpr uint64_t kMostRangeBytes = 4 << 20;
 // On the slowest links, timers go by this and not by a range's time.
 constexpr Duration kLongestRangeTime = 50ms;
 // A range leaves the window when it has taken so many times as long as a full window does.
