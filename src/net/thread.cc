@@ -36,21 +36,6 @@ int UsableCores() {
   return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-void KeepApart(int index, int count) {
-  constexpr int kLeastCoresPerShare = 4;  // So that a thread can still avoid a core that is busy.
-  cpu_set_t usable;
-  if (sched_getaffinity(0, sizeof usable, &usable) != 0) return;
-  const int shares = std::min(count, CPU_COUNT(&usable) / kLeastCoresPerShare);
-  if (shares < 2) return;
-  // Dealt in turn, so that every share reaches every socket.
-  cpu_set_t share;
-  CPU_ZERO(&share);
-  for (int core = 0, dealt = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &usable) && dealt++ % shares == index % shares) CPU_SET(core, &share);
-  }
-  sched_setaffinity(0, sizeof share, &share);
-}
-
 OwnThread::OwnThread() {
   PrepareThreadLocals(OnNoMemory::kDrawOrWait);
   // These two libraries have some as well.

@@ -14,8 +14,8 @@
 namespace kvtarn {
 namespace {
 
-// A thread can move several times this much, so threads that are the limit soon get company.
-constexpr uint64_t kBytesPerSecondOfAThread = 750'000'000;
+// Threads that are the limit soon get company. Any more would only take turns, each with a cold cache.
+constexpr double kThreadsForEachBusyOne = 1.5;
 // More than a link lets through in a burst, and little of a restore on a fast one.
 constexpr uint64_t kSampleBytes = 8 << 20;
 // Behind a slow link bytes come a packet at a time, so a reader sleeps for as much as comes in this long. A
@@ -87,12 +87,14 @@ void Loops::SetAlarm(Instant time) {
 }
 
 // The number falls by only one for each sample, so a pause between two restores leaves the threads in use.
-void Loops::CountMoved(Instant now, uint64_t bytes) {
+void Loops::CountMoved(Instant now, uint64_t bytes, Duration busy) {
+  sample_busy_ += busy;
   sample_bytes_ += bytes;
   if (sample_bytes_ < kSampleBytes * in_use_) return;
   const uint64_t took_us = ToMicros(now - std::exchange(sample_began_, now)) + 1;
   const uint64_t bytes_per_s = std::exchange(sample_bytes_, 0) * 1'000'000 / took_us;
-  const int wanted = std::max(static_cast<int>(1 + bytes_per_s / kBytesPerSecondOfAThread), in_use_ - 1);
+  const double busy_threads = static_cast<double>(ToMicros(std::exchange(sample_busy_, {}))) / static_cast<double>(took_us);
+  const int wanted = std::max(1 + static_cast<int>(busy_threads * kThreadsForEachBusyOne), in_use_ - 1);
   wake_bytes_ = wanted <= kMostThreadsThatNap ? bytes_per_s / (1s / kNap) : 0;
   Use(std::min(wanted, most_threads_));
 }

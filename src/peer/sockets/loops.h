@@ -46,7 +46,8 @@ class Loops {
 
   // These two are for one thread at a time.
   void SetAlarm(Instant time);
-  void CountMoved(Instant now, uint64_t bytes);
+  // A thread was `busy` for so long over these bytes.
+  void CountMoved(Instant now, uint64_t bytes, Duration busy);
 
  private:
   void Use(int threads);
@@ -62,6 +63,7 @@ class Loops {
 
   Instant sample_began_{};
   uint64_t sample_bytes_ = 0;
+  Duration sample_busy_{};
   std::atomic<uint64_t> wake_bytes_ = 0;
 
   std::atomic<int> in_use_ = 1;

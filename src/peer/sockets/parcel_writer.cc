@@ -1,8 +1,17 @@
 #include "peer/sockets/parcel_writer.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include "net/clock.h"
 
 namespace kvtarn {
+namespace {
+
+// The kernel takes more than this in several steps.
+constexpr uint64_t kLeastCorkedBytes = 64 << 10;
+
+}  // namespace
 
 void ParcelWriter::Add(std::unique_ptr<Parcel> parcel) {
   const std::lock_guard lock(mutex_);
@@ -27,6 +36,7 @@ ssize_t ParcelWriter::WriteSome(net::Stream& stream, net::Lender* lender, uint64
   uint64_t written = 0;
   ssize_t result = 0;
   for (Parcel* parcel = Front(); parcel != nullptr && written < most_bytes; parcel = Front()) {
+    if (unwritten_bytes_ > kLeastCorkedBytes) Cork(stream, true);
     result = parcel->SendSome(sink);
     if (result < 0) break;
     written += result;
@@ -34,12 +44,20 @@ ssize_t ParcelWriter::WriteSome(net::Stream& stream, net::Lender* lender, uint64
     if (parcel->left() == 0) RetireFront();
   }
   if (tls != nullptr && (result >= 0 || result == -EAGAIN)) result = FlushRecords(*tls);
+  if (unwritten_bytes_ == 0) Cork(stream, false);
   if (result != -EAGAIN) {
     full_since_ = kNever;
   } else if (written > 0 || full_since_ == kNever) {
     full_since_ = Now();
   }
   return result < 0 && result != -EAGAIN ? result : static_cast<ssize_t>(written);
+}
+
+// Otherwise each acknowledgement sends off the last step's tail as a packet of its own, MSG_MORE or not.
+void ParcelWriter::Cork(const net::Stream& stream, bool corked) {
+  const int value = corked ? 1 : 0;
+  if (std::exchange(corked_, corked) != corked)
+    setsockopt(stream.socket().get(), IPPROTO_TCP, TCP_CORK, &value, sizeof value);
 }
 
 int ParcelWriter::FlushRecords(net::TlsSession& tls) {

@@ -34,6 +34,7 @@ class ParcelWriter {
  private:
   Parcel* Front() const;
   void RetireFront();
+  void Cork(const net::Stream& stream, bool corked);
   int FlushRecords(net::TlsSession& tls);
 
   mutable std::mutex mutex_;  // For the queue.
@@ -42,6 +43,7 @@ class ParcelWriter {
   std::atomic<uint64_t> unwritten_bytes_ = 0;
   uint64_t record_bytes_ = 0;  // Of those, what TLS holds.
   Instant full_since_ = kNever;
+  bool corked_ = false;
 };
 
 }  // namespace kvtarn

@@ -9,8 +9,8 @@ namespace kvtarn {
 namespace {
 
 // A connection lets the others run after this much work. A frame counts as some bytes.
-constexpr uint64_t kVisitBytes = 2 << 20;
-constexpr uint64_t kFrameBytes = 16 << 10;
+constexpr uint64_t kVisitBytes = 8 << 20;
+constexpr uint64_t kFrameBytes = 64 << 10;
 
 }  // namespace
 
@@ -58,7 +58,8 @@ class SocketCarrier::Visit final : private FrameReader::Listener {
   // Returns whether this thread still has the connection.
   bool TakeTurn() {
     const Turn turn(carrier_);
-    carrier_.loops_.CountMoved(Now(), std::exchange(uncounted_bytes_, 0));
+    const Instant now = Now();
+    carrier_.loops_.CountMoved(now, std::exchange(uncounted_bytes_, 0), now - std::exchange(counted_at_, now));
     carrier_.ReturnSent(channel_);
     if (carrier_.endpoint_.needs_poll()) carrier_.Poll();
     if (HasWork()) return true;
@@ -93,6 +94,7 @@ class SocketCarrier::Visit final : private FrameReader::Listener {
   Loops::Tools& tools_;
   uint64_t work_bytes_ = 0;
   uint64_t uncounted_bytes_ = 0;
+  Instant counted_at_ = Now();
   bool socket_full_ = false;
   bool has_news_ = false;  // For the endpoint, since the last turn.
 };
