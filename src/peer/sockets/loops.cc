@@ -93,7 +93,8 @@ void Loops::CountMoved(Instant now, uint64_t bytes, Duration busy) {
   if (sample_bytes_ < kSampleBytes * in_use_) return;
   const uint64_t took_us = ToMicros(now - std::exchange(sample_began_, now)) + 1;
   const uint64_t bytes_per_s = std::exchange(sample_bytes_, 0) * 1'000'000 / took_us;
-  const double busy_threads = static_cast<double>(ToMicros(std::exchange(sample_busy_, {}))) / static_cast<double>(took_us);
+  const double busy_threads =
+      static_cast<double>(ToMicros(std::exchange(sample_busy_, {}))) / static_cast<double>(took_us);
   const int wanted = std::max(1 + static_cast<int>(busy_threads * kThreadsForEachBusyOne), in_use_ - 1);
   wake_bytes_ = wanted <= kMostThreadsThatNap ? bytes_per_s / (1s / kNap) : 0;
   Use(std::min(wanted, most_threads_));

@@ -59,7 +59,8 @@ class SocketCarrier::Visit final : private FrameReader::Listener {
   bool TakeTurn() {
     const Turn turn(carrier_);
     const Instant now = Now();
-    carrier_.loops_.CountMoved(now, std::exchange(uncounted_bytes_, 0), now - std::exchange(counted_at_, now));
+    carrier_.loops_.CountMoved(now, std::exchange(uncounted_bytes_, 0),
+                               now - std::exchange(counted_at_, now));
     carrier_.ReturnSent(channel_);
     if (carrier_.endpoint_.needs_poll()) carrier_.Poll();
     if (HasWork()) return true;
