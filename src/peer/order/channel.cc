@@ -21,7 +21,7 @@ constexpr Slack kFetchersSlack{6ms, 6};
 constexpr Slack kSendersSlack{2ms, 2};
 constexpr Slack kFetchersBackgroundSlack{4ms, 2};
 constexpr Duration kRangeTime = 1ms;
-constexpr uint64_t kMostRangeBytes = 2 << 20;
+constexpr uint64_t kMostRangeBytes = 4 << 20;
 // On the slowest links, timers go by this and not by a range's time.
 constexpr Duration kLongestRangeTime = 50ms;
 // A range leaves the window when it has taken so many times as long as a full window does.
