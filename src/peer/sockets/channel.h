@@ -10,8 +10,13 @@
 namespace kvtarn {
 
 struct Channel : std::enable_shared_from_this<Channel> {
+  ~Channel() { CloseSocket(); }
+
   // A forked child may have the socket too, so closing it would not be enough.
-  ~Channel() { stream->Abort(); }
+  void CloseSocket() {
+    const std::lock_guard lock(arming_mutex);
+    if (stream) std::exchange(stream, nullptr)->Abort();
+  }
 
   // While a visitor leaves many parcels untaken, none of its requests is read.
   bool pushes_back() const {
@@ -19,7 +24,7 @@ struct Channel : std::enable_shared_from_this<Channel> {
     return rights && writer.parcels() > kMostParcels;
   }
 
-  // These do not change.
+  // These do not change until CloseSocket.
   ConnectionId id{};
   std::shared_ptr<net::Stream> stream;
   std::optional<Rights> rights;  // A visitor's.

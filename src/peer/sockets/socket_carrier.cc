@@ -213,6 +213,7 @@ void SocketCarrier::Plan(const ChannelPtr& channel, Chores& chores) {
   if (channel->taken) return;
   if (channel->ended) {
     Close(*channel);
+    if (!channel->rights) channel->CloseSocket();  // The endpoint may now dial another in its place.
     return chores.closed.push_back(channel);
   }
   const ParcelWriter& writer = channel->writer;
@@ -235,7 +236,7 @@ void SocketCarrier::Do(Chores& chores) {
   }
   for (const ChannelPtr& channel : chores.to_arm) {
     const std::lock_guard lock(channel->arming_mutex);
-    loops_.Arm(channel->stream->socket(), channel->id, channel->wished);
+    if (channel->stream) loops_.Arm(channel->stream->socket(), channel->id, channel->wished);
   }
   if (chores.wake_actor) actor_.Post([](Instant) {});
   chores.closed.clear();
