@@ -52,11 +52,16 @@ def resident_bytes(pid: int) -> int:
 
 
 def sockets(pid: int) -> int:
-    count = 0
-    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
-        with contextlib.suppress(OSError):
-            count += os.readlink(descriptor).startswith("socket:")
-    return count
+    """How many were open at one moment. A single scan could count both a socket and the one that replaced it."""
+
+    def scan() -> set[str]:
+        names = set()
+        for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                names.add(os.readlink(descriptor))
+        return names
+
+    return sum(name.startswith("socket:") for name in scan() & scan())
 
 
 def time_gets(client, objects: dict[str, bytes]) -> str:
