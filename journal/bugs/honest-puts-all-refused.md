@@ -14,3 +14,5 @@
 
 **Still open.** A tester of this fix showed that two tenants who overload a link have a third's small Puts refused, as they did before there were shares: `tests/bugs/heavy_tenants_refuse_light.py`,
 which is expected to fail. Overload may refuse Puts, and that is less harm than to store none.
+
+**Since then,** [one window in bytes](../one-window.md) has replaced turns, and closed what was open here. Its tests are the `link_*` and `put_*` scripts of `tests/bugs`, `surge_wasted.py` and `heavy_tenants_refuse_light.py`.

@@ -1,4 +1,4 @@
-# In a surge, links carry restores that do not end (open)
+# In a surge, links carry restores that do not end
 
 **How it shows.** At three times the links' capacity, whole restores get 96 to 97% of them with two clients, and 63 to 68% with sixteen. The cluster test asks for 80%, and the bug's script only for 50%.
 
@@ -28,3 +28,5 @@ Mending the first two, in the client, gave 87% with sixteen clients, and all thr
 What is left to try is the same, with the shorter limit only while the node has lately had to refuse restores.
 
 **Test.** `tests/bugs/surge_wasted.py`, also with `16 1`, and the goodput check of `test_three_times_the_capacity_wastes_little_of_it[restores]`.
+
+**Since then,** [one window in bytes](../one-window.md) has replaced turns, and closed what was open here. Its tests are the `link_*` and `put_*` scripts of `tests/bugs`, `surge_wasted.py` and `heavy_tenants_refuse_light.py`.

@@ -29,3 +29,5 @@ nodes of one server know no tokens, so a liar on one node can make its neighbour
 
 **Tests.** `LinkQueue.NoNumberOfTokensThatLieAboutDueTimesStopsAnother` and `LiarsLeaveAnotherItsShareOfTheBytesAtAllTimesHoweverLargeTheirTurns`. In `tests/bugs`: `turn_liars.py` alone and with `pool`, `crowd`, `crowd own`
 and `crowd owner`, `turn_long_steps.py two`, and `put_turn_liars.py`.
+
+**Since then,** [one window in bytes](../one-window.md) has replaced turns, and closed what was open here. Its tests are the `link_*` and `put_*` scripts of `tests/bugs`, `surge_wasted.py` and `heavy_tenants_refuse_light.py`.

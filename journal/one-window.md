@@ -1,0 +1,85 @@
+# One window in bytes, and one line
+
+## The problem, and how we knew
+
+[Turns](one-order.md) stop and wait, and thirteen rules had grown on them. In [the standard runs](standard-runs.md) the mean wait was 1.35 times a perfect link's in `narrow` and 1.66 in `wide`.
+Four bugs of shares and overload were open, and each fix of one had brought back another. [The design](../docs/transfers.md) that replaced them is a window in bytes, shares by bytes, and one rule of admission.
+
+## How it was measured
+
+*Real* figures are single runs of 30 s, seed 1, at `665611b`, on a quiet virtual machine of 32 AMD EPYC cores, mostly two at a time. Two runs of one configuration gave 1.24 and 1.29, so smaller differences mean nothing.
+*Model* figures are of the real schedules in a throw-away model of the fleet: the benchmark's trace, queues at both ends of each link, and late wake-ups. It has no eviction, SSD or relays, and it routes requests evenly,
+so it refuses far fewer Puts than the real pool. Each is the mean of three or four seeds, which differ by about 0.05. Commit `23b0eb1` has a variable `T_*` for each rule.
+
+**The final constants, with 4 ms for the fetcher's Puts and 2 ms for the sender's, have been run only in the model.**
+
+| Real, with 2 ms for Puts unless it says otherwise | Mean over perfect | p99 over the link limit | Shortest quarter's slowdown | Puts refused | Hits (ideal) |
+|---|--:|--:|--:|--:|--:|
+| `narrow` at 30% | 1.16 | 1.01 | 1.9 | 0 | 43.0 (44.4) |
+| At 50% | 1.19 | 0.90 | 2.0 | 0.14% | 39.5 (45.2) |
+| At 70%, twice | 1.24, 1.29 | 1.20, 1.36 | 2.2, 2.1 | 17% | 31 (45.4) |
+| 4 ms for Puts at both ends | 1.22 | 1.01 | 2.7 | 9.2% | 33.5 |
+| That, 10 ms for restores and 4 at the sender | 1.36 | 1.34 | 2.6 | 9.4% | 31.3 |
+| No probe | 1.34 | 1.35 | 2.1 | 15% | 29.2 |
+| No fan-out | 1.17 | 1.16 | 2.2 | 16% | 30.8 |
+| No SSD | 1.21 | 1.02 | 2.3 | 16% | 28.0 |
+| `wide` | 1.40 | 1.21 | 2.3 | 0 | 44.6 (49.1) |
+
+## Each rule alone
+
+The model of `narrow` at 70%.
+
+| | Mean over perfect | Puts refused | A Put's median time, s |
+|---|--:|--:|--:|
+| All rules, with 4 ms for Puts at both ends | 1.19 | 0.5% | 1.1 |
+| **2 ms for Puts at the sender** (chosen) | 1.14 | 0.2% | 0.9 |
+| 2 ms for Puts at the fetcher | 1.15 | 8.9% | 2.4 |
+| 4 ms for restores, in place of 6 | 1.25 | 0.7% | 1.0 |
+| No head start for short restores | 1.46 | 0.6% | 1.1 |
+| No ledger between the client and the node | 1.90 | 1.6% | 1.2 |
+| No limit for one peer | 1.22 | 3.1% | 2.0 |
+| No lapse | 1.20 | 3.7% | 2.0 |
+| A Put is starved by its age, and not by how long its line has been held | 1.21 | 0.3% | 1.1 |
+| The earliest chunk first, and not the peer that owes least | 1.22 | 1.1% | 1.1 |
+| Lapsed bytes of Puts count against their job, and not their peer | 1.20 | 1.0% | 1.1 |
+| No probe | 1.17 | 0.7% | 1.1 |
+| Eight clients on a server | 1.23 | 1.0% | 1.2 |
+
+Three of these are within the noise: how a Put counts as starved, which peer is next, and whom lapsed bytes count against. Each is a choice between two ways of equal size, and we took the one that was ahead.
+Writing the ledger only when a neighbour is busy saved 42% of its writes, and cost nothing.
+
+| Real `shared`: a restore's share of the link | |
+|---|--:|
+| All rules, twice | 39%, 41% |
+| No probe | 15% |
+| A wide window is not spread over flows | 20% |
+| A probe of up to sixteenfold | 36% |
+
+## What failed
+
+- **A probe for all work.** Puts are slow whenever their peers are busy, so their window grew just when it should not. The model refused 7% of Puts, against 1.5% with no probe.
+- **A window that follows the idle round trip, in place of the probe** (`6ca4381`). We expected a ping to show a foreign queue. But that queue swings between 3 and 12 ms, and the least ping shows 3: restores got 9 to 13% of the link.
+  Believing fewer pings let the pool's own queues widen the windows that made them, and the model's mean rose to 1.3 and more.
+- **Widening the window alone.** With 50 ms a restore still got only 23 to 29%. Losses held each CUBIC connection to about 130 Mbit/s, and one chunk at a time used four of them.
+- **A range for every Put that is a second old.** Most Puts of a busy pool are that old. The model's mean was 1.40, against 1.11 with no such rule (one seed).
+- **A head start for short Puts, and no Put while any restore is in the window,** gained nothing.
+
+## Tenants and overload
+
+Equal shares alone [let everything begin and nothing end](bugs/honest-puts-all-refused.md). Admission mends that, since it reckons with a job's share. Single runs on six busy cores:
+
+| Test in `tests/bugs` | |
+|---|---|
+| `link_read_sizes two small` | The victim's restore takes 1,012 ms beside two flooding tenants and 336 alone: a third of the link |
+| `link_liars` | 256 ms beside honest readers, and 257 when they lie |
+| `link_sitters tenants crowd` | 10 ms alone, and 14 beside twelve tenants that sit |
+| `honest_puts_all_refused` | 11 of 24 are stored, where 15 would fit |
+| `heavy_tenants_refuse_light` | 8 of 8 are stored |
+| `surge_wasted` | Whole restores get 100% of the link |
+
+## What is open
+
+- At 50% and 70% load, `narrow` hits too seldom to be valid.
+- Short restores take about twice as long as they would alone. They meet the Puts' queue at both ends.
+- Beside four foreign streams a publish got 7% of the link, where turns got 29%. Only restores probe.
+- Shallow queues, loss and capped flows were not measured.
