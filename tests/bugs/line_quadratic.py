@@ -45,7 +45,7 @@ def read_on(connected: Any, count: int) -> None:
                     line.open_read(**read)
 
 
-# One process could not even read the reminders of so many.
+# Several processes, since so many readers get tens of thousands of reminders a second.
 begin = FORK.Event()
 processes = [start(read_on, readers // 4) for _ in range(4)]
 begin.set()

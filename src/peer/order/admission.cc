@@ -19,10 +19,6 @@ Instant LatestStart(const Line::Work& work, double rate) {
   return work.job.deadline - timeout / 5 - std::min(alone, timeout / 2);
 }
 
-bool Waits(const Line::Work& work) {
-  return std::ranges::any_of(work.strands, [](const auto& each) { return each.second.waiting.size() > 0; });
-}
-
 }  // namespace
 
 void Channel::JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions) {
@@ -56,7 +52,7 @@ Instant Channel::TurnAwayLate(Instant now, LinkSchedule::Decisions& decisions) {
     const Instant latest = admitted_.first_key().first;
     if (MayBeTurnedAway(*work) && now < latest) return latest;
     admitted_.Move(*work, std::nullopt);
-    if (MayBeTurnedAway(*work) && Waits(*work)) {
+    if (MayBeTurnedAway(*work) && work->waiting_flows > 0) {
       TurnAway(*work, decisions);
       return now;  // What was behind it may have room.
     }

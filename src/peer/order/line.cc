@@ -64,6 +64,7 @@ void Line::Add(Instant now, Flow& flow, bool all_here) {
   Update(flow, {.size = demand.bytes});
 }
 
+// Each of the job's strands takes a new rank when it next changes, since there may be thousands.
 void Line::Describe(Work& work, const LinkSchedule::Demand& demand) {
   // A job is as long as the most that it has lacked: its first flows may come before all its lookups have.
   const Instant due =
@@ -76,7 +77,6 @@ void Line::Describe(Work& work, const LinkSchedule::Demand& demand) {
   if (rank == work.rank) return;
   work.token->by_rank.erase(std::exchange(work.rank, rank));
   work.token->by_rank.emplace(rank, &work);
-  for (auto& [peer, strand] : work.strands) Seat(strand, 0);
 }
 
 void Line::Remove(Flow& flow) {
@@ -120,7 +120,9 @@ void Line::Update(Flow& flow, const Progress& progress, int64_t charge) {
   counted_ += progress.counted() - before.counted();
 
   const bool waits = progress.ready > progress.granted;
-  waiting_flows_ += (waits ? 1 : 0) - (flow.seat ? 1 : 0);
+  const int more_waiting = (waits ? 1 : 0) - (flow.seat ? 1 : 0);
+  waiting_flows_ += more_waiting;
+  work.waiting_flows += more_waiting;
   // A peer's flows may be on several connections, and one connection may be unable to fill a wide window.
   const Flow::Key key(flow.ranges.size() / kRangesBeforeNextFlow, flow.number);
   strand.waiting.Move(flow, waits ? std::optional(key) : std::nullopt);

@@ -47,6 +47,7 @@ class Line {
     bool all_here = false;               // All that it lacks will cross this link.
     uint64_t left_bytes = 0;             // Of its flows.
     uint64_t backlog = 0;                // With those that are yet to be added, if they are known.
+    size_t waiting_flows = 0;
     std::map<uint64_t, Strand> strands;  // By peer.
     std::optional<Rank> seat;            // Admission's.
   };
@@ -126,7 +127,7 @@ class Line {
   bool waits() const { return waiting_flows_ > 0; }
 
  private:
-  void Describe(Work& work, const LinkSchedule::Demand& demand);
+  static void Describe(Work& work, const LinkSchedule::Demand& demand);
   void Recount(Work& work);
   void Seat(Strand& strand, int64_t charge);
   void Seat(Token& token, Peer& peer, bool has_room, int64_t charge);
