@@ -1,6 +1,6 @@
 # Flows that are pulled over shared connections
 
-This entry covers the protocol for payload (`wire/payload.proto`, `peer/flows/`). Windows and order, and sockets, have entries of their own.
+This entry covers the protocol for payload (`wire/payload.proto`, `peer/flows/`). [Windows and order](one-window.md), and sockets, have entries of their own.
 
 ## The problem
 
@@ -44,7 +44,22 @@ cost 10%. AVX-512 could be tried only on a busy machine, where the noise was lar
 
 ## Loans and receipts
 
-RESULTS
+The first version lent a range only from 256 KiB, since its receipt cost the node a wake-up, and sent each receipt as its bytes landed. So chunks of
+224 KiB were copied, and the nodes' `sendmsg` took 29% of that restore's CPU. In a large restore, half of the client's frames were a lone receipt.
+
+Now every range of 128 KiB is lent. A receipt waits for the connection's next frame, for the last read from that node to end, or for 250 ms. It goes at
+once for a drive's buffers and a relay's copies, which other reads may be waiting for.
+
+`kvtarn bench rate --chunk-bytes=224KiB --chunks=512`, on four cores of a busy machine, in three rounds that took turns:
+
+| | Gbit/s | Nodes' CPU s/GB | Total CPU s/GB |
+|---|---|---|---|
+| Copied | 30.6, 22.4, 22.1 | 0.39, 0.48, 0.50 | 0.74, 0.95, 0.99 |
+| Lent | 27.2, 24.7, 29.5 | 0.36, 0.39, 0.34 | 0.80, 0.86, 0.74 |
+| Lent, and receipts wait | 25.6, 27.7, 25.4 | 0.37, 0.35, 0.38 | 0.83, 0.79, 0.84 |
+
+Lending saved the nodes 8 to 32%. Waiting receipts gained nothing that this noise lets one see. They stay because they cut lone receipts to 9% of a
+client's frames in a large restore, and 16% in this one.
 
 ## What a flow costs
 
@@ -61,8 +76,10 @@ A fifth of that is the allocator, and no other function has 3%. An arena for one
 A writer of small whole copies sends one frame of sums for each frame of data. Those frames take about 3% of such a publish on the client. Putting
 the sum behind the payload would save them, at the price of a second way to send a sum. It was not built.
 
-## What the tests found in the first version
+## What tests and review found in the first version
 
 - A visitor that kept pinging could keep a loan for ever, because its pongs counted as bytes that it took. Loans now have a deadline of their own.
 - Writes that waited for space could take all 512 places on a connection, and reads then waited behind them. Writes now get half.
 - A cancel between two reminders, which come only four times a second in a long line, retired a sound connection.
+- A client dialled as soon as it had hung up on a spare connection, and so passed `max_connections` for a moment. It now waits for the close. The test
+  still failed once in 24 runs, while a count of the system calls showed no excess: its scan of `/proc` saw both a socket and its successor.
