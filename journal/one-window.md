@@ -11,7 +11,7 @@ Four bugs of shares and overload were open, and each fix of one had brought back
 *Model* figures are of the real schedules in a throw-away model of the fleet: the benchmark's trace, queues at both ends of each link, and late wake-ups. It has no eviction, SSD or relays, and it routes requests evenly,
 so it refuses far fewer Puts than the real pool. Each is the mean of three or four seeds, which differ by about 0.05. Commit `23b0eb1` has a variable `T_*` for each rule.
 
-**The final constants, with 4 ms for the fetcher's Puts and 2 ms for the sender's, have been run only in the model.**
+**The final constants, with 4 ms for the fetcher's Puts and 2 ms for the sender's, and the Puts' probe, have been run in `narrow` and `wide` only in the model. It gives 1.17 and 1.15.**
 
 | Real, with 2 ms for Puts unless it says otherwise | Mean over perfect | p99 over the link limit | Shortest quarter's slowdown | Puts refused | Hits (ideal) |
 |---|--:|--:|--:|--:|--:|
@@ -55,6 +55,9 @@ Writing the ledger only when a neighbour is busy saved 42% of its writes, and co
 | A wide window is not spread over flows | 20% |
 | A probe of up to sixteenfold | 36% |
 
+At first only restores probed, and a publish got 7% of that link. Now Puts probe too while their server has no restore, and a publish got 36% (one run on six busy cores). In the model that costs up to 0.02 of the mean,
+and shortens a Put by 5 to 22%.
+
 ## What failed
 
 - **A probe for all work.** Puts are slow whenever their peers are busy, so their window grew just when it should not. The model refused 7% of Puts, against 1.5% with no probe.
@@ -62,6 +65,8 @@ Writing the ledger only when a neighbour is busy saved 42% of its writes, and co
   Believing fewer pings let the pool's own queues widen the windows that made them, and the model's mean rose to 1.3 and more.
 - **Widening the window alone.** With 50 ms a restore still got only 23 to 29%. Losses held each CUBIC connection to about 130 Mbit/s, and one chunk at a time used four of them.
 - **A range for every Put that is a second old.** Most Puts of a busy pool are that old. The model's mean was 1.40, against 1.11 with no such rule (one seed).
+- **Telling the leaders the rate of the first ranges.** A shaper lets a burst through, so a link of 10 Mbit/s looked fast, and a crowd got no relays (`tests/cluster/test_wide.py`).
+- **Moving all of a job's flows when its due time changes.** One job id on thousands of connections made that quadratic (`tests/bugs/line_quadratic.py`).
 - **A head start for short Puts, and no Put while any restore is in the window,** gained nothing.
 
 ## Tenants and overload
@@ -81,5 +86,4 @@ Equal shares alone [let everything begin and nothing end](bugs/honest-puts-all-r
 
 - At 50% and 70% load, `narrow` hits too seldom to be valid.
 - Short restores take about twice as long as they would alone. They meet the Puts' queue at both ends.
-- Beside four foreign streams a publish got 7% of the link, where turns got 29%. Only restores probe.
 - Shallow queues, loss and capped flows were not measured.

@@ -130,8 +130,9 @@ Channel::Sizes Channel::Measure() const {
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
   const Duration round_trip = gauge_.round_trip();
-  const std::array slacks = {SlackOf(direction_).Times(gauge_.gain()),
-                             inbound() ? kFetchersBackgroundSlack : kSendersSlack};
+  const std::array slacks = {
+      SlackOf(direction_).Times(gauge_.gain()),
+      (inbound() ? kFetchersBackgroundSlack : kSendersSlack).Times(gauge_.background_gain())};
   for (const Priority priority : {kRestores, kBackground}) {
     const Slack slack = slacks[priority];
     const Slack peers = slack.Times(inbound() ? 0.5 : 1);
@@ -147,6 +148,7 @@ Channel::Sizes Channel::Measure() const {
 
 Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
   if (!flows_.empty()) neighbours_.Refresh(now, kRangeTime / 2);
+  if (lines_[kRestores].backlog() + neighbours_.use().backlog_bytes > 0) gauge_.NoteRestores();
   const Sizes sizes = Measure();
   const auto lapse = [&] { return std::min(Lapse(now, kRestores, sizes), Lapse(now, kBackground, sizes)); };
   JudgeNewcomers(now, decisions);

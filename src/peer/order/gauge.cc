@@ -52,21 +52,22 @@ void Gauge::EndSample(Instant now) {
     period_ = {};
     best_ = {0, best_[0]};
   }
-  Probe(seen, sample.pressed_by_restores > took * 3 / 4);
+  Probe(background_gain_, seen, pressed && !sample.met_restores);
+  Probe(gain_, seen, sample.pressed_by_restores > took * 3 / 4);
   best_[0] = std::max(best_[0], seen);
 }
 
 // Behind somebody else's queue, a link gives as much more as the window is wider. Nothing else tells that
 // from a slow link.
-void Gauge::Probe(double seen, bool pressed) {
+void Gauge::Probe(double& gain, double seen, bool pressed) {
   if (!pressed) {
-    gain_ *= 0.8;
-  } else if (seen < 0.8 * best() || (gain_ > 1 && seen > 1.1 * best())) {
-    gain_ *= 1.5;
+    gain *= 0.8;
+  } else if (seen < 0.8 * best() || (gain > 1 && seen > 1.1 * best())) {
+    gain *= 1.5;
   } else {
-    gain_ *= ++pressed_samples_ % 8 == 0 ? 2 : 0.8;
+    gain *= ++pressed_samples_ % 8 == 0 ? 2 : 0.8;
   }
-  gain_ = std::clamp(gain_, 1.0, kMostGain);
+  gain = std::clamp(gain, 1.0, kMostGain);
 }
 
 // While ranges come back early, this triples the window in each round trip.

@@ -41,6 +41,12 @@ class Gauge {
   double ProvenRate(Instant now) const;
   // How many times the slack restores need at present, to hold their own against other traffic.
   double gain() const { return gain_; }
+  // The same for the rest. They probe only while the server has no restore to delay.
+  double background_gain() const { return background_gain_; }
+  void NoteRestores() {
+    background_gain_ = 1;
+    sample_.met_restores = true;
+  }
 
  private:
   struct Sample {
@@ -48,6 +54,7 @@ class Gauge {
     uint64_t bytes = 0;
     Duration pressed{};
     Duration pressed_by_restores{};
+    bool met_restores = false;
   };
 
   struct Pings {
@@ -57,7 +64,7 @@ class Gauge {
 
   double best() const { return std::max(best_[0], best_[1]); }
   void EndSample(Instant now);
-  void Probe(double seen, bool pressed);
+  void Probe(double& gain, double seen, bool pressed);
 
   const Duration slack_;
   const uint64_t least_range_bytes_;
@@ -73,6 +80,7 @@ class Gauge {
 
   double long_glimpse_ = 0;
   double gain_ = 1;
+  double background_gain_ = 1;
   uint64_t pressed_samples_ = 0;
   std::array<Pings, 2> pings_;  // Of this period and the last.
   Instant pings_began_at_;
