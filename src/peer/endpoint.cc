@@ -165,7 +165,10 @@ bool Endpoint::needs_poll() const { return parts_->undecided() || !parts_->hub_.
 
 Instant Endpoint::Poll(Instant now) {
   const auto& reviews = parts_->hub_.reviews;
-  while (!reviews.empty() && reviews.begin()->first <= now) parts_->At(reviews.begin()->second).Review(now);
+  // Payload that is granted in one poll would otherwise wait behind thousands of reminders.
+  constexpr int kMostReviews = 16;
+  for (int i = 0; i < kMostReviews && !reviews.empty() && reviews.begin()->first <= now; ++i)
+    parts_->At(reviews.begin()->second).Review(now);
   parts_->hub_.changed = true;
   while (needs_poll()) {
     while (parts_->undecided()) parts_->Decide(now);

@@ -9,6 +9,7 @@
 #include <asio/steady_timer.hpp>
 
 #include "base/openssl_use.h"
+#include "net/clock.h"
 #include "net/thread.h"
 
 namespace kvtarn {
@@ -88,7 +89,7 @@ void Loops::SetAlarm(Instant time) {
 
 // The number falls by only one for each sample, so a pause between two restores leaves the threads in use.
 void Loops::CountMoved(Instant now, uint64_t bytes, Duration busy) {
-  sample_busy_ += busy;
+  sample_busy_ += busy + Duration(alarms_busy_.exchange(0));
   sample_bytes_ += bytes;
   if (sample_bytes_ < kSampleBytes * in_use_) return;
   const uint64_t took_us = ToMicros(now - std::exchange(sample_began_, now)) + 1;
@@ -132,8 +133,13 @@ void Loops::Run() {
     if (epoll_wait(epoll_.get(), &event, 1, -1) != 1) continue;
     const uint64_t tag = event.data.u64;
     if (tag == kStopTag) return;
-    tag == kAlarmTag ? handlers_.alarm()
-                     : handlers_.ready(ConnectionId{tag}, event.events != EPOLLOUT, tools);
+    if (tag == kAlarmTag) {
+      const Instant began = Now();
+      handlers_.alarm();
+      alarms_busy_ += (Now() - began).count();
+    } else {
+      handlers_.ready(ConnectionId{tag}, event.events != EPOLLOUT, tools);
+    }
   }
 }
 

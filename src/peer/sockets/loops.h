@@ -64,6 +64,7 @@ class Loops {
   Instant sample_began_{};
   uint64_t sample_bytes_ = 0;
   Duration sample_busy_{};
+  std::atomic<Duration::rep> alarms_busy_ = 0;  // Yet to be added to that.
   std::atomic<uint64_t> wake_bytes_ = 0;
 
   std::atomic<int> in_use_ = 1;
