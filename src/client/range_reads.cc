@@ -76,8 +76,7 @@ void RangeReads::TakeOffers(Instant now, size_t chunk, Draft& draft) {
   for (ChunkRead::Ranges offers = read.Offers(now); !offers.empty(); offers = read.Offers(now)) {
     for (ChunkRead::Range& range : offers) {
       ReadPart part = read.Take(range, draft.range_bytes);
-      static const bool early = !getenv("N_late");
-      part.on_ssd = range.on_ssd && early;
+      part.on_ssd = range.on_ssd;
       const uint64_t bytes = part.request.length();
       Request*& request = draft.latest[{range.node, range.relay}];
       if (request == nullptr || request->transfer.history.bytes + bytes > draft.shared_bytes)

@@ -200,8 +200,7 @@ std::unique_ptr<Source> SsdReads::Open(Instant now, Pin pin, uint64_t offset, ui
 
 void SsdReads::Fetch() {
   while (at_disk_ < kMostAtDisk) {
-    static const size_t depth = getenv("N_depth") ? atoi(getenv("N_depth")) : kMostAtDisk / 2;
-    const auto least = at_disk_ < depth ? ReadPlaces::Need::kOpened : ReadPlaces::Need::kPulled;
+    const auto least = at_disk_ < kMostAtDisk / 2 ? ReadPlaces::Need::kOpened : ReadPlaces::Need::kPulled;
     const std::optional<ReadPlaces::Turn> turn = places_.Next(now_, least);
     if (!turn) return;
     if (turn->robbed) reads_.at(*turn->robbed)->Shorten();

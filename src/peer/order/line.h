@@ -41,12 +41,12 @@ class Line {
     Token* token = nullptr;
     uint64_t number = 0;
     Rank rank;
-    Instant since;                       // When it began, as far as that can be believed.
-    bool begun = false;                  // As in wire::Job.
-    bool granted = false;                // Here.
-    bool all_here = false;               // All that it lacks will cross this link.
-    uint64_t left_bytes = 0;             // Of its flows.
-    uint64_t backlog = 0;                // With those that are yet to be added, if they are known.
+    Instant since;            // When it began, as far as that can be believed.
+    bool begun = false;       // As in wire::Job.
+    bool granted = false;     // Here.
+    bool all_here = false;    // All that it lacks will cross this link.
+    uint64_t left_bytes = 0;  // Of its flows.
+    uint64_t backlog = 0;     // With those that are yet to be added, if they are known.
     size_t waiting_flows = 0;
     std::map<uint64_t, Strand> strands;  // By peer.
     std::optional<Rank> seat;            // Admission's.

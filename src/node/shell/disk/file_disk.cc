@@ -183,11 +183,6 @@ void FileDisk::ReportFetched() {
   const std::vector<Event> events = std::exchange(fetched_, {});
   lock.unlock();
   if (events.empty()) return;
-  static const bool posts = getenv("N_post");
-  if (posts)
-    return logic_.post([events](Instant now) {
-      for (const Event& event : events) event(now);
-    });
   logic_.run([&events](Instant now) {
     for (const Event& event : events) event(now);
   });

@@ -68,8 +68,8 @@ class RingQueue final : public IoQueue {
   void Run() {
     ListenForDoorbell();
     while (PrepareWaiting()) {
-      static const unsigned share = getenv("N_batch") ? atoi(getenv("N_batch")) : 4;
-      io_uring_submit_and_wait(&ring_, std::max(1U, in_flight_ / share));
+      // With a deep queue the drive has work enough, so one wake-up can serve several requests.
+      io_uring_submit_and_wait(&ring_, std::max(1U, in_flight_ / 4));
       {
         const std::lock_guard lock(mutex_);
         asleep_ = false;
