@@ -160,6 +160,7 @@ class ThreadQueue final : public IoQueue {
       lock.unlock();
       while (!Advance(request, Attempt(request))) {
       }
+      request.done = nullptr;
       after_burst_();
     }
   }

@@ -28,7 +28,8 @@ class IoQueue {
   virtual void Submit(IoRequest request) = 0;
 };
 
-// Called on a queue's thread after each burst of `done`, so that a user can act on them together.
+// Called on a queue's thread once a burst of `done` have been called and destroyed, so that a user can act on
+// them together.
 using AfterBurst = std::function<void()>;
 
 // On io_uring. Null where the kernel refuses that, as it does in most containers.
