@@ -25,7 +25,7 @@ class SsdReadsTest : public testing::Test {
     KVTARN_CHECK(table_.Reserve(*replica_));
     table_.Seal(*replica_, {});
   }
-  ~SsdReadsTest() override {
+  void TearDown() override {
     others_.clear();
     simulated_block_bytes = kBlockBytes;
   }
