@@ -190,6 +190,14 @@ TEST_F(Publish, ARestoreWaitsOnlyForAPutThatIsUnderWayAndOnlyAsLongAsItMay) {
   EXPECT_EQ(leader().Status().counters().at("lookup_misses_writing"), 2u);
 }
 
+TEST_F(Publish, ADiskThatCannotKeepUpIsSparedUntilItHasCaughtUp) {
+  Boot({.nodes = 1, .replicas = 1, .ssd_bytes = 4 << 20, .disk_latency = 100ms});
+  for (int put = 0; put < 400; ++put, RunFor(10ms)) BeginPut(world().NewItem());
+  EXPECT_TRUE(Reached("demotion_skipped"));
+  EXPECT_FALSE(Reached("ssd_caught_up"));
+  EXPECT_TRUE(RunUntil([&] { return Reached("ssd_caught_up"); }));
+}
+
 TEST_F(Publish, KeysOfDeadNodesComeBackEvenIfMostNodesAreDead) {
   Boot({.nodes = 4, .replicas = 1});
   const Item item = Saved();
