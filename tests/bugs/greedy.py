@@ -70,9 +70,10 @@ def flood(connected: Any, targets: list[Target], size: int, overdue_us: Any, mov
 
 
 def sit(connected: Any, targets: list[Target], overdue_us: int) -> None:
-    """For each target, 20 connections, of which 12 at any time leave their bytes untaken, and 4 that always do.
+    """For each target, 12 of 20 connections at any time leave their bytes untaken, and 4 more always do.
 
-    Their receive buffers are too small for a read, so its bytes stay on the node's machine. None gives a receipt.
+    Their receive buffers are too small for a read, so its bytes stay on the node's machine.
+    None gives a receipt.
     """
     size, poll, lines = 128 * KIB, select.epoll(), {}
     sitting: dict[Target, collections.deque[int]] = collections.defaultdict(collections.deque)

@@ -1,7 +1,7 @@
 """Two read-only tokens of two tenants stop a third tenant's restores: they read at full speed, and say that
 their reads were due an hour ago.
 
-Passes if the victim's restores are whole, and within 10 times their wait beside the same two readers when these
+Passes if the victim's restores are whole, and within 10 times their wait beside the same readers when these
 tell the truth (medians). With `control` they go on telling it. With `one` there is one such tenant.
 `uncapped` leaves out the node's cap, and `pool` has six nodes with the default redundancy.
 

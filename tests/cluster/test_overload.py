@@ -52,7 +52,7 @@ def resident_bytes(pid: int) -> int:
 
 
 def sockets(pid: int) -> int:
-    """How many were open at one moment. A single scan could count both a socket and the one that replaced it."""
+    """How many were open at one moment. One scan could count both a socket and its successor."""
 
     def scan() -> set[str]:
         names = set()
