@@ -1,6 +1,7 @@
 #include "peer/order/channel.h"
 
 #include "base/check.h"
+#include "base/probe.h"
 
 namespace kvtarn::order {
 namespace {
@@ -40,6 +41,7 @@ Slack SlackOf(Direction direction) {
 
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
 int64_t Fine(uint64_t bytes) {
+  if (KVTARN_MUTANT("sitting_on_grants_is_free")) return 0;
   return static_cast<int64_t>(bytes) * (kHorizonsToLapse * kFetchersSlack.time / kSendersSlack.time);
 }
 
@@ -117,7 +119,11 @@ double Channel::WithinCap(double measured) const {
   return measured == 0 ? cap : std::min(measured, cap);
 }
 
-double Channel::ProvenRate(Instant now) const { return WithinCap(gauge_.ProvenRate(now)); }
+// Another process's word can only raise it, since a false low rate would have jobs turned away.
+double Channel::ProvenRate(Instant now) const {
+  const double own = gauge_.ProvenRate(now);
+  return own == 0 && settings_.cap_bytes_per_s == 0 ? 0 : WithinCap(own);
+}
 
 Channel::Sizes Channel::Measure() const {
   const double rate = WithinCap(gauge_.rate());

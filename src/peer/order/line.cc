@@ -30,6 +30,7 @@ uint64_t TenantOf(const LinkSchedule::Demand& demand) {
 
 // While one of `members` with equal shares moves `own` bytes, all of them together move this many.
 uint64_t WithOthers(uint64_t own, size_t members, uint64_t others_backlog) {
+  if (KVTARN_MUTANT("admission_ignores_shares")) return own;
   return own + std::min(own * (members - 1), others_backlog);
 }
 

@@ -241,6 +241,16 @@ TEST_F(Fetcher, ProcessesShareOneWindowAndOneOrder) {
   EXPECT_LT(link_.Moved(put), 10 * kMB);
 }
 
+TEST(Window, AFalseLowRateInTheLedgerTurnsNobodyAway) {
+  ModelledLink link(kRate);
+  LinkSchedule& process = link.NewProcess();
+  link.ledger.push_back({link.now, {.bytes_per_s = 1}});
+  link.Start(process, Restore(10 * kMB));
+  const auto second = link.Start(process, Optional(Restore(10 * kMB), link.now + 5s));
+  link.Finish(second);
+  EXPECT_EQ(link.Moved(second), 10 * kMB);
+}
+
 constexpr LinkUse kWholeLink{.counted_bytes = {UINT64_MAX, UINT64_MAX},
                              .first_due = {Instant::min(), Instant::min()},
                              .backlog_bytes = UINT64_MAX};
