@@ -223,7 +223,11 @@ def test_a_reader_that_stops_keeps_no_space_for_good(attacker: Attacker, fault: 
     line.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 * KIB)
     save(attacker.client, "large", 1, 32 * MIB)
     key = key_of("large-0", EVIL)
-    read = {"key": key, "replica": attacker.meta.locations([key])[0][0].replica, "length": 32 * MIB}
+    read: dict[str, Any] = {
+        "key": key,
+        "replica": attacker.meta.locations([key])[0][0].replica,
+        "length": 32 * MIB,
+    }
     if fault == "gives no receipt":
         flow = line.open_read(**read | {"length": MIB})
         while len(line.flows[flow].data) < MIB:
