@@ -229,7 +229,7 @@ def test_a_reader_that_stops_keeps_no_space_for_good(attacker: Attacker, fault: 
         "length": 32 * MIB,
     }
     if fault == "gives no receipt":
-        flow = line.open_read(**read | {"length": MIB})
+        flow = line.open_read(key=key, replica=read["replica"], length=MIB)
         while len(line.flows[flow].data) < MIB:
             line.hear(receipts=False)
         assert line.flows[flow].lent
