@@ -54,7 +54,7 @@ class PrefixCache:
 
     def restore(self, prompt: list[int]) -> transformers.DynamicCache:
         """The state of the longest cached prefix, short of the last token, whose logits must be computed."""
-        keys = kvtarn.chunk_keys(prompt[:-1], CHUNK_TOKENS)
+        keys = kvtarn.group_keys(kvtarn.chunk_keys(prompt[:-1], CHUNK_TOKENS))
         chunks = torch.empty((len(keys), *self.shape), dtype=self.dtype)
         count = self.client.restore(keys, chunks).count
         state = transformers.DynamicCache(config=self.config)
@@ -65,7 +65,7 @@ class PrefixCache:
 
     def publish(self, prompt: list[int], state: transformers.DynamicCache, restored_tokens: int) -> None:
         """Saves the whole chunks that had to be computed."""
-        keys = kvtarn.chunk_keys(prompt, CHUNK_TOKENS)
+        keys = kvtarn.group_keys(kvtarn.chunk_keys(prompt, CHUNK_TOKENS))
         whole = torch.stack([torch.cat([layer.keys, layer.values]) for layer in state.layers])
         chunks = whole.split(CHUNK_TOKENS, dim=3)
         new = slice(restored_tokens // CHUNK_TOKENS, len(keys))

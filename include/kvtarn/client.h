@@ -24,6 +24,7 @@
 #include <string_view>
 #include <vector>
 
+#include "kvtarn/keys.h"
 #include "kvtarn/limits.h"
 
 namespace kvtarn {

@@ -4,7 +4,10 @@ import hashlib
 import json
 import re
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+
+from kvtarn import _native
+from kvtarn._types import Key
 
 
 def chunk_keys(tokens: Sequence[int], chunk_tokens: int = 256, *, salt: str | bytes = b"") -> list[bytes]:
@@ -31,6 +34,19 @@ def chunk_keys(tokens: Sequence[int], chunk_tokens: int = 256, *, salt: str | by
         key = hashlib.sha256(key + chunk.pack(*ids[end - chunk_tokens : end])).digest()
         keys.append(key)
     return keys
+
+
+def group_keys(keys: Iterable[Key]) -> list[bytes]:
+    """As many keys, of which neighbours share a metadata server, so that a call needs fewer messages.
+
+    A prefix of the input gives a prefix of the output. A grouped key is the plain key behind 24 more bytes,
+    and names another object than the plain key does. Every call takes grouped keys, singly too. Bytes that
+    are appended to one give another key of the same group.
+
+    Args:
+        keys: A prompt's chained keys, from its first.
+    """
+    return _native.group_keys(keys)
 
 
 def namespace_for(

@@ -6,6 +6,8 @@ VERSION: str
 MAX_KEYS_PER_CALL: int
 MAX_OBJECT_BYTES: int
 
+def group_keys(keys: Iterable[Key], /) -> list[bytes]: ...
+
 class Rejected(PermissionError): ...
 
 class Inbox:

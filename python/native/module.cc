@@ -151,6 +151,15 @@ auto MakeCall(InboxHandle* handle, uint64_t tag) {
   return std::make_unique<Call>(handle != nullptr ? handle->inbox : nullptr, tag);
 }
 
+Object Grouped(PyObject* /*module*/, PyObject* keys) {
+  Object list = Own(PyList_New(0));
+  for (const std::string& key : GroupKeys(ToKeys(keys))) {
+    const Object bytes = Own(PyBytes_FromStringAndSize(key.data(), Py_ssize_t(key.size())));
+    Check(PyList_Append(list.get(), bytes.get()));
+  }
+  return list;
+}
+
 // python/kvtarn/_native.pyi describes the same.
 Object MakeModule() {
   static PyMethodDef inbox[] = {
@@ -170,7 +179,9 @@ Object MakeModule() {
       Method<StartGet>("get"),       Method<StartRemove>("remove"),   Method<StartClear>("clear"),
       Method<Counters>("counters"),  Method<Close>("close"),          {},
   };
-  static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvtarn._native", nullptr, /*m_size=*/-1};
+  static PyMethodDef functions[] = {Method<Grouped>("group_keys"), {}};
+  static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvtarn._native", nullptr, /*m_size=*/-1,
+                                   functions};
 
   Object module = Own(PyModule_Create(&definition));
   AddClass<MakeInbox>(module.get(), "kvtarn._native.Inbox", inbox);

@@ -5,15 +5,23 @@
 
 #include <array>
 #include <bit>
+#include <cstring>
 
 #include "base/check.h"
 #include "base/memory_reserve.h"
 #include "base/openssl_use.h"
+#include "kvtarn/keys.h"
 
 namespace kvtarn {
 namespace {
 
 static_assert(std::endian::native == std::endian::little, "digests are read as little-endian words");
+
+// A grouped key begins with this mark and then its tag. The mark was drawn at random, so no plain key has it.
+// Stored objects depend on all three values (docs/formats.md).
+constexpr std::string_view kGroupMark = "\xf9\x3c\xa1\x5e\x87\xd2\x0b\x64\xee\x19\xb7\x42\xc8\x7d\x95\x2a";
+constexpr size_t kTagBytes = sizeof(uint64_t);
+constexpr uint64_t kShardBits = 0xffff;
 
 // Of the namespace's length as eight little-endian bytes, the namespace, and the key.
 std::array<uint64_t, 4> Sha256(std::string_view name_space, std::string_view key) {
@@ -36,8 +44,28 @@ std::array<uint64_t, 4> Sha256(std::string_view name_space, std::string_view key
 NamespaceId HashNamespace(std::string_view name_space) { return NamespaceId{Sha256(name_space, "")[0]}; }
 
 HashedKey HashKey(std::string_view name_space, std::string_view key) {
-  const auto words = Sha256(name_space, key);
-  return {.key = {HashNamespace(name_space), words[0], words[1]}, .binding = {words[2], words[3]}};
+  const NamespaceId id = HashNamespace(name_space);
+  auto words = Sha256(name_space, key);
+  if (key.starts_with(kGroupMark) && key.size() >= kGroupMark.size() + kTagBytes) {
+    uint64_t tag = 0;
+    std::memcpy(&tag, &key[kGroupMark.size()], kTagBytes);
+    words[0] = (words[0] & ~kShardBits) | ((tag ^ Raw(id)) & kShardBits);
+  }
+  return {.key = {id, words[0], words[1]}, .binding = {words[2], words[3]}};
+}
+
+std::vector<std::string> GroupKeys(std::span<const std::string> keys) {
+  std::vector<std::string> grouped;
+  grouped.reserve(keys.size());
+  std::string head;
+  for (size_t chunk = 0; chunk < keys.size(); ++chunk) {
+    if (FirstOfKeyGroup(chunk) == chunk) {
+      const uint64_t tag = Sha256("", keys[chunk])[0];
+      head.assign(kGroupMark).append(reinterpret_cast<const char*>(&tag), kTagBytes);
+    }
+    grouped.push_back(head + keys[chunk]);
+  }
+  return grouped;
 }
 
 std::string ToString(const Key& key) { return absl::StrFormat("%016x%016x", key.high, key.low); }

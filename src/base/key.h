@@ -1,6 +1,7 @@
 // How a caller's key becomes the fixed-size name that the pool uses. The key itself never leaves the client.
 #pragma once
 
+#include <bit>
 #include <compare>
 #include <cstdint>
 #include <string>
@@ -14,6 +15,9 @@ namespace kvtarn {
 
 // The first half of the SHA-256 of namespace and key, beside the namespace's own id. Servers check that id
 // against a connection's rights, so it is part of a key's identity.
+//
+// The lowest 16 bits of `high` choose the shard, if the pool's shards are a power of two. A grouped key
+// (kvtarn/keys.h) takes those bits from its tag and its namespace.
 struct Key {
   NamespaceId name_space{};
   uint64_t high = 0;
@@ -35,6 +39,16 @@ struct HashedKey {
 
 NamespaceId HashNamespace(std::string_view name_space);
 HashedKey HashKey(std::string_view name_space, std::string_view key);
+
+// The first chunk of the group that a prompt's `chunk` is in. Groups begin at 0, 2, 4, 8 and every 16th
+// chunk.
+//
+// Prompts that part within a group all have the rest of it on one shard. The first groups are short so that a
+// prompt adds no more chunks to such a shard than it shares, however short the system prompt.
+constexpr size_t FirstOfKeyGroup(size_t chunk) {
+  constexpr size_t kLongestGroup = 16;
+  return chunk < kLongestGroup ? 2 * std::bit_floor(chunk / 2) : chunk - chunk % kLongestGroup;
+}
 
 inline ShardId ShardOf(const Key& key, uint32_t shard_count) {
   return static_cast<ShardId>(key.high % shard_count);

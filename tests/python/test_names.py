@@ -4,7 +4,7 @@ import hashlib
 
 import numpy as np
 import pytest
-from kvtarn import chunk_keys, namespace_for
+from kvtarn import Client, chunk_keys, group_keys, namespace_for
 
 FACTS = {"revision": "abc123", "dtype": "float16", "layout": "layer-major", "rank": 0, "world_size": 2}
 
@@ -24,6 +24,17 @@ def test_prompts_share_keys_exactly_as_far_as_they_share_a_prefix():
     ] * 3
     assert chunk_keys(prompt[:767]) == chunk_keys(prompt)[:2]
     assert chunk_keys([]) == []
+
+
+def test_grouped_keys_name_objects_of_their_own(client: Client) -> None:
+    plain = chunk_keys(range(40), 1)
+    keys = group_keys(plain)
+    assert group_keys(plain[:21]) == keys[:21]
+    assert all(put.cached for put in client.publish(keys, plain))
+    assert [client.get(key) for key in keys] == plain
+    assert client.lookup(plain) == 0
+    with pytest.raises(TypeError):
+        group_keys("one key")
 
 
 def test_salt_and_chunk_size_change_every_key():
