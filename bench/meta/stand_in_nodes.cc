@@ -581,7 +581,6 @@ class StandInNodes : public Actor {
 
   void BeginCopy(Instant now, Node& node, const wire::CopyOrder& order) {
     if (!Accepts(node, order.scope())) return;
-    if (order.purpose() == wire::CopyOrder::FAN_OUT) return part_.gauges.Add(kFanOutCopies);
     const ObjectNumber object = Ledger::NumberOf(order.object().key());
     Ledger::Row& row = ledger_[object];
     if (const auto found = proposals_.find(order.source().replica());

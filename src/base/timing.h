@@ -56,8 +56,8 @@ struct Timing {
     return std::clamp(waited, node_heartbeat / 16, node_heartbeat);
   }
 
-  // A node keeps a fan-out copy that nobody reads for half as long again as a leader hands it out. It keeps
-  // the plan for one until a reader may have come so far in its prompt. A reader that is later still asks the
+  // A node keeps a fan-out copy that nobody reads for half as long again as a leader hands it out. A plan
+  // lasts until a reader may have come so far in its prompt. A reader that is later still asks the
   // leader again.
   Duration FanOutCopyLife() const { return fan_out_idle * 3 / 2; }
   Duration LongestPlan() const { return 6 * max_lease; }

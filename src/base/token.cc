@@ -5,12 +5,14 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
+#include <openssl/core_names.h>
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 
 #include <algorithm>
 #include <array>
+#include <memory>
 
 #include "base/check.h"
 #include "base/memory_reserve.h"
@@ -25,6 +27,27 @@ constexpr char kTokenPrefix[] = "kvt1";
 constexpr std::array<std::string_view, 4> kLevelNames = {"monitor", "read", "write", ""};
 
 unsigned char* Unsigned(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
+
+std::string Joined(std::initializer_list<std::string_view> fields) {
+  std::string input;
+  for (const std::string_view field : fields) input.append(std::to_string(field.size()) + ':').append(field);
+  return input;
+}
+
+using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+
+MacContext NewMacContext(std::string secret) {
+  const OpenSslUse use;
+  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> hmac(EVP_MAC_fetch(nullptr, "HMAC", nullptr),
+                                                               EVP_MAC_free);
+  MacContext context(hmac ? EVP_MAC_CTX_new(hmac.get()) : nullptr, EVP_MAC_CTX_free);
+  std::string digest = "SHA256";
+  const std::array parameters = {OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest.data(), 0),
+                                 OSSL_PARAM_construct_end()};
+  KVTARN_CHECK(use.UnlessExiting(
+      context && EVP_MAC_init(context.get(), Unsigned(secret), secret.size(), parameters.data()) == 1));
+  return context;
+}
 
 // For a line beside other tokens. A line that stands alone may be any passphrase.
 bool LooksLikeText(const std::string& line) {
@@ -108,14 +131,26 @@ absl::StatusOr<std::vector<std::string>> ParseTokens(std::string_view text) {
 }
 
 std::string Mac(std::string_view secret, std::initializer_list<std::string_view> fields) {
-  std::string input;
-  for (const std::string_view field : fields) input.append(std::to_string(field.size()) + ':').append(field);
+  std::string input = Joined(fields);
   std::string mac(kSecretBytes, '\0');
   const OpenSslUse use;
   KVTARN_CHECK(use.UnlessExiting(WithMemory([&] {
     return HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), Unsigned(input), input.size(),
                 Unsigned(mac), nullptr) != nullptr;
   })));
+  return mac;
+}
+
+std::string RepeatedMac(std::string_view secret, std::initializer_list<std::string_view> fields) {
+  thread_local std::string last_secret;
+  thread_local MacContext context(nullptr, EVP_MAC_CTX_free);
+  if (!context || !SameSecret(secret, last_secret)) context = NewMacContext(last_secret = secret);
+  std::string input = Joined(fields);
+  std::string mac(kSecretBytes, '\0');
+  size_t length = 0;
+  KVTARN_CHECK(EVP_MAC_init(context.get(), nullptr, 0, nullptr) == 1 &&
+               EVP_MAC_update(context.get(), Unsigned(input), input.size()) == 1 &&
+               EVP_MAC_final(context.get(), Unsigned(mac), &length, mac.size()) == 1);
   return mac;
 }
 

@@ -46,6 +46,9 @@ absl::StatusOr<std::vector<std::string>> ParseTokens(std::string_view text);
 
 // HMAC-SHA-256 over the fields, each preceded by its length.
 std::string Mac(std::string_view secret, std::initializer_list<std::string_view> fields);
+// The same, for a server that signs with one secret again and again. Each thread keeps its latest key's
+// state.
+std::string RepeatedMac(std::string_view secret, std::initializer_list<std::string_view> fields);
 // In constant time.
 bool SameSecret(std::string_view a, std::string_view b);
 std::string RandomSecret();

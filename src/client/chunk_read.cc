@@ -52,6 +52,7 @@ void ChunkRead::Found(const wire::LookupAnswer& answer, Instant lease_until) {
     source->node = &context_.nodes[location.node()];  // It may have restarted at another address.
     in_a_crowd_ |= location.relay();
     if (!location.relay()) source->lease_until = lease_until;
+    if (location.relay()) source->plan = answer.plan();
   }
   looked_since_failure_ = true;
   if (!Readable()) GiveLastTries();
@@ -245,6 +246,7 @@ ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
   part.request.set_length(length);
   part.request.set_depth(depth_);
   part.request.set_relay(range.relay);
+  if (range.relay) *part.request.mutable_plan() = source.plan;
   part.request.set_local(source.location.local());
   return part;
 }

@@ -106,6 +106,7 @@ class ChunkRead {
     uint64_t bytes_given = 0;
     Checksum sum_given = {};
     Checksum stored_sum = {};
+    wire::SignedPlan plan = {};  // For a relay: the latest that names it.
 
     bool usable() const;
   };

@@ -248,7 +248,7 @@ class ActorLoop::Impl {
       found = lines_.emplace(peer, Dial(peer)).first;
     }
     const Line& line = *found->second;
-    line.rights.SignTickets(batch);
+    line.rights.Sign(batch);
     auto& [parcels, frames] = stations_[line.io_thread]->shipment;
     const size_t before = frames.size();
     if (identity_.name_space.empty()) {

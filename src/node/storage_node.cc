@@ -22,7 +22,7 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       sessions_(table_, outbox()),
       reservation_queue_(table_, wire::MEMORY, config_.timing),
       verdict_poller_(table_, sessions_, config_.timing),
-      relays_(table_, sessions_, reservation_queue_, unlisted_, mover, outbox(), config_.timing),
+      relays_(table_, sessions_, reservation_queue_, unlisted_, tickets_, mover, outbox(), config_.timing),
       evictor_(table_, sessions_, config_.timing, std::bind_front(&EvictionRule::WishFor, &eviction_rule_)),
       ssd_(table_, sessions_, evictor_, disks, config_.drives_failed_at_start, config_.ssd, config_.timing,
            {.checked = std::bind_front(&StorageNode::Rechecked, this),
@@ -58,9 +58,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   }
   for (const auto& order : message.copy_orders()) {
     if (!sessions_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;
-    if (order.purpose() == wire::CopyOrder::FAN_OUT) {
-      relays_.Plan(now, order);
-    } else if (drainer_.draining() && order.purpose() != wire::CopyOrder::CHANGE_TIER) {
+    if (drainer_.draining() && order.purpose() != wire::CopyOrder::CHANGE_TIER) {
       copier_.Decline(order);
     } else {
       copier_.Begin(now, order);

@@ -19,7 +19,11 @@ std::string ProofOf(const std::string& pool_token, const wire::Object& object, c
       key.name_space(), " ", key.high(), " ", key.low(), " ", object.generation(), " ", object.epoch(), " ",
       object.id(), " ", object.size_bytes(), " ", object.wanted_replicas(), " ", object.data_pieces(), " ",
       object.group(), " ", target.replica(), " ", target.stamp());
-  return Mac(pool_token, {"ticket", numbers, target.node()});
+  return RepeatedMac(pool_token, {"ticket", numbers, target.node()});
+}
+
+std::string ProofOf(const std::string& pool_token, const wire::SignedPlan& plan) {
+  return RepeatedMac(pool_token, {"plan", plan.plan()});
 }
 
 }  // namespace
@@ -42,6 +46,15 @@ bool Rights::RevokedBy(const std::vector<std::string>& pool_tokens) const {
 
 bool Rights::MayUse(const wire::Key& key, Level needed) const {
   return scope_.level >= needed && !name_.empty() && NamespaceId{key.name_space()} == name_space_;
+}
+
+bool Rights::MayRead(const wire::Read& read,
+                     absl::FunctionRef<std::vector<std::string>()> pool_tokens) const {
+  const auto signed_with = [&](const std::string& token) {
+    return SameSecret(read.plan().proof(), ProofOf(token, read.plan()));
+  };
+  return MayUse(read.key(), Level::kRead) &&
+         (!read.has_plan() || signed_with(pool_token_) || std::ranges::any_of(pool_tokens(), signed_with));
 }
 
 bool Rights::MayClear(const wire::ClearNamespace& clear) const {
@@ -133,7 +146,7 @@ bool Rights::Allows(const wire::NodeMessage& request, std::string_view node,
   if (unlimited()) return true;
   if (request.has_receipt()) return true;
   if (request.read().trial() || request.write().trial() != 0) return false;
-  if (request.has_read()) return MayUse(request.read().key(), Level::kRead);
+  if (request.has_read()) return MayRead(request.read(), pool_tokens);
   if (!request.has_write()) return request.has_status_request() && scope_.level == Level::kMonitor;
   const wire::Write& write = request.write();
   const auto signed_with = [&](const std::string& token) {
@@ -143,8 +156,11 @@ bool Rights::Allows(const wire::NodeMessage& request, std::string_view node,
          (signed_with(pool_token_) || std::ranges::any_of(pool_tokens(), signed_with));
 }
 
-void Rights::SignTickets(wire::Message& batch) const {
+void Rights::Sign(wire::Message& batch) const {
   if (unlimited()) return;
+  for (wire::LookupAnswer& answer : *batch.mutable_lookup_answers()) {
+    if (answer.has_plan()) answer.mutable_plan()->set_proof(ProofOf(pool_token_, answer.plan()));
+  }
   for (wire::ClaimAnswer& answer : *batch.mutable_claim_answers()) {
     for (wire::Target& target : *answer.mutable_targets())
       target.set_proof(ProofOf(pool_token_, answer.object(), target));

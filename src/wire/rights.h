@@ -12,7 +12,8 @@ namespace kvtarn {
 
 namespace wire {
 class NodeMessage;
-}
+class Read;
+}  // namespace wire
 
 class Rights {
  public:
@@ -43,12 +44,13 @@ class Rights {
   bool Allows(const wire::NodeMessage& request, std::string_view node,
               absl::FunctionRef<std::vector<std::string>()> pool_tokens) const;
 
-  // Adds to each ticket for this peer the proof that a node will demand of it.
-  void SignTickets(wire::Message& batch) const;
+  // Adds to each ticket and plan for this peer the proof that a node will demand of it.
+  void Sign(wire::Message& batch) const;
 
  private:
   void MarkTenant(wire::Message& batch) const;
   void Narrow(wire::NamespacesRequest& request) const;
+  bool MayRead(const wire::Read& read, absl::FunctionRef<std::vector<std::string>()> pool_tokens) const;
   bool MayClear(const wire::ClearNamespace& clear) const;
   bool MayUse(const wire::Key& key, Scope::Level needed) const;
 

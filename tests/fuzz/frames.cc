@@ -26,7 +26,7 @@ void Fuzz(std::string_view input) {
                    batch.clears().empty() && !batch.has_heartbeat() && !batch.has_replication());
     }
     if (writer.Screen(batch)) KVTARN_CHECK(batch.evictions().empty() && !batch.has_retire());
-    writer.SignTickets(batch);
+    writer.Sign(batch);
   });
   ForEachFrame<wire::NodeMessage>(input, [&](const wire::NodeMessage& request) {
     const bool allowed = writer.Allows(request, "node", [] { return std::vector<std::string>{"secret"}; });

@@ -78,6 +78,12 @@ void Ledger::Sent(const wire::Message& message, Process& to) {
   }
   for (const auto& order : message.copy_orders())
     AddReplica(object(order.object().id()), order.replica(), &to);
+  for (const auto& answer : message.lookup_answers()) {
+    wire::Plan plan;
+    plan.ParseFromString(answer.plan().plan());
+    for (const wire::Plan::Place& relay : plan.relays())
+      AddReplica(object(plan.object().id()), relay.replica(), network_.Find(relay.node()));
+  }
 }
 
 // A ticket's replicas must be on different nodes and, unless there is only one, outlive any one rack.

@@ -46,10 +46,13 @@ class QuotaFacts {
       const uint64_t bytes = std::max(largest, PieceBytes(object) * object.wanted_replicas());
       most_bytes_ += bytes - std::exchange(largest, bytes);
     }
-    for (const auto& order : message.copy_orders()) {
-      const bool limited = NamespaceId{order.object().key().name_space()} == kLimitedNamespace;
-      if (limited && order.purpose() == wire::CopyOrder::FAN_OUT && copies_.insert(order.replica()).second)
-        most_bytes_ += PieceBytes(order.object());
+    for (const auto& answer : message.lookup_answers()) {
+      if (NamespaceId{answer.object().key().name_space()} != kLimitedNamespace) continue;
+      wire::Plan plan;
+      plan.ParseFromString(answer.plan().plan());
+      for (const wire::Plan::Place& relay : plan.relays()) {
+        if (copies_.insert(relay.replica()).second) most_bytes_ += PieceBytes(plan.object());
+      }
     }
   }
 

@@ -71,6 +71,7 @@ struct SharedState {
   Instant next_rewrite_of_bars = Instant::min();
   bool fan_out = true;
   absl::btree_map<PromptId, Roster> rosters{};  // For FanOut.
+  wire::Plan plan{};                            // FanOut makes every plan here, to use its memory again.
   HolderLoads holder_loads{};
   // For Demand: until when the nodes of the groups that were read last would be busy sending them.
   Advice<PromptId, Instant> group_demands{};

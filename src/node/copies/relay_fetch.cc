@@ -5,10 +5,10 @@
 
 namespace kvtarn::node {
 
-RelayFetch::RelayFetch(Context& context, wire::CopyOrder order, std::unique_ptr<Reservation> reservation,
+RelayFetch::RelayFetch(Context& context, CopyPlan plan, std::unique_ptr<Reservation> reservation,
                        wire::Read cause, Instant caused_at)
     : context_(context),
-      order_(std::move(order)),
+      plan_(std::move(plan)),
       reservation_(std::move(reservation)),
       cause_(std::move(cause)),
       caused_at_(caused_at) {}
@@ -19,29 +19,29 @@ wire::TransferStatus RelayFetch::Poll(Instant now) {
     if (!transfer_) return wire::BUSY;
     transfer_->Cancel(context_.mover);  // The space stays pinned until the mover has let go of it.
   } else if (reservation_->state() == Reservation::State::kOpen && !transfer_) {
-    while (next_source_ <= order_.further_sources_size() && context_.shunned.contains(source().node()))
-      ++next_source_;
-    if (next_source_ > order_.further_sources_size()) return wire::NO_REPLICA;
+    while (next_source_ < plan_.sources.size() && context_.shunned.contains(source().node())) ++next_source_;
+    if (next_source_ == plan_.sources.size()) return wire::NO_REPLICA;
     Ask(now);
   }
   return wire::WAIT;
 }
 
 void RelayFetch::Ask(Instant now) {
-  const uint64_t bytes = PieceBytesOf(order_.object()) - fetched_bytes_;
+  const uint64_t bytes = PieceBytesOf(plan_.object) - fetched_bytes_;
   ReadPart part{.into = Slice(reservation_->bytes(), fetched_bytes_, bytes)};
   wire::Read& request = part.request;
-  *request.mutable_key() = order_.object().key();
+  *request.mutable_key() = plan_.object.key();
   request.set_replica(source().replica());
   request.set_offset(fetched_bytes_);
   request.set_length(bytes);
   request.set_depth(cause_.depth());
   request.set_time_left_us(cause_.time_left_us());
   request.set_relay(source().relay());
+  if (source().relay()) *request.mutable_plan() = cause_.plan();
 
   // A copy that others wait for goes first on this node's link, where it is a small part of the whole, and at
   // a replica, whose own readers it will relieve. At a relay it is one of a few alike.
-  const Duration head_start = order_.passes_on() ? context_.timing.max_lease : 0s;
+  const Duration head_start = plan_.passes_on ? context_.timing.max_lease : 0s;
   const Duration bound = context_.timing.longest_restart;
   const auto bound_us = static_cast<int64_t>(ToMicros(bound));
   const Instant due =
@@ -49,7 +49,7 @@ void RelayFetch::Ask(Instant now) {
   const Duration due_in = due - now - (source().relay() ? 0s : head_start);
   request.set_due_us(std::chrono::duration_cast<std::chrono::microseconds>(due_in).count());
   request.set_waited_us(cause_.waited_us() + ToMicros(now - caused_at_));
-  if (source().relay() || !order_.passes_on()) request.set_lacking_bytes(cause_.lacking_bytes());
+  if (source().relay() || !plan_.passes_on) request.set_lacking_bytes(cause_.lacking_bytes());
 
   // Whole blocks only, since another source may send the rest of one again. The last waits for the seal.
   // Relayed bytes may be unverified, which is safe since every reader verifies them for itself.
@@ -80,7 +80,7 @@ void RelayFetch::Watch(Instant now) {
   // of the time. The copy is for other readers too, so one that is in a hurry counts as usual.
   const Duration time_left = std::max(
       FromMicros(std::min(cause_.time_left_us(), ToMicros(timing.LongestPlan()))), timing.max_lease / 2);
-  const uint64_t bytes = PieceBytesOf(order_.object());
+  const uint64_t bytes = PieceBytesOf(plan_.object);
   const double share =
       static_cast<double>(bytes) /
       static_cast<double>(std::max(bytes, cause_.lacking_bytes() / LinkQueue::kRestoreTurns));
@@ -90,11 +90,11 @@ void RelayFetch::Watch(Instant now) {
   const Lateness lateness = Judge(now, transfer_->history, expected, timing);
 
   // Its readers can do without a holder if there is parity.
-  const bool has_choice = next_source_ < order_.further_sources_size() || order_.object().data_pieces() > 1;
+  const bool has_choice = next_source_ + 1 < plan_.sources.size() || plan_.object.data_pieces() > 1;
   const bool slow = lateness == Lateness::kSlowLink || lateness == Lateness::kHopeless;
   if (transfer_->cancelled || !(lateness == Lateness::kDead || (slow && has_choice))) return;
   transfer_->Cancel(context_.mover);
-  const Key key = FromWire(order_.object().key());
+  const Key key = FromWire(plan_.object.key());
   if (slow && context_.sessions.IsOpen(key))
     context_.outbox.To(context_.sessions.LeaderOf(key)).add_slow_nodes(source().node());
 }
@@ -105,7 +105,7 @@ void RelayFetch::Answered(Instant now, const PartResult& result) {
   if (reservation_->state() != Reservation::State::kOpen) return;
   fetched_bytes_ += result.bytes;
   fetched_sum_ += result.sum;
-  if (fetched_bytes_ == PieceBytesOf(order_.object())) return Verify(result.stored_sum);
+  if (fetched_bytes_ == PieceBytesOf(plan_.object)) return Verify(result.stored_sum);
 
   KVTARN_REACHED("relay_lost_its_source");
   ++context_.sources_failed;
@@ -132,10 +132,10 @@ void RelayFetch::Verify(const Checksum& stored_sum) {
 }
 
 void RelayFetch::Complain() {
-  const Key key = FromWire(order_.object().key());
+  const Key key = FromWire(plan_.object.key());
   if (!context_.sessions.IsOpen(key)) return;
   wire::Complaint& complaint = *context_.outbox.To(context_.sessions.LeaderOf(key)).add_complaints();
-  *complaint.mutable_key() = order_.object().key();
+  *complaint.mutable_key() = plan_.object.key();
   complaint.set_replica(source().replica());
 }
 

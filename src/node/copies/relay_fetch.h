@@ -7,6 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "node/copies/copy_plan.h"
 #include "node/replicas/reservation_queue.h"
 #include "node/sessions/sessions.h"
 #include "peer/watched_transfer.h"
@@ -32,8 +33,8 @@ class RelayFetch {
   };
 
   // `cause` is the read that first wanted the copy. The fetch takes the place of its restore in every line.
-  RelayFetch(Context& context, wire::CopyOrder order, std::unique_ptr<Reservation> reservation,
-             wire::Read cause, Instant caused_at);
+  RelayFetch(Context& context, CopyPlan plan, std::unique_ptr<Reservation> reservation, wire::Read cause,
+             Instant caused_at);
   RelayFetch(const RelayFetch&) = delete;
 
   // WAIT while it goes on, and OK once the copy is sealed. NO_REPLICA means that the replicas have failed, so
@@ -43,20 +44,18 @@ class RelayFetch {
   void Watch(Instant now);
 
  private:
-  const wire::Location& source() const {
-    return next_source_ == 0 ? order_.source() : order_.further_sources(next_source_ - 1);
-  }
+  const wire::Location& source() const { return plan_.sources[next_source_]; }
   void Ask(Instant now);
   void Answered(Instant now, const PartResult& result);
   void Verify(const Checksum& stored_sum);
   void Complain();
 
   Context& context_;
-  const wire::CopyOrder order_;
+  const CopyPlan plan_;
   const std::unique_ptr<Reservation> reservation_;
   const wire::Read cause_;
   const Instant caused_at_;
-  int next_source_ = 0;
+  size_t next_source_ = 0;
   std::optional<WatchedTransfer> transfer_;
   uint64_t fetched_bytes_ = 0;
   Checksum fetched_sum_;

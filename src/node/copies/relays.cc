@@ -8,9 +8,6 @@
 namespace kvtarn::node {
 namespace {
 
-// A plan takes about a kilobyte. So many are the pieces of several of the longest prompts.
-constexpr size_t kMostPlans = 16'384;
-
 void Subtract(absl::btree_map<uint64_t, uint64_t>& bytes_by_tenant, uint64_t tenant, uint64_t bytes) {
   if ((bytes_by_tenant[tenant] -= bytes) == 0) bytes_by_tenant.erase(tenant);
 }
@@ -22,6 +19,7 @@ class Relays::Relay final : public Reading {
  public:
   Relay(Relays& relays, Instant now, const wire::Read& read, Wake waker)
       : request(read),
+        plan(PlanOf(read, now, relays.tickets_.Stamp(now))),
         opened_at(now),
         interest(waker ? Interest::kWaiting : Interest::kAnnounced),
         wake(waker ? std::move(waker) : [] {}),
@@ -58,6 +56,7 @@ class Relays::Relay final : public Reading {
   ReplicaId id() const { return ReplicaId{request.replica()}; }
 
   const wire::Read request;
+  const std::optional<CopyPlan> plan;
   const Instant opened_at;
   const Interest interest;
   const Wake wake;
@@ -69,24 +68,6 @@ class Relays::Relay final : public Reading {
   const uint64_t number_;
   std::optional<Pin> pin_;
 };
-
-void Relays::Plan(Instant now, const wire::CopyOrder& order) {
-  const ReplicaId id{order.replica()};
-  const uint64_t longest_us = ToMicros(context_.timing.LongestPlan());
-  const auto relays = std::ranges::count(order.further_sources(), true, &wire::Location::relay);
-  Planned& plan = plans_[id];
-  expiries_.erase({plan.expires, id});
-  plan.order = order;
-  plan.expires = now + FromMicros(order.term_us() == 0 ? longest_us : std::min(order.term_us(), longest_us));
-  plan.level = std::min<size_t>(order.source().relay() + relays, kLevels - 1);
-  expiries_.emplace(plan.expires, id);
-  if (plans_.size() > kMostPlans) ForgetEarliestPlan();
-}
-
-void Relays::ForgetEarliestPlan() {
-  plans_.erase(expiries_.begin()->second);
-  expiries_.erase(expiries_.begin());
-}
 
 std::unique_ptr<Reading> Relays::Open(Instant now, const wire::Read& request, Wake wake) {
   return std::make_unique<Relay>(*this, now, request, std::move(wake));
@@ -129,45 +110,44 @@ bool Relays::Supply(Instant now, Relay& reader, bool draining) {
     return now - reader.patient_since >= context_.timing.claim_term && refuse(wire::BUSY);
   };
 
-  const auto found = plans_.find(reader.id());
-  if (found == plans_.end()) return fetching_.contains(reader.id()) || wait();
-  const Planned& plan = found->second;
-  const Object object = FromWire(plan.order.object());
-  if (object.key != FromWire(reader.request.key())) return refuse(wire::NO_REPLICA);
   if (fetching_.contains(reader.id())) return true;
   if (context_.table.Find(reader.id()) != nullptr) return reader.wake(), true;
-  if (plan.failure != wire::OK && now - plan.failed_at < context_.timing.claim_term)
-    return refuse(plan.failure);
+  if (!reader.plan || now >= reader.plan->expires) return refuse(wire::BUSY);
+  if (const auto failed = failures_.find(reader.id());
+      failed != failures_.end() && now < failed->second.until)
+    return refuse(failed->second.status);
 
-  const uint64_t room = FanOutRoom(context_.table.memory().capacity_bytes(), plan.order.tenant());
+  const CopyPlan& plan = *reader.plan;
+  const Object object = FromWire(plan.object);
+  const size_t level = std::min(plan.relays_above, kLevels - 1);
+  const uint64_t room = FanOutRoom(context_.table.memory().capacity_bytes(), plan.tenant);
   const uint64_t bytes = object.piece_bytes();
   if (draining || bytes > room) return refuse(wire::BUSY);
   // These two wait for fetches that are under way, which end. The server's own readers leave half the room to
   // other nodes, or two nodes could each be full of fetches that wait for the other.
-  const auto fetching = fetching_bytes_by_tenant_.find(plan.order.tenant());
+  const auto fetching = fetching_bytes_by_tenant_.find(plan.tenant);
   const bool at_home_behind_others = reader.request.local() && fetching != fetching_bytes_by_tenant_.end();
-  const bool no_connection = fetches_by_level_[plan.level] == kFetchesPerLevel;
+  const bool no_connection = fetches_by_level_[level] == kFetchesPerLevel;
   if (at_home_behind_others || no_connection) reader.patient_since = now;
   if (no_connection || (at_home_behind_others && fetching->second + bytes > room / 2)) return false;
   // A read that is waiting goes before those that are only announced. Another node's has its next source to
   // turn to.
   const bool has_room =
-      MakeRoom(plan.order.tenant(), bytes, Interest::kAnnounced) ||
-      (reader.interest == Interest::kWaiting && MakeRoom(plan.order.tenant(), bytes, Interest::kWaiting));
+      MakeRoom(plan.tenant, bytes, Interest::kAnnounced) ||
+      (reader.interest == Interest::kWaiting && MakeRoom(plan.tenant, bytes, Interest::kWaiting));
   if (!has_room) return reader.request.local() ? wait() : refuse(wire::BUSY);
   auto reservation = reservation_queue_.Begin(now, reader.id(), object, Urgency::kFanOut, {});
   if (!reservation) return wait();
 
-  if (plan.order.charged()) unlisted_.Add(reader.id());
+  if (plan.charged) unlisted_.Add(reader.id());
   bytes_ += bytes;
-  bytes_by_tenant_[plan.order.tenant()] += bytes;
-  fetching_bytes_by_tenant_[plan.order.tenant()] += bytes;
-  ++fetches_by_level_[plan.level];
-  auto fetch = std::make_unique<RelayFetch>(context_, plan.order, std::move(reservation), reader.request,
-                                            reader.opened_at);
+  bytes_by_tenant_[plan.tenant] += bytes;
+  fetching_bytes_by_tenant_[plan.tenant] += bytes;
+  ++fetches_by_level_[level];
+  auto fetch =
+      std::make_unique<RelayFetch>(context_, plan, std::move(reservation), reader.request, reader.opened_at);
   fetch->Poll(now);
-  fetching_.emplace(reader.id(),
-                    Copy{reader.id(), plan.order.tenant(), bytes, plan.level, now, std::move(fetch)});
+  fetching_.emplace(reader.id(), Copy{reader.id(), plan.tenant, bytes, level, now, std::move(fetch)});
   return true;
 }
 
@@ -193,10 +173,7 @@ bool Relays::MakeRoom(uint64_t tenant, uint64_t bytes, Interest spared) {
 }
 
 void Relays::Fail(Instant now, ReplicaId id, wire::TransferStatus status) {
-  if (const auto plan = plans_.find(id); plan != plans_.end()) {
-    plan->second.failure = status;
-    plan->second.failed_at = now;
-  }
+  failures_[id] = {status, now + context_.timing.claim_term};
   for (auto it = readers_.lower_bound({id, 0}); it != readers_.end() && it->first.first == id; ++it)
     it->second->failure = status;
   WakeReadersOf(id);
@@ -247,7 +224,7 @@ void Relays::Tick(Instant now, uint64_t link_bytes_per_s) {
     return gone;
   });
 
-  while (!expiries_.empty() && expiries_.begin()->first <= now) ForgetEarliestPlan();
+  absl::erase_if(failures_, [&](const auto& entry) { return entry.second.until <= now; });
 }
 
 }  // namespace kvtarn::node

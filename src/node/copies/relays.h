@@ -1,7 +1,7 @@
 // Fan-out copies: fetched when they are first read, read while they are still arriving, and dropped once
 // nobody reads them (docs/fan-out.md).
 //
-// A leader's order is only a *plan*: it names the copy and its sources. Since readers cause the fetches,
+// Each read carries a leader's *plan*, which names the copy and its sources. Since readers cause the fetches,
 // bytes come in the order of the prompt and no faster than they are wanted. A copy that has made room for
 // another is simply fetched again, so a prompt may be larger than the room.
 //
@@ -16,6 +16,7 @@
 
 #include "node/copies/relay_fetch.h"
 #include "node/replicas/reading.h"
+#include "node/sessions/tickets.h"
 #include "node/sessions/unlisted.h"
 
 namespace kvtarn::node {
@@ -30,14 +31,13 @@ class Relays {
   static constexpr size_t kFetchesPerLevel = 128;
 
   Relays(ReplicaTable& table, Sessions& sessions, ReservationQueue& reservation_queue, Unlisted& unlisted,
-         Mover& mover, Outbox& outbox, const Timing& timing)
+         const Tickets& tickets, Mover& mover, Outbox& outbox, const Timing& timing)
       : context_{table, sessions, outbox, mover, timing, [this](ReplicaId id) { WakeReadersOf(id); }},
         reservation_queue_(reservation_queue),
-        unlisted_(unlisted) {}
+        unlisted_(unlisted),
+        tickets_(tickets) {}
 
-  // For an order whose scope has been accepted.
-  void Plan(Instant now, const wire::CopyOrder& order);
-  // For a copy that is not sealed. The read may overtake its plan. Without `wake` it is only announced.
+  // For a copy that is not sealed. Without `wake` it is only announced.
   std::unique_ptr<Reading> Open(Instant now, const wire::Read& request, Wake wake);
 
   bool needs_poll() const { return needs_poll_; }
@@ -52,13 +52,10 @@ class Relays {
   class Relay;
 
   enum class Interest { kAnnounced, kWaiting };
-  struct Planned {
-    wire::CopyOrder order;
-    Instant expires;
-    size_t level;  // How many relays are above it.
-    // Readers are told this, and no new fetch is tried, for a claim term.
-    wire::TransferStatus failure = wire::OK;
-    Instant failed_at = {};
+  // Readers are told this, and no new fetch is tried, for a claim term.
+  struct Failure {
+    wire::TransferStatus status;
+    Instant until;
   };
   // A copy that has space, or is waiting for it.
   struct Copy {
@@ -75,15 +72,14 @@ class Relays {
   bool MakeRoom(uint64_t tenant, uint64_t bytes, Interest spared);
   void Fail(Instant now, ReplicaId id, wire::TransferStatus status);
   void Release(const Copy& copy);
-  void ForgetEarliestPlan();
   bool HasReaders(ReplicaId id, Interest least = Interest::kAnnounced) const;
   void WakeReadersOf(ReplicaId id);
 
   RelayFetch::Context context_;
   ReservationQueue& reservation_queue_;
   Unlisted& unlisted_;
-  absl::btree_map<ReplicaId, Planned> plans_;
-  absl::btree_set<std::pair<Instant, ReplicaId>> expiries_;  // Of the plans.
+  const Tickets& tickets_;
+  absl::btree_map<ReplicaId, Failure> failures_;
   absl::btree_map<ReplicaId, Copy> fetching_;
   std::deque<Copy> sealed_;  // The oldest first.
   std::array<size_t, kLevels> fetches_by_level_{};

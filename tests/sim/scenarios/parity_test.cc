@@ -248,5 +248,22 @@ TEST_F(Parity, CrowdIsRelayedThePiecesOfAnObjectThatHasLostOne) {
   EXPECT_TRUE(Reached("fan_out_began"));
 }
 
+TEST_F(Parity, CrowdIsRelayedByNodesThatHearNothingFromTheLeader) {
+  Boot({.nodes = 12, .racks = 0, .clients = 1, .replicas = 0, .link_bytes_per_s = 2000});
+  const Item item = Saved();
+  const auto is_node = [this](const Process& process) {
+    return std::ranges::any_of(world().nodes, [&](const Process& node) { return &node == &process; });
+  };
+  Hold([&](const Packet& packet) { return is_node(packet.to); });
+  size_t restored = 0;
+  for (int reader = 0; reader < 30; ++reader)
+    client().Restore({item}, 5s, [&](const ReadResult& result) { restored += result.count; });
+  EXPECT_TRUE(RunUntil([&] { return restored == 30; }, kTiming.claim_term / 2));
+  EXPECT_TRUE(Reached("fan_out_began"));
+  EXPECT_FALSE(Reached("relay_aborted"));
+  StopHolding();
+  RunFor(5s);
+}
+
 }  // namespace
 }  // namespace kvtarn::sim

@@ -248,7 +248,7 @@ TEST_F(Quota, FanOutCopiesCountTowardItAndGetHalfOfItAtMost) {
   EXPECT_EQ(leader().Status().quotas(0).used_bytes(), 2 * kStoredBytes);
 }
 
-TEST_F(Quota, NothingIsEvictedForAFanOutCopyWhoseOrderHasNotLeft) {
+TEST_F(Quota, NothingIsEvictedForAFanOutCopyWhosePlanHasNotLeft) {
   BootWithLimit(4,
                 {.metas = 3, .nodes = 12, .clients = 12, .memory_bytes = 100'000, .link_bytes_per_s = 2000});
   for (size_t i = 0; i < world().clients.size(); ++i) {
@@ -276,8 +276,12 @@ TEST_F(Quota, AFanOutCopyThatItsNodeDeclinesIsNotCharged) {
   RunFor(1s);
   // No node has room for a copy of this size.
   world().network.filter = [](Packet& packet) {
-    for (wire::CopyOrder& order : *packet.message->mutable_copy_orders())
-      order.mutable_object()->set_size_bytes(100'000);
+    for (wire::LookupAnswer& answer : *packet.message->mutable_lookup_answers()) {
+      wire::Plan plan;
+      if (!answer.has_plan() || !plan.ParseFromString(answer.plan().plan())) continue;
+      plan.mutable_object()->set_size_bytes(100'000);
+      answer.mutable_plan()->set_plan(plan.SerializeAsString());
+    }
     return true;
   };
   for (ClientHost& reader : world().clients) reader.Restore({items.back()}, 5s, [](auto) {});

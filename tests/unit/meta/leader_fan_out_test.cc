@@ -8,6 +8,11 @@ namespace {
 
 class FanOutTest : public LeaderTest {
  protected:
+  struct Copy {
+    std::string node;
+    std::vector<wire::Plan::Place> sources;
+  };
+
   static constexpr int kNodes = 64;
   static std::string Name(int node) { return "n" + std::to_string(node); }
 
@@ -31,7 +36,35 @@ class FanOutTest : public LeaderTest {
     lookup.set_will_read(true);
     lookup.set_local_node(local_node);
     lookup.set_failed_relay(failed_relay);
-    return Send("reader", message).lookup_answers().at(0);
+    wire::LookupAnswer answer = Send("reader", message).lookup_answers().at(0);
+    NoteCopies(answer);
+    return answer;
+  }
+
+  void NoteCopies(const wire::LookupAnswer& answer) {
+    wire::Plan plan;
+    EXPECT_TRUE(plan.ParseFromString(answer.plan().plan()));
+    const Object object = FromWire(plan.object());
+    std::vector<wire::Plan::Place> places(plan.relays().begin(), plan.relays().end());
+    places.insert(places.end(), plan.holders().begin(), plan.holders().end());
+    for (int i = 0; i < plan.relays_size(); ++i) {
+      Copy& copy = copies_[places[i].replica()] = {places[i].node(), {}};
+      for (const wire::Plan::Place& later : std::span(places).subspan(i + 1)) {
+        if (object.PieceOf(ReplicaId{later.replica()}) == object.PieceOf(ReplicaId{places[i].replica()}))
+          copy.sources.push_back(later);
+      }
+    }
+    for (const wire::Location& location : answer.locations())
+      EXPECT_EQ(std::ranges::count(plan.relays(), location.replica(), &wire::Plan::Place::replica),
+                location.relay());
+  }
+
+  std::vector<uint64_t> CopiesAt(const std::string& node) const {
+    std::vector<uint64_t> ids;
+    for (const auto& [id, copy] : copies_) {
+      if (copy.node == node) ids.push_back(id);
+    }
+    return ids;
   }
 
   void ReadFromEveryNode() {
@@ -41,9 +74,7 @@ class FanOutTest : public LeaderTest {
   // Each copy's source.
   std::map<uint64_t, uint64_t> Parents() {
     std::map<uint64_t, uint64_t> parents;
-    for (const auto& [name, node] : nodes_) {
-      for (const auto& order : node.orders) parents[order.replica()] = order.source().replica();
-    }
+    for (const auto& [id, copy] : copies_) parents[id] = copy.sources.at(0).replica();
     return parents;
   }
 
@@ -54,7 +85,8 @@ class FanOutTest : public LeaderTest {
     return line;
   }
 
-  uint64_t host_ = 0;  // Of the next reader.
+  std::map<uint64_t, Copy> copies_;  // Each as in the latest plan that named it.
+  uint64_t host_ = 0;                // Of the next reader.
 };
 
 TEST_F(FanOutTest, DemandThatTheReplicasCanCarryMakesNoCopy) {
@@ -112,7 +144,7 @@ TEST_F(FanOutTest, ReadersOnOneServerShareOneCopyStraightFromAReplica) {
   EXPECT_FALSE(Read(1, server).locations(0).relay());
   for (int rank = 1; rank < 8; ++rank) EXPECT_TRUE(Read(1, server).locations(0).local());
   ASSERT_EQ(Parents().size(), 1);
-  EXPECT_FALSE(nodes_[server].orders.at(0).source().relay());
+  EXPECT_TRUE(holders.contains(copies_.at(CopiesAt(server).at(0)).sources.at(0).node()));
 }
 
 TEST_F(FanOutTest, ReadersWithNodesOfTheirOwnGrowABinaryTree) {
@@ -147,12 +179,12 @@ TEST_F(FanOutTest, ASlowNodeGetsNoCopyAndPassesNoneOn) {
     for (int i = 0; i < 10; ++i) Send("client-" + std::to_string(i), report);
     Pass(timing_.node_heartbeat);
   }
-  const uint64_t its_copy = nodes_[slow].orders.at(0).replica();
+  const uint64_t its_copy = CopiesAt(slow).at(0);
 
   ReadFromEveryNode();
   ReadFromEveryNode();
   for (int i = 0; i < 200; ++i) EXPECT_NE(Read(1).locations(0).node(), slow);
-  EXPECT_EQ(nodes_[slow].orders.size(), 1);
+  EXPECT_EQ(CopiesAt(slow).size(), 1);
   EXPECT_GT(Parents().size(), kNodes / 2);
   for (const auto& [copy, parent] : Parents()) EXPECT_NE(parent, its_copy);
 }
@@ -164,7 +196,7 @@ TEST_F(FanOutTest, OtherReadersAreSpreadEvenlyOverATree) {
     EXPECT_LE(++readers[Read(1).locations(0).node()], 900 / 28 + 2);
     Pass(1ms);
   }
-  for (const auto& [name, node] : nodes_) EXPECT_LE(node.orders.size(), 1);
+  for (const auto& [name, node] : nodes_) EXPECT_LE(CopiesAt(name).size(), 1);
 }
 
 TEST_F(FanOutTest, ALongPromptThatCoversThePoolNeedsFewCopies) {
@@ -178,28 +210,24 @@ TEST_F(FanOutTest, ALongPromptThatCoversThePoolNeedsFewCopies) {
 
 TEST_F(FanOutTest, EveryCopyKnowsAllThatAreAboveItAndTheReplicas) {
   ReadFromEveryNode();
-  for (const auto& [name, node] : nodes_) {
-    for (const wire::CopyOrder& order : node.orders) {
-      std::vector<uint64_t> known = {order.replica()};
-      if (order.source().relay()) known.push_back(order.source().replica());
-      for (const wire::Location& source : order.further_sources()) {
-        if (source.relay()) known.push_back(source.replica());
-      }
-      EXPECT_EQ(known, LineOf(order.replica()));
-      EXPECT_EQ(order.further_sources_size() + 1, known.size() - 1 + 2);
+  ASSERT_FALSE(copies_.empty());
+  for (const auto& [id, copy] : copies_) {
+    std::vector<uint64_t> known = {id};
+    for (const wire::Plan::Place& source : copy.sources) {
+      if (copies_.contains(source.replica())) known.push_back(source.replica());
     }
+    EXPECT_EQ(known, LineOf(id));
+    EXPECT_EQ(copy.sources.size(), known.size() - 1 + 2);
   }
 }
 
-TEST_F(FanOutTest, APlanIsSentAgainForAsLongAsItIsHandedOut) {
+TEST_F(FanOutTest, ALineStaysTheSameForAsLongAsItIsHandedOut) {
   ReadFromEveryNode();
   const std::string reader = Name(kNodes - 1);
   const uint64_t copy = Read(1, reader).locations(0).replica();
   const std::vector<uint64_t> line = LineOf(copy);
   for (int second = 0; second < 100; ++second) {
-    if (second == 95) {
-      for (auto& [name, node] : nodes_) node.orders.clear();
-    }
+    if (second == 95) copies_.clear();
     ASSERT_EQ(Read(1, reader).locations(0).replica(), copy);
     Pass(1s);
   }
@@ -268,9 +296,7 @@ class SplitTreesTest : public FanOutTest {
       }
       Pass(1ms);
     }
-    for (const auto& [name, node] : nodes_) {
-      for (const wire::CopyOrder& order : node.orders) sent[order.source().node()] += 1.0 / (4 * kChunks);
-    }
+    for (const auto& [id, copy] : copies_) sent[copy.sources.at(0).node()] += 1.0 / (4 * kChunks);
     return sent;
   }
 };
@@ -292,6 +318,12 @@ TEST_F(SplitTreesTest, RelaysSendOnePromptEachAndNoneIsFarFromAReplica) {
 TEST_F(SplitTreesTest, ReadersWithoutNodesAreSpreadOverThePool) {
   for (const auto& [name, prompts] : Crowd(900, /*with_nodes=*/false))
     EXPECT_LE(prompts, 1.25 * 900 / kWide + 1) << name;
+}
+
+TEST_F(SplitTreesTest, ACrowdCostsNoOrderToAnyNode) {
+  Crowd(kWide, /*with_nodes=*/true);
+  EXPECT_GT(copies_.size(), kWide * kChunks);
+  for (const auto& [name, node] : nodes_) EXPECT_TRUE(node.orders.empty()) << name;
 }
 
 TEST_F(SplitTreesTest, ASmallCrowdUsesFewOtherNodes) {

@@ -173,7 +173,6 @@ void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Mes
 
   for (const wire::CopyOrder& order : message.copy_orders()) {
     node.orders.push_back(order);
-    if (order.purpose() == wire::CopyOrder::FAN_OUT) continue;
     wire::Inventory::Replica& replica = node.sealed[order.replica()];
     replica.set_id(order.replica());
     replica.set_tier(order.tier());

@@ -11,26 +11,29 @@ class RelayTest : public NodeTest {
   RelayTest() { simulated_block_bytes = kBlock; }
   ~RelayTest() override { simulated_block_bytes = kBlockBytes; }
 
+  // Later reads of object n carry this plan.
   void Plan(
-      uint64_t n, const std::function<void(wire::CopyOrder&)>& change = [](wire::CopyOrder&) {}) {
-    wire::Message message;
-    auto& order = *message.add_copy_orders();
-    *order.mutable_scope() = ScopeOf(n);
-    *order.mutable_object() = ObjectOf(n, kQuarter);
-    order.set_replica(n);
-    order.set_purpose(wire::CopyOrder::FAN_OUT);
-    for (const std::string name : {"parent", "grandparent", "holder"}) {
-      wire::Location& source = order.has_source() ? *order.add_further_sources() : *order.mutable_source();
-      source.set_node(name);
-      source.set_relay(name != "holder");
+      uint64_t n, const std::function<void(wire::Plan&)>& change = [](wire::Plan&) {}) {
+    if (!sent_.has_heartbeat()) Pass(timing_.node_heartbeat * 5 / 4);
+    wire::Plan plan;
+    *plan.mutable_object() = ObjectOf(n, kQuarter);
+    plan.set_term_us(ToMicros(timing_.LongestPlan()));
+    for (const std::string name : {"node", "parent", "grandparent", "holder"}) {
+      wire::Plan::Place& place = name == "holder" ? *plan.add_holders() : *plan.add_relays();
+      place.set_node(name);
+      place.set_replica(n);
     }
-    change(order);
-    Deliver(n, message);
+    plan.mutable_relays(0)->set_stamp(sent_.heartbeat().stamp());
+    change(plan);
+    plans_[n].set_plan(plan.SerializeAsString());
   }
+
+  static void StraightFromHolder(wire::Plan& plan) { plan.mutable_relays()->DeleteSubrange(1, 2); }
 
   std::unique_ptr<Reading> Ask(uint64_t n, uint64_t bytes = kQuarter, bool local = false) {
     wire::Read read = ReadOf(n);
     read.set_relay(true);
+    *read.mutable_plan() = plans_[n];
     read.set_length(bytes);
     read.set_local(local);
     std::unique_ptr<Reading> reading = Open(read);
@@ -55,15 +58,18 @@ class RelayTest : public NodeTest {
                           .stored_sum = SumOf(n, 0, kQuarter)}});
     Poll();
   }
+
+  std::map<uint64_t, wire::SignedPlan> plans_;
 };
 
 TEST_F(RelayTest, FetchesOnlyWhatIsReadAndOnceForAllItsReaders) {
-  const auto early = Ask(1);
   Plan(1);
   Plan(2);
+  const auto early = Ask(1);
   const auto late = Ask(1);
   ASSERT_EQ(mover_.started.size(), 1);
   EXPECT_EQ(Latest().transfer.node, "parent");
+  EXPECT_EQ(Part().request.plan().plan(), plans_[1].plan());
   EXPECT_TRUE(Latest().transfer.due) << "it takes its turns among the restores";
   End(wire::OK, 1, kQuarter);
   EXPECT_EQ(SizeOf(early->Next(now_).bytes), kQuarter);
@@ -171,14 +177,14 @@ TEST_F(RelayTest, APromptLargerThanTheRoomPassesThroughHalfTheMemory) {
   EXPECT_EQ(Part().request.key().high(), 1);
 }
 
-TEST_F(RelayTest, NeitherRoomNorAPlanIsAwaitedForEver) {
+TEST_F(RelayTest, RoomIsNotAwaitedForEverAndAPlanNotAtAll) {
   std::vector<std::unique_ptr<Reading>> readings;
   for (uint64_t n = 1; n <= 3; ++n) Plan(n);
   for (uint64_t n = 1; n <= 4; ++n) readings.push_back(Ask(n));
   EXPECT_EQ(Stats().memory_used_bytes(), kMemoryBytes / 2);
+  EXPECT_EQ(readings[3]->Next(now_).status, wire::BUSY);
   Pass(timing_.claim_term + timing_.resend);
   EXPECT_EQ(readings[2]->Next(now_).status, wire::BUSY);
-  EXPECT_EQ(readings[3]->Next(now_).status, wire::BUSY);
 }
 
 TEST_F(RelayTest, AFetchThatNobodyWaitsForAnyMoreIsGivenUp) {
@@ -197,9 +203,9 @@ TEST_F(RelayTest, FetchesThatWaitForOtherRelaysLeaveConnectionsForThoseThatOther
   constexpr uint64_t kMany = Relays::kFetchesPerLevel + 10;
   std::vector<std::unique_ptr<Reading>> readings;
   for (uint64_t n = 1; n <= kMany + 1; ++n) {
-    Plan(n, [&](wire::CopyOrder& order) {
-      order.mutable_object()->set_size_bytes(10);
-      if (n > kMany) *order.mutable_source() = order.further_sources(1), order.clear_further_sources();
+    Plan(n, [&](wire::Plan& plan) {
+      plan.mutable_object()->set_size_bytes(10);
+      if (n > kMany) StraightFromHolder(plan);
     });
     readings.push_back(Ask(n, 10));
   }
@@ -207,8 +213,8 @@ TEST_F(RelayTest, FetchesThatWaitForOtherRelaysLeaveConnectionsForThoseThatOther
   EXPECT_EQ(Latest().transfer.node, "holder");
 }
 
-TEST_F(RelayTest, APlanLastsForItsTermFromItsLatestOrder) {
-  const auto brief = [](wire::CopyOrder& order) { order.set_term_us(ToMicros(3s)); };
+TEST_F(RelayTest, APlanLastsForItsTermFromTheHeartbeatBeforeIt) {
+  const auto brief = [](wire::Plan& plan) { plan.set_term_us(ToMicros(3s)); };
   for (const uint64_t n : {1, 2, 1}) {
     Plan(n, brief);
     Pass(n == 1 ? 1500ms : 2s);
@@ -219,13 +225,21 @@ TEST_F(RelayTest, APlanLastsForItsTermFromItsLatestOrder) {
   EXPECT_EQ(mover_.started.size(), 1);
 }
 
+TEST_F(RelayTest, APlanServesOnlyItsOwnKeyCopyAndNode) {
+  Plan(1, [](wire::Plan& plan) { plan.mutable_object()->mutable_key()->set_name_space(9); });
+  Plan(2, [](wire::Plan& plan) { plan.clear_relays(); });
+  Plan(3, [](wire::Plan& plan) { plan.mutable_relays(0)->set_stamp(~plan.relays(0).stamp()); });
+  plans_[4].set_plan("no plan");
+  for (uint64_t n = 1; n <= 4; ++n) EXPECT_EQ(Ask(n)->Next(now_).status, wire::BUSY) << n;
+  EXPECT_TRUE(mover_.started.empty());
+}
+
 TEST_F(RelayTest, AHolderThatTricklesIsLeftAndReportedOnlyIfThereIsParity) {
   std::vector<std::unique_ptr<Reading>> readings;
   for (const uint32_t pieces : {1, 2}) {
-    Plan(pieces, [&](wire::CopyOrder& order) {
-      order.mutable_object()->set_data_pieces(pieces);
-      *order.mutable_source() = order.further_sources(1);
-      order.clear_further_sources();
+    Plan(pieces, [&](wire::Plan& plan) {
+      plan.mutable_object()->set_data_pieces(pieces);
+      StraightFromHolder(plan);
     });
     readings.push_back(Ask(pieces, kBlock));
     for (int i = 0; i < 10; ++i, ++Latest().moved_bytes) Pass(timing_.resend);
@@ -239,9 +253,9 @@ TEST_F(RelayTest, AHolderThatTricklesIsLeftAndReportedOnlyIfThereIsParity) {
 TEST_F(RelayTest, AReaderAtHomeDoesNotWaitForAnotherTenantsFetches) {
   Plan(1);
   const auto other = Ask(1);
-  Plan(2, [](wire::CopyOrder& order) {
-    order.set_tenant(7);
-    order.mutable_object()->set_size_bytes(100);
+  Plan(2, [](wire::Plan& plan) {
+    plan.set_tenant(7);
+    plan.mutable_object()->set_size_bytes(100);
   });
   const auto own = Ask(2, 100, /*local=*/true);
   EXPECT_EQ(mover_.started.size(), 2);

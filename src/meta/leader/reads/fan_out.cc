@@ -46,8 +46,12 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, std::opti
 
   // A reader that has been turned back is offered the parity too, in case a holder is what has failed. In
   // case it is its own node, it reads the data pieces elsewhere.
-  const auto replicas = answer.locations();
-  const auto piece_of = [&](const wire::Location& each) { return object.PieceOf(ReplicaId{each.replica()}); };
+  wire::Plan& plan = leadership_.shared_state().plan;
+  BeginPlan(object, request, answer, plan);
+  const auto& replicas = plan.holders();
+  const auto piece_of = [&](const wire::Plan::Place& each) {
+    return object.PieceOf(ReplicaId{each.replica()});
+  };
   const int needed = static_cast<int>(object.data_pieces);
   const int offered = turned_back && object.has_parity() ? replicas.size() : needed;
   // The parity takes the stripe of the piece that it stands in for.
@@ -60,16 +64,21 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, std::opti
     return piece;
   }();
   for (int i = 0; i < offered; ++i) {
-    if (replicas[i].local()) continue;
+    if (sessions_.NodeIdOf(record.Find(ReplicaId{replicas[i].replica()})->slot) == readers_node) continue;
     const uint32_t piece = piece_of(replicas[i]);
     const bool parity = object.has_parity() && piece == object.data_pieces;
-    const uint64_t stripe = !object.has_parity() ? object.key.high : parity ? replaced : piece;
-    Way way{object, request, piece, found->second.trees[piece], TreePlan(roster, stripes, stripe % stripes)};
-    for (const wire::Location& each : replicas) {
-      if (piece_of(each) == piece) way.replicas.push_back(&each);
+    const uint64_t stripe = !object.has_parity() ? object.key.high ^ object.key.low
+                            : parity             ? replaced
+                                                 : piece;
+    Way way{object, request, piece, found->second.trees[piece], TreePlan(roster, stripes, stripe % stripes),
+            plan};
+    for (const Replica& each : record.replicas) {
+      if (object.PieceOf(each.id) == piece && sessions_.IsVisible(each.slot))
+        way.holders.push_back(sessions_.NodeIdOf(each.slot));
     }
     Send(way, turned_back && !parity ? std::nullopt : readers_node, answer);
   }
+  if (!plan.relays().empty()) plan.SerializeToString(answer.mutable_plan()->mutable_plan());
 }
 
 // Readers whose transfers overlap take turns between the replicas, which chance alone does not ensure.
@@ -128,13 +137,15 @@ void FanOut::Send(const Way& way, std::optional<NodeId> readers_node, wire::Look
     member = AtOrAbove(way, ParentOfNewLeaf(way));
   }
   if (member == nullptr) return;
-  KeepInUse(way, *member);
+  AddToPlan(way, *member);
   ++leadership_.counters().fan_out_reads;
 
   auto& locations = *answer.mutable_locations();
   wire::Location* location = locations.Add();
-  Describe(member->line.front(), location);
-  location->set_local(member->line.front().node == readers_node);
+  const Relay& relay = member->line.front();
+  ToWire(relay.copy, leadership_.fleet()[relay.node].address, location);
+  location->set_relay(true);
+  location->set_local(relay.node == readers_node);
   const auto of_piece = [&](auto* each) {
     return way.object.PieceOf(ReplicaId{each->replica()}) == way.piece;
   };
@@ -194,16 +205,13 @@ const FanOut::Member* FanOut::Add(const Way& way, NodeId node, const Member* par
   Member member{{Relay{node, copy, sessions_.IdOf(slot)}}};
   if (parent != nullptr) member.line.insert(member.line.end(), parent->line.begin(), parent->line.end());
 
+  member.used = leadership_.now();
   ++leadership_.counters().fan_out_copies;
-
-  const Member& added = way.tree.members[node] = std::move(member);
-  KeepInUse(way, added);
-  return &added;
+  ChargeFor(way, copy);
+  return &(way.tree.members[node] = std::move(member));
 }
 
-bool FanOut::IsHolder(const Way& way, NodeId node) const {
-  return std::ranges::count(way.replicas, leadership_.fleet()[node].address, &wire::Location::node) > 0;
-}
+bool FanOut::IsHolder(const Way& way, NodeId node) const { return std::ranges::count(way.holders, node) > 0; }
 
 bool FanOut::CanCopyTo(const Way& way, NodeId id) const {
   const Node& node = leadership_.fleet()[id];
@@ -217,47 +225,44 @@ bool FanOut::QuotaAllowsCopy(const Object& object) const {
          leadership_.quotas().HasRoomForCopy(leadership_.now(), *quota, ReplicaSpace(object.piece_bytes()));
 }
 
-// A plan lapses at its node, and the replicas may change, so it is sent again for as long as it is handed
-// out.
-void FanOut::KeepInUse(const Way& way, const Member& member) {
-  const Instant now = leadership_.now();
+// A quota is charged for as long as the copy could be made and then kept.
+void FanOut::ChargeFor(const Way& way, const Replica& copy) const {
+  const Duration life = FromMicros(way.readers_plan.term_us()) + leadership_.timing().FanOutCopyLife();
+  leadership_.ChargeUntil(leadership_.now() + life, way.object.key, Charge::kPlannedCopy, Raw(copy.id),
+                          ReplicaSpace(way.object.piece_bytes()));
+}
+
+void FanOut::BeginPlan(const Object& object, const wire::Lookup& request, const wire::LookupAnswer& answer,
+                       wire::Plan& plan) const {
   const Timing& timing = leadership_.timing();
-  // A quota is charged for as long as the copy could be made and then kept, so its plans are short.
-  const bool limited = leadership_.namespaces().QuotaOf(way.object.key.name_space) != nullptr;
-  const Duration term = limited ? timing.max_lease : timing.LongestPlan();
-  for (const Relay& relay : member.line) {
-    const auto found = way.tree.members.find(relay.node);
-    if (found == way.tree.members.end() || found->second.line.front().copy.id != relay.copy.id) continue;
-    found->second.used = now;
-    if (found->second.ordered_at > now - timing.fan_out_idle || !IsUsable(relay)) continue;
-    found->second.ordered_at = now;
-    Order(way, found->second, term);
-    leadership_.ChargeUntil(now + term + timing.FanOutCopyLife(), way.object.key, Charge::kPlannedCopy,
-                            Raw(relay.copy.id), ReplicaSpace(way.object.piece_bytes()));
+  const Quota* quota = leadership_.namespaces().QuotaOf(object.key.name_space);
+  plan.Clear();
+  *plan.mutable_object() = answer.object();
+  plan.set_term_us(ToMicros(quota != nullptr ? timing.max_lease : timing.LongestPlan()));
+  plan.set_tenant(request.tenant());
+  plan.set_charged(quota != nullptr && quota->EvictsForCopies(leadership_.now()));
+  for (const wire::Location& location : answer.locations()) {
+    wire::Plan::Place& holder = *plan.add_holders();
+    holder.set_node(location.node());
+    holder.set_replica(location.replica());
   }
 }
 
-void FanOut::Order(const Way& way, const Member& member, Duration term) {
-  const Relay& relay = member.line.front();
-  auto& order = sessions_.Tell<wire::CopyOrder>(relay.copy.slot);
-  const auto next_source = [&] {
-    return order.has_source() ? order.add_further_sources() : order.mutable_source();
-  };
-  for (const Relay& above : std::span(member.line).subspan(1)) Describe(above, next_source());
-  for (const wire::Location* replica : way.replicas) *next_source() = *replica;
-  ToWire(way.object, order.mutable_object());
-  order.set_replica(Raw(relay.copy.id));
-  order.set_purpose(wire::CopyOrder::FAN_OUT);
-  order.set_passes_on(way.plan.InnerPlaceOf(relay.node).has_value());
-  order.set_tenant(way.request.tenant());
-  const Quota* quota = leadership_.namespaces().QuotaOf(way.object.key.name_space);
-  order.set_charged(quota != nullptr && quota->EvictsForCopies(leadership_.now()));
-  order.set_term_us(ToMicros(term));
-}
-
-void FanOut::Describe(const Relay& relay, wire::Location* out) const {
-  ToWire(relay.copy, leadership_.fleet()[relay.node].address, out);
-  out->set_relay(true);
+// A relay that has failed or been forgotten is left out, so that its child turns to its parent.
+void FanOut::AddToPlan(const Way& way, const Member& member) {
+  for (const Relay& relay : member.line) {
+    const auto found = way.tree.members.find(relay.node);
+    if (found == way.tree.members.end() || found->second.line.front().copy.id != relay.copy.id) continue;
+    if (!IsUsable(relay)) continue;
+    found->second.used = leadership_.now();
+    ChargeFor(way, relay.copy);
+    const Node& node = leadership_.fleet()[relay.node];
+    wire::Plan::Place& place = *way.readers_plan.add_relays();
+    place.set_node(node.address);
+    place.set_replica(Raw(relay.copy.id));
+    place.set_stamp(node.stamp);
+    place.set_passes_on(&relay != &member.line.front() || way.plan.InnerPlaceOf(relay.node));
+  }
 }
 
 Instant FanOut::Poll() {

@@ -1,8 +1,8 @@
 // Spreads the readers of an object that is wanted faster than its replicas can send it (docs/fan-out.md).
 //
 // While there is too much demand, a reader is sent through relays: through its own server's node if it has
-// one. Each relay is told where its copy can be had, by the plan in tree_plan.h, and fetches it when it is
-// read.
+// one. Its answer carries a wire::Plan, which tells each relay on its way (tree_plan.h) where its copy can be
+// had. The leader sends the relays nothing.
 //
 // The copies are not replicas. They are in no log, under no lease, and count for nothing but speed: a new
 // leader knows none of them, and their nodes drop them when the reading stops.
@@ -42,7 +42,6 @@ class FanOut {
   struct Member {
     absl::InlinedVector<Relay, 6> line;  // Itself, its parent, and so on up.
     Instant used = {};
-    Instant ordered_at = Instant::min();
   };
   // The part of a TreePlan that is in use, for one piece.
   struct Tree {
@@ -62,7 +61,8 @@ class FanOut {
     uint32_t piece;
     Tree& tree;
     TreePlan plan;
-    absl::InlinedVector<const wire::Location*, 3> replicas;  // The best first.
+    wire::Plan& readers_plan;
+    NodeList holders = {};
   };
 
   void Alternate(Demand& demand, const Record& record, wire::LookupAnswer& answer) const;
@@ -79,9 +79,10 @@ class FanOut {
   bool IsHolder(const Way& way, NodeId node) const;
   bool CanCopyTo(const Way& way, NodeId node) const;
   bool QuotaAllowsCopy(const Object& object) const;
-  void KeepInUse(const Way& way, const Member& member);
-  void Order(const Way& way, const Member& member, Duration term);
-  void Describe(const Relay& relay, wire::Location* out) const;
+  void ChargeFor(const Way& way, const Replica& copy) const;
+  void BeginPlan(const Object& object, const wire::Lookup& request, const wire::LookupAnswer& answer,
+                 wire::Plan& plan) const;
+  void AddToPlan(const Way& way, const Member& member);
 
   Leadership& leadership_;
   Sessions& sessions_;

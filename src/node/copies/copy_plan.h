@@ -1,0 +1,27 @@
+// What a leader's plan asks of one relay.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "wire/payload.pb.h"
+
+namespace kvtarn::node {
+
+struct CopyPlan {
+  wire::Object object;
+  std::vector<wire::Location> sources;  // The copies above it in its tree, and then the replicas.
+  size_t relays_above = 0;
+  uint64_t tenant = 0;  // These three are as in wire::Plan.
+  bool charged = false;
+  bool passes_on = false;
+  Instant expires;
+};
+
+// Nothing unless the read carries a plan that names its key and its copy, and has not expired. `stamp` is
+// this node's for `now` (node/sessions/tickets.h), so a plan for another node, or for an earlier life of this
+// one, counts as expired.
+std::optional<CopyPlan> PlanOf(const wire::Read& read, Instant now, uint64_t stamp);
+
+}  // namespace kvtarn::node
