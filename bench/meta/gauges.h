@@ -24,17 +24,20 @@ inline constexpr double kWaitBucketRatio = 1.02;
 enum Wait { kLookupWait, kPutWait, kEvictionWait, kRemoveWait, kWaitKinds };
 
 enum Count {
-  kLookups,  // Keys answered, but for renewals.
+  kLookups,        // Keys answered, but for renewals.
+  kLookupsInTime,  // Those of restores that had all their answers within an engine's patience.
   kHits,
+  kPlans,
+  kRepeats,  // Batches of requests that were sent again.
   kRenewals,
   kPuts,
   kPutsRefused,
   kEvictions,  // Objects.
   kEvictionsDeclined,
-  kDemotions,  // These four count the copies that nodes make, each by itself.
+  kDemotions,  // These three count the copies that nodes make, each by itself.
   kPromotions,
   kRepairs,
-  kFanOutCopies,
+  kOrders,        // Of any copy, repeats too.
   kRemoves,       // Those that have ended, either way.
   kLeasesTested,  // Proposed for eviction under a long lease.
   kLeaseViolations,
@@ -109,6 +112,8 @@ class GaugeReading {
 
   uint64_t operator[](Count count) const { return counts_[count]; }
   double Rate(Count count) const { return Ratio(static_cast<double>(counts_[count]), seconds_); }
+
+  uint64_t Failures(Wait wait) const { return waits_[wait].back(); }
 
   // Rounded up to its bucket's edge. Zero if nothing waited.
   double PercentileMs(Wait wait, double fraction) const {

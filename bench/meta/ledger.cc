@@ -87,6 +87,7 @@ Ledger::Ledger(const MetaBenchOptions& options)
       machines_(Map<Machine>(nodes_ + kSpareNodes)),
       sessions_(Map<std::atomic<uint64_t>>(machines_.size() * meta::kMaxShards)) {
   header_->size = objects_;
+  grouped_ = !options.plain_keys;
   namespaces_.clear();
   for (uint32_t tenant = 0; tenant < options.tenants; ++tenant)
     namespaces_.push_back(HashNamespace(NamespaceOfTenant(tenant)));
@@ -144,8 +145,13 @@ void Ledger::Preload(uint32_t part, uint32_t parts) const {
 
 void Ledger::MapFirstObjects() const { madvise(rows_.data(), objects_ * sizeof(Row), MADV_POPULATE_READ); }
 
+// Each placement group is a prompt, whose keys are grouped as base/key.h says.
 Key Ledger::KeyOf(ObjectNumber object) {
-  return {namespaces_[object / kObjectsInARow % namespaces_.size()], Mix(object), Mix(object) << 32 | object};
+  const uint32_t chunk = object % kGroupObjects;
+  const auto shard_bits =
+      static_cast<uint16_t>(Mix(grouped_ ? object - chunk + FirstOfKeyGroup(chunk) : object));
+  return {namespaces_[object / kObjectsInARow % namespaces_.size()], Mix(object) >> 16 << 16 | shard_bits,
+          Mix(object) << 32 | object};
 }
 
 void Ledger::Describe(ObjectNumber object, wire::Object* out) const {

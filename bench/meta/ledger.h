@@ -170,6 +170,7 @@ class Ledger {
   // Tenants take turns at this many objects, which is about a prompt. A process has only one ledger.
   static constexpr uint32_t kObjectsInARow = 16;
   static inline std::vector<NamespaceId> namespaces_;
+  static inline bool grouped_ = false;
 
   const uint32_t objects_;
   const uint32_t nodes_;

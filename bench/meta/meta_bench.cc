@@ -32,12 +32,18 @@ struct Panel {
   Gauges gauges[2 * kMaxDrivers];
 };
 
-// One for each node, if a server may open that many files: each client and each node takes one.
-uint32_t ClientCount(uint32_t nodes) {
+// As many as a server may open files for: each client and each node takes one.
+uint32_t MostClients(uint32_t nodes) {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   const int64_t left = static_cast<int64_t>(std::min<rlim_t>(files.rlim_max, 1 << 20)) - nodes - 1000;
-  return static_cast<uint32_t>(std::clamp<int64_t>(left, std::min<uint32_t>(nodes, kMaxDrivers), nodes));
+  return static_cast<uint32_t>(std::max<int64_t>(left, kMaxDrivers));
+}
+
+uint64_t SumOf(const launch::Survey& survey, const std::string& counter) {
+  uint64_t sum = 0;
+  for (const launch::Survey::Meta& server : survey.meta) sum += CounterOf(server, counter);
+  return sum;
 }
 
 // What the servers together have been sent, by kind.
@@ -65,14 +71,23 @@ uint64_t QuotaEvictions(const launch::Survey& survey) {
   return evictions;
 }
 
-void Drive(const Member& member, const Part& part, bool plays_nodes) {
+Report Shed(const GaugeReading& reading, uint64_t by_servers) {
+  const uint64_t failed = reading.Failures(kLookupWait) + reading.Failures(kPutWait);
+  return {{"all", by_servers + failed},
+          {"by_servers", by_servers},
+          {"calls_failed", failed},
+          {"puts_refused", reading[kPutsRefused]},
+          {"calls_repeated", reading[kRepeats]}};
+}
+
+void Drive(const Member& member, const Part& part, bool plays_nodes, const net::Identity& identity) {
   net::RaiseFileLimit();
   prctl(PR_SET_TIMERSLACK, 1);  // The default makes every arrival 50 us late.
   if (plays_nodes) part.ledger.Preload(part.index, part.count);
   member.AwaitStart();
   part.ledger.MapFirstObjects();
   const std::unique_ptr<Actor> actor = plays_nodes ? MakeStandInNodes(part) : MakeStandInClients(part);
-  net::ActorLoop({.name_space = plays_nodes ? "" : "bench"}).Run(*actor);
+  net::ActorLoop(identity).Run(*actor);
 }
 
 class MetaBench {
@@ -80,6 +95,8 @@ class MetaBench {
   explicit MetaBench(const MetaBenchOptions& options) : options_(options), ledger_(options) {}
 
   absl::StatusOr<Report> Run() {
+    if (clients_ > MostClients(options_.nodes))
+      return absl::InvalidArgumentError("--clients needs a higher limit on open files; see ulimit -Hn");
     KVTARN_TRY(servers_.Start());
     KVTARN_TRY(AwaitSettled("starting"));
     KVTARN_TRY(Load());
@@ -104,8 +121,8 @@ class MetaBench {
         options_.ramp * (options_.lookups_per_s + 8 * options_.puts_per_s) + options_.leases / 10.0;
     const int needed =
         std::min({static_cast<int>(work / kWorkPerDriver), net::UsableCores() / 4, kMaxDrivers});
-    const uint32_t drivers =
-        std::min<uint32_t>(options_.drivers > 0 ? options_.drivers : std::max(needed, 1), options_.nodes);
+    const uint32_t drivers = std::min<uint32_t>(options_.drivers > 0 ? options_.drivers : std::max(needed, 1),
+                                                std::min(options_.nodes, clients_));
     const std::vector<Address> seeds = net::ParseAddressList(servers_.address()).value();
     gauges_ = std::span(panel_->gauges).first(2 * drivers);
     crew_.emplace(2 * drivers, [&](const Member& member) {
@@ -114,7 +131,7 @@ class MetaBench {
       const uint32_t machines = plays_nodes ? options_.nodes + Ledger::kSpareNodes : clients_;
       Drive(member,
             {options_, seeds, ledger_, panel_->controls, gauges_[index], machines, index / 2, drivers},
-            plays_nodes);
+            plays_nodes, plays_nodes ? servers_.identity() : servers_.ClientIdentity());
       return std::string();
     });
     KVTARN_TRY(crew_->AwaitReady(kPatience));
@@ -132,7 +149,8 @@ class MetaBench {
     const double share =
         static_cast<double>(ledger_.shape().stored_bytes()) * options_.objects / options_.tenants;
     for (uint32_t tenant = 0; tenant < options_.tenants; ++tenant)
-      KVTARN_TRY(AddTenant(servers_.address(), {}, tenant, static_cast<uint64_t>(options_.quota * share)));
+      KVTARN_TRY(AddTenant(servers_.address(), servers_.identity(), tenant,
+                           static_cast<uint64_t>(options_.quota * share)));
     return absl::OkStatus();
   }
 
@@ -173,7 +191,10 @@ class MetaBench {
                {"demotions_per_s", Figure(steady.Rate(kDemotions))},
                {"promotions_per_s", Figure(steady.Rate(kPromotions))},
                {"renewals_per_s", Figure(steady.Rate(kRenewals))},
-               {"fan_out_copies_per_s", Figure(steady.Rate(kFanOutCopies))},
+               {"plans_per_s", Figure(steady.Rate(kPlans))},
+               {"orders_per_s", Figure(steady.Rate(kOrders))},
+               {"lookups_in_time_per_s", Figure(steady.Rate(kLookupsInTime))},
+               {"shed", Shed(steady, SumOf(survey, "requests_shed") - SumOf(survey_before, "requests_shed"))},
                {"lookup_p50_ms", Figure(steady.PercentileMs(kLookupWait, 0.5))},
                {"lookup_p99_ms", Figure(steady.PercentileMs(kLookupWait, 0.99))},
                {"lookup_p999_ms", Figure(steady.PercentileMs(kLookupWait, 0.999))},
@@ -201,6 +222,7 @@ class MetaBench {
       const GaugeReading step = Read().Since(before);
       report_[absl::StrCat("at_", load, "x")] = {
           {"lookups_per_s", Figure(step.Rate(kLookups))},
+          {"lookups_in_time_per_s", Figure(step.Rate(kLookupsInTime))},
           {"puts_per_s", Figure(step.Rate(kPuts))},
           {"lookup_p99_ms", Figure(step.PercentileMs(kLookupWait, 0.99))},
           {"put_p99_ms", Figure(step.PercentileMs(kPutWait, 0.99))}};
@@ -327,11 +349,8 @@ class MetaBench {
     KVTARN_TRY(Await("auditing", idle));
     launch::Survey survey;
     KVTARN_TRY(Await("auditing", [&] { return servers_.IsSettled(survey = servers_.Survey()); }));
-    for (const char* counter : {"requests_shed", "lookup_misses_absent"}) {
-      uint64_t sum = 0;
-      for (const launch::Survey::Meta& server : survey.meta) sum += CounterOf(server, counter);
-      report_[counter] = sum;
-    }
+    for (const char* counter : {"requests_shed", "lookup_misses_absent"})
+      report_[counter] = SumOf(survey, counter);
     const Ledger::Audit audit = ledger_.TakeAudit(QuotaEvictions(survey));
     const GaugeReading total = Read();
     report_["lost_objects"] = std::max(audit.lost, audit.kept - std::min(audit.kept, survey.objects));
@@ -387,7 +406,8 @@ class MetaBench {
   }
 
   const MetaBenchOptions& options_;
-  const uint32_t clients_ = ClientCount(options_.nodes);
+  const uint32_t clients_ = options_.clients > 0 ? options_.clients
+                                                 : std::min(options_.nodes, MostClients(options_.nodes));
   Ledger ledger_;
   Shared<Panel> panel_;
   std::span<Gauges> gauges_;

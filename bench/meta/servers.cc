@@ -1,8 +1,11 @@
 #include "bench/meta/servers.h"
 
+#include <absl/strings/escaping.h>
+
 #include <csignal>
 
 #include "base/status.h"
+#include "base/token.h"
 #include "bench/meta/cut_off.h"
 #include "launch/local_pool.h"
 
@@ -15,6 +18,7 @@ absl::Status MetaServers::Start() {
   launch::PoolSpec spec{.meta = options_.meta,
                         .nodes = 0,
                         .replicas = static_cast<int>(options_.replicas),
+                        .token = options_.bare ? "" : absl::BytesToHexString(RandomSecret()),
                         .meta_flags = options_.meta_flags};
   if (options_.all_leaders_on_one) {
     spec.meta = 1;
@@ -23,6 +27,8 @@ absl::Status MetaServers::Start() {
   auto pool = Pool::Start(spec);
   if (!pool.ok()) return pool.status();
   pool_ = *std::move(pool);
+  // A narrow token's connection has one namespace, and a stand-in's is used for every tenant.
+  if (!options_.bare && options_.tenants == 1) pool_->NarrowClientToken();
   absl::StatusOr<launch::PoolFile> file = launch::LoadPoolFile(pool_->dir());
   for (int servers = spec.meta; servers < options_.meta && file.ok(); ++servers) {
     file = launch::AddServer(pool_->dir(), launch::Role::kMeta, {.bound = true});
@@ -32,8 +38,13 @@ absl::Status MetaServers::Start() {
   return absl::OkStatus();
 }
 
+net::Identity MetaServers::ClientIdentity() const {
+  const ClientOptions client = pool_->client_options();
+  return {.token = client.token, .name_space = client.name_space};
+}
+
 launch::Survey MetaServers::Survey() const {
-  return launch::SurveyMeta(file_.address(), {}).value_or(launch::Survey());
+  return launch::SurveyMeta(file_.address(), identity()).value_or(launch::Survey());
 }
 
 bool MetaServers::IsSettled(const launch::Survey& survey) const {

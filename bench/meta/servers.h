@@ -13,6 +13,8 @@ class MetaServers {
   // They run until this object is destroyed, and may not be settled yet.
   absl::Status Start();
   std::string address() const { return file_.address(); }
+  net::Identity identity() const { return pool_->identity(); }
+  net::Identity ClientIdentity() const;
 
   launch::Survey Survey() const;
   // Ready, with every server up and leading its share.

@@ -25,7 +25,8 @@ constexpr double kMeanPutChunks = (kMaxPutChunks + 1) / 2.0;
 // Long leases are taken this much faster than they end, since some of their objects will have been evicted.
 constexpr double kLongLeaseMargin = 1.3;
 constexpr Duration kTimeout = 5s;
-constexpr uint8_t kMaxAttempts = 16;  // A claim and a publish are one each.
+constexpr Duration kEnginesPatience = 500ms;  // With a lookup.
+constexpr uint8_t kMaxAttempts = 16;          // A claim and a publish are one each.
 // The audit looks up every object that the run has Put, and this many of the first ones.
 constexpr uint32_t kFirstObjectsAudited = 1'000'000;
 constexpr size_t kAuditBatchesAtOnce = 16;
@@ -90,6 +91,7 @@ class StandInClients : public Actor {
     kRestore,
     kLongLeases,
     kGroupRequest,
+    kEngineLookup,  // An engine's scheduler asks how much is cached, and its worker then restores that.
     kLeaseRenewals,
     kClaims,
     kClaimRenewals,
@@ -182,7 +184,9 @@ class StandInClients : public Actor {
       const double prompts = options.objects / kMeanPromptChunks + 2;
       const double rank = std::floor(std::pow(prompts, random_.Fraction()));
       const uint64_t chunks = 1 + random_.Below(kMaxPromptChunks);
-      look_up(static_cast<uint64_t>((rank - 1) * kMeanPromptChunks), chunks, TermFor(chunks, 0s));
+      look_up(static_cast<uint64_t>((rank - 1) * kMeanPromptChunks), chunks,
+              options.bare ? TermFor(chunks, 0s) : timing_.lookup_lease);
+      if (!options.bare) batch.kind = Kind::kEngineLookup;
       const double restores_per_s = part_.controls.load * options.lookups_per_s / kMeanPromptChunks;
       batch.unread_for = Gap(restores_per_s / (rank * std::log(prompts)));
     } else if (kind == Kind::kLongLeases) {
@@ -233,15 +237,19 @@ class StandInClients : public Actor {
     const auto found = batches_.find(id);
     if (found == batches_.end()) return;
     Batch& batch = found->second;
-    if (now - batch.scheduled >= kTimeout && batch.kind != Kind::kAudit) {
+    const Duration timeout = batch.kind == Kind::kEngineLookup ? kEnginesPatience : kTimeout;
+    if (now - batch.scheduled >= timeout && batch.kind != Kind::kAudit) {
       batch.failed = true;
       return Finish(now, found);
     }
     for (const Item& item : batch.items) {
       if (item.step != Step::kDone) leaders_.Doubt(leaders_.LeaderOf(Ledger::KeyOf(item.object)));
     }
+    part_.gauges.Add(kRepeats);
     Send(now, id, batch, /*only_if_moved=*/false);
-    resends_.emplace(now + std::clamp(now - batch.asked_at, timing_.resend, 10 * timing_.resend), id);
+    const Duration pause = std::clamp(now - batch.asked_at, timing_.resend, 10 * timing_.resend);
+    resends_.emplace(
+        batch.kind == Kind::kAudit ? now + pause : std::min(now + pause, batch.scheduled + timeout), id);
   }
 
   void Finish(Instant now, Batches::iterator finished) {
@@ -251,7 +259,13 @@ class StandInClients : public Actor {
       batch.failed ? part_.gauges.Failed(wait) : part_.gauges.Waited(wait, waited);
     };
     switch (batch.kind) {
+      case Kind::kEngineLookup:
+        note(kLookupWait);
+        if (batch.unfinished == 0) Restore(now, batch);
+        break;
       case Kind::kRestore:
+        if (!batch.failed && now - batch.scheduled < kEnginesPatience)
+          part_.gauges.Add(kLookupsInTime, batch.items.size());
         ReadPrefix(now, batch);
         [[fallthrough]];
       case Kind::kLongLeases:
@@ -277,6 +291,13 @@ class StandInClients : public Actor {
         break;
     }
     batches_.erase(finished);
+  }
+
+  // All the keys are asked for again, so that the rate of restores does not depend on that of hits.
+  void Restore(Instant now, const Batch& lookup) {
+    Batch& restore = Schedule(lookup, Kind::kRestore, now, lookup.items, Step::kLookup);
+    restore.term = TermFor(lookup.items.size(), 0s);
+    restore.unread_for = lookup.unread_for;
   }
 
   // The chunks before the first miss are read in order, and each stays leased until it has been.
@@ -363,7 +384,7 @@ class StandInClients : public Actor {
       lookup.set_term_us(ToMicros(batch.term));
       if (batch.kind != Kind::kRestore) return;
       lookup.set_will_read(true);
-      lookup.set_local_node(Ledger::NameOf(batch.machine));
+      lookup.set_local_node(Ledger::NameOf(batch.machine % part_.options.nodes));
     } else if (item.step == Step::kAskGroup) {
       wire::GroupRequest& request = *frame.add_group_requests();
       request.set_tag(TagOf(id, batch, item));
@@ -408,6 +429,7 @@ class StandInClients : public Actor {
     if (batch.kind == Kind::kRestore) {
       gauges.Add(kLookups);
       gauges.Add(kHits, item.succeeded);
+      gauges.Add(kPlans, answer.has_plan());
     }
     if (!item.succeeded) {
       if (denied && item.was_stored && row.undeclined == 0 && !ledger_.HoldersOutstayed(row, now))

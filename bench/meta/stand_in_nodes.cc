@@ -218,6 +218,7 @@ class StandInNodes : public Actor {
     wire::Heartbeat heartbeat;
     heartbeat.set_name(node.name);
     heartbeat.set_incarnation(1);
+    heartbeat.set_stamp(ToMicros(now - Instant{}));
     heartbeat.set_address(Ledger::AddressOf(node.number));
     heartbeat.set_rack(absl::StrCat("rack-", node.number % Ledger::kRacks));
     heartbeat.set_pool(leaders_.map().pool());
@@ -580,6 +581,7 @@ class StandInNodes : public Actor {
   }
 
   void BeginCopy(Instant now, Node& node, const wire::CopyOrder& order) {
+    part_.gauges.Add(kOrders);
     if (!Accepts(node, order.scope())) return;
     const ObjectNumber object = Ledger::NumberOf(order.object().key());
     Ledger::Row& row = ledger_[object];

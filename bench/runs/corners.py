@@ -99,9 +99,11 @@ CORNERS = {
             "lookups/s of 120,000": "lookups_per_s",
             "Puts/s of 15,000": "puts_per_s",
             "lookup p99 ms": "lookup_p99_ms",
+            "shed": "shed/all",
             "lost": "lost_objects",
             "wrong": "wrong_answers",
         },
+        {"grouped": "", "plain": "--plain-keys"},
     ),
     "nodes": Corner(
         [sys.executable, str(Path(__file__).with_name("many_nodes.py"))],

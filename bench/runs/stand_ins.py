@@ -15,6 +15,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import kvtarn
 from harness import Pool, run, scrape
 
 MOST_PROMPT_CHUNKS = 63
@@ -30,6 +31,11 @@ def received(pool: Pool) -> collections.Counter:
             if series.startswith("kvtarn_meta_received_"):
                 counts[series.split('"')[1] if '"' in series else "frames"] += count
     return counts
+
+
+def key_of(number: int) -> bytes:
+    """Grouped as in bench/meta/ledger.cc."""
+    return kvtarn.group_keys(map(str, range(number - number % MEAN_PROMPT_CHUNKS, number + 1)))[-1]
 
 
 class Traffic:
@@ -54,7 +60,7 @@ class Traffic:
             *range(edge),
         ]
         for start in range(0, len(order), 8):
-            keys = [str(key) for key in order[start : start + 8]]
+            keys = [key_of(key) for key in order[start : start + 8]]
             self.clients[0].publish(keys, [self.chunk] * len(keys))
 
     def restore(self) -> int:
@@ -63,13 +69,14 @@ class Traffic:
         i = random.randrange(len(self.clients))
         if self.restoring[i]:
             self.restoring[i].result()
-        keys = [str((first + n) % self.objects) for n in range(chunks)]
+        keys = [key_of((first + n) % self.objects) for n in range(chunks)]
+        self.clients[i].lookup(keys)
         self.restoring[i] = self.clients[i].start_restore(keys, self.buffers[i][:chunks])
         return chunks
 
     def publish(self) -> int:
         chunks = random.randint(1, MOST_PUT_CHUNKS)
-        keys = [str(self.next_key + n) for n in range(chunks)]
+        keys = [key_of(self.next_key + n) for n in range(chunks)]
         self.next_key += chunks
         self.publishing.append(random.choice(self.clients).start_publish(keys, [self.chunk] * chunks))
         return chunks

@@ -95,7 +95,7 @@ def watch(phase, seconds, until=lambda seen: False):
 
 load = [f"--nodes={NODES}", f"--objects={OBJECTS}", f"--leases={LEASES}", "--seconds=3000"]
 load += [f"--drivers={DRIVERS}", f"--lookups={120_000 * SHARE:.0f}", f"--puts={15_000 * SHARE:.0f}"]
-bench = subprocess.Popen([PROGRAM, "bench", "meta", *load])
+bench = subprocess.Popen([PROGRAM, "bench", "meta", "--bare", "--plain-keys", *load])
 time.sleep(8)
 (folder,) = Path(os.environ["TMPDIR"]).glob("kvtarn-bench-*")
 pool = json.loads((folder / "pool.json").read_text())

@@ -1,6 +1,7 @@
 """`kvtarn bench meta` runs, and carries each of its faults through. What it measures is never asserted."""
 
 import json
+from pathlib import Path
 
 from harness import run, wait_until
 
@@ -46,3 +47,11 @@ def test_nodes_demote_while_their_write_budget_lasts(tmp_path):
     # The default budget is spent in the warm-up, and its debt can outlast the one second that is measured.
     flags = ["--objects=5000", "--puts=50", "--chunk-ms=1", "--drive-writes-per-day=1000"]
     assert bench_meta(tmp_path, *SMALL, *flags)["demotions_per_s"] > 0
+
+
+def test_popular_prompts_fan_out_and_only_changes_of_tier_draw_orders(tmp_path: Path) -> None:
+    flags = ["--nodes=100", "--clients=200", "--objects=100000", "--lookups=20000", "--puts=0"]
+    report = bench_meta(tmp_path, *flags, "--seconds=1", "--drivers=1")
+    assert report["clients"] == 200
+    assert report["plans_per_s"] > 0
+    assert report["orders_per_s"] <= 1.1 * (report["promotions_per_s"] + report["demotions_per_s"])

@@ -102,7 +102,7 @@ def test_over_tls_it_asks_for_a_token_and_shows_names_only_as_text(make_pool, pa
 
 def test_one_dead_node_in_1800_can_be_seen_without_scrolling_the_map(page, tmp_path):
     flags = ["--meta", 1, "--nodes", 1800, "--objects", 1000, "--lookups", 100, "--puts", 0, "--seconds", 600]
-    with start("bench", "meta", *flags, env={"TMPDIR": str(tmp_path)}) as bench:
+    with start("bench", "meta", "--bare", *flags, env={"TMPDIR": str(tmp_path)}) as bench:
         try:
 
             def server() -> dict | None:
