@@ -51,7 +51,7 @@ void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
     return TurnAway(start.id, std::bind_front(done, Overloaded(keys.size())));
   }
   Add(start.id, keys.size(),
-      std::make_unique<LookupCall>(context_, start.now, start.deadline, keys,
+      std::make_unique<LookupCall>(context_, lookup_line_, start.now, start.deadline, keys,
                                    Remembering(keys, std::move(done))));
 }
 
@@ -165,6 +165,7 @@ Instant ClientActor::Poll(Instant now) {
     }
   }
   if (calls_.empty()) context_.nodes.Trim();
+  wake = std::min(wake, lookup_line_.Poll(now));
   wake = std::min(wake, prober_.Poll(now));
   wake = std::min(wake, context_.pending_requests.Poll(now));
   // A restore that leaves the link's queue wakes the next, whose turn in the loop above may have passed.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/call.h"
+#include "client/lookup_line.h"
 #include "client/prober.h"
 #include "client/publish_call.h"
 #include "client/restore_call.h"
@@ -52,6 +53,7 @@ class ClientActor final : public Actor {
   void TurnAway(CallId id, std::function<void()> report);
 
   Context context_;
+  LookupLine lookup_line_{context_.settings.timing.resend};
   Prober prober_{context_.nodes, context_.mover, context_.pending_requests, context_.settings.timing};
   PromptMemory prompts_;
   absl::btree_map<CallId, OpenCall> calls_;

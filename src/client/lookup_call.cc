@@ -24,9 +24,16 @@ StopReason OutcomeOf(const Key& key, const Answer& answer) {
   return usable ? StopReason::kNone : StopReason::kUnavailable;
 }
 
-LookupCall::LookupCall(Context& context, Instant now, Instant deadline, const std::vector<HashedKey>& keys,
-                       std::function<void(ReadResult)> done)
-    : Call(context, deadline), outcomes_(keys.size()), open_(keys.size()), done_(std::move(done)) {
+LookupCall::LookupCall(Context& context, LookupLine& line, Instant now, Instant deadline,
+                       const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done)
+    : Call(context, deadline),
+      line_(line),
+      place_(line.Join(now, keys.size(), [this, keys](Instant then) { Ask(then, keys); })),
+      outcomes_(keys.size()),
+      open_(keys.size()),
+      done_(std::move(done)) {}
+
+void LookupCall::Ask(Instant now, const std::vector<HashedKey>& keys) {
   for (size_t i = 0; i < keys.size(); ++i) {
     const Key key = keys[i].key;
     const auto write = [this, key](uint64_t tag, wire::Message& batch) {
@@ -47,6 +54,7 @@ void LookupCall::Settle(size_t index, StopReason outcome) {
 }
 
 void LookupCall::Expire(StopReason why) {
+  if (tags_.empty()) outcomes_.assign(std::exchange(open_, 0), why);
   for (size_t i = 0; i < tags_.size(); ++i) {
     if (tags_[i] != Tag{}) Settle(i, why);
   }
@@ -55,6 +63,7 @@ void LookupCall::Expire(StopReason why) {
 Instant LookupCall::Advance(Instant /*now*/) {
   if (open_ > 0) return kNever;
   End();
+  line_.Leave(place_);
   ++context_.counters.lookups;
   done_(Summarise(outcomes_));
   return kNever;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/call.h"
+#include "client/lookup_line.h"
 
 namespace kvtarn::client {
 
@@ -13,15 +14,18 @@ StopReason OutcomeOf(const Key& key, const Answer& answer);
 
 class LookupCall final : public Call {
  public:
-  LookupCall(Context& context, Instant now, Instant deadline, const std::vector<HashedKey>& keys,
-             std::function<void(ReadResult)> done);
+  LookupCall(Context& context, LookupLine& line, Instant now, Instant deadline,
+             const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done);
 
  private:
   void Expire(StopReason why) override;
   Instant Advance(Instant now) override;
+  void Ask(Instant now, const std::vector<HashedKey>& keys);
   void Settle(size_t index, StopReason outcome);
 
-  std::vector<Tag> tags_;
+  LookupLine& line_;
+  LookupLine::Place place_;
+  std::vector<Tag> tags_;  // Empty until it has asked.
   std::vector<StopReason> outcomes_;
   size_t open_;
   std::function<void(ReadResult)> done_;
