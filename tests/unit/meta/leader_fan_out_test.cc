@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "unit/meta/leader_fixture.h"
+#include "wire/convert.h"
 
 namespace kvtarn::meta {
 namespace {

@@ -1,5 +1,6 @@
 #include "meta/leader/reads/fan_out.h"
 
+#include "base/check.h"
 #include "base/fan_out_room.h"
 #include "base/probe.h"
 #include "meta/leader/wire_records.h"
@@ -10,6 +11,10 @@ namespace {
 // A roster takes time and memory in proportion to the pool. With so many in each Timing::fan_out_idle, that
 // is a few hundredths of a server's time at 1,800 nodes.
 constexpr size_t kMostRosters = 256;
+
+// A copy on a slow node would hold up every reader below it in the tree. One on a draining node must fall
+// idle, or the drain would not end.
+bool CanRelay(const Node& node) { return node.takes_replicas() && !node.slow; }
 
 }  // namespace
 
@@ -115,37 +120,34 @@ const Roster& FanOut::RosterOf(const Object& object) const {
   }
 
   std::vector<NodeId> nodes = shared_state.placement.OthersFirst(object);
-  std::erase_if(nodes, [&](NodeId id) {
-    const Node& node = shared_state.fleet[id];
-    return !node.takes_replicas() || node.slow;
-  });
+  std::erase_if(nodes, [&](NodeId id) { return !CanRelay(shared_state.fleet[id]); });
   return rosters.try_emplace(prompt, std::move(nodes), shared_state.now).first->second;
 }
 
 // Puts the relay that the reader is to use ahead of the other locations of its piece.
 void FanOut::Send(const Way& way, std::optional<NodeId> readers_node, wire::LookupAnswer& answer) {
-  const Member* member = readers_node ? Find(way.tree, *readers_node) : nullptr;
-  if (member == nullptr && readers_node && CanCopyTo(way, *readers_node)) {
+  Relay relay = readers_node;
+  if (!readers_node || !CanCopyTo(way, *readers_node)) {
+    relay = AtOrAbove(way, ParentOfNewLeaf(way));
+  } else if (!way.tree.members.contains(*readers_node)) {
     // The crowd may be no more than this server's readers, who need nobody between them and the replica.
     const TreePlan::Place place = way.plan.InnerPlaceOf(*readers_node);
-    const Member* parent = way.tree.members.empty()
-                               ? nullptr
-                               : AtOrAbove(way, place ? way.plan.ParentOf(*place) : ParentOfNewLeaf(way));
-    member = Add(way, *readers_node, parent);
-    if (member == nullptr) member = parent;
-  } else if (member == nullptr) {
-    member = AtOrAbove(way, ParentOfNewLeaf(way));
+    const Relay parent = way.tree.members.empty()
+                             ? Relay()
+                             : AtOrAbove(way, place ? way.plan.ParentOf(*place) : ParentOfNewLeaf(way));
+    relay = Add(way, *readers_node, parent);
   }
-  if (member == nullptr) return;
-  AddToPlan(way, *member);
+  if (!relay) return;
+  const int first = way.readers_plan.relays_size();
+  AddToPlan(way, *relay);
   ++leadership_.counters().fan_out_reads;
 
   auto& locations = *answer.mutable_locations();
-  wire::Location* location = locations.Add();
-  const Relay& relay = member->line.front();
-  ToWire(relay.copy, leadership_.fleet()[relay.node].address, location);
-  location->set_relay(true);
-  location->set_local(relay.node == readers_node);
+  wire::Location& location = *locations.Add();
+  location.set_node(way.readers_plan.relays(first).node());
+  location.set_replica(way.readers_plan.relays(first).replica());
+  location.set_relay(true);
+  location.set_local(relay == readers_node);
   const auto of_piece = [&](auto* each) {
     return way.object.PieceOf(ReplicaId{each->replica()}) == way.piece;
   };
@@ -170,52 +172,32 @@ TreePlan::Place FanOut::ParentOfNewLeaf(const Way& way) const {
   return way.plan.ParentOfLeaf(leaf);
 }
 
-// A copy on a slow node would hold up every reader below it in the tree. One on a draining node must fall
-// idle, or the drain would not end.
-bool FanOut::IsUsable(const Relay& relay) const {
-  const Slot slot = relay.copy.slot;
-  const Node& node = leadership_.fleet()[relay.node];
-  return sessions_.OpenOf(relay.node) == slot && sessions_.IsReachable(slot) &&
-         sessions_.IdOf(slot) == relay.session && !node.slow && !node.draining;
-}
-
-const FanOut::Member* FanOut::Find(Tree& tree, NodeId node) const {
-  const auto found = tree.members.find(node);
-  if (found == tree.members.end()) return nullptr;
-  if (IsUsable(found->second.line.front())) return &found->second;
-  tree.members.erase(found);
-  return nullptr;
-}
-
 // A node that cannot take its place gives its children to its parent.
-const FanOut::Member* FanOut::AtOrAbove(const Way& way, TreePlan::Place place) {
-  if (!place) return nullptr;
+FanOut::Relay FanOut::AtOrAbove(const Way& way, TreePlan::Place place) {
+  if (!place) return std::nullopt;
   const NodeId node = way.plan.NodeAt(*place);
-  if (const Member* member = Find(way.tree, node)) return member;
-  if (IsHolder(way, node)) return nullptr;
-  const Member* parent = AtOrAbove(way, way.plan.ParentOf(*place));
-  const Member* member = CanCopyTo(way, node) ? Add(way, node, parent) : nullptr;
-  return member != nullptr ? member : parent;
+  if (IsHolder(way, node)) return std::nullopt;
+  const bool able = CanCopyTo(way, node);
+  if (able && way.tree.members.contains(node)) return node;
+  const Relay parent = AtOrAbove(way, way.plan.ParentOf(*place));
+  return able ? Add(way, node, parent) : parent;
 }
 
-const FanOut::Member* FanOut::Add(const Way& way, NodeId node, const Member* parent) {
-  if (!QuotaAllowsCopy(way.object)) return nullptr;
-  const Slot slot = *sessions_.OpenOf(node);
-  const Replica copy{way.object.NewReplicaId(way.piece, leadership_.shared_state().random.Next()), slot};
-  Member member{{Relay{node, copy, sessions_.IdOf(slot)}}};
-  if (parent != nullptr) member.line.insert(member.line.end(), parent->line.begin(), parent->line.end());
-
-  member.used = leadership_.now();
+FanOut::Relay FanOut::Add(const Way& way, NodeId node, Relay parent) {
+  if (!QuotaAllowsCopy(way.object)) return parent;
+  const ReplicaId copy = way.object.NewReplicaId(way.piece, leadership_.shared_state().random.Next());
+  const bool is_new = way.tree.members.emplace(node, Member{copy, parent, leadership_.now()}).second;
+  KVTARN_CHECK(is_new);
   ++leadership_.counters().fan_out_copies;
   ChargeFor(way, copy);
-  return &(way.tree.members[node] = std::move(member));
+  return node;
 }
 
 bool FanOut::IsHolder(const Way& way, NodeId node) const { return std::ranges::count(way.holders, node) > 0; }
 
 bool FanOut::CanCopyTo(const Way& way, NodeId id) const {
   const Node& node = leadership_.fleet()[id];
-  return node.takes_replicas() && !node.slow && sessions_.OpenOf(id) && !IsHolder(way, id) &&
+  return CanRelay(node) && sessions_.OpenOf(id) && !IsHolder(way, id) &&
          way.object.piece_bytes() <= FanOutRoom(node.stats.memory_bytes(), way.request.tenant());
 }
 
@@ -226,9 +208,9 @@ bool FanOut::QuotaAllowsCopy(const Object& object) const {
 }
 
 // A quota is charged for as long as the copy could be made and then kept.
-void FanOut::ChargeFor(const Way& way, const Replica& copy) const {
+void FanOut::ChargeFor(const Way& way, ReplicaId copy) const {
   const Duration life = FromMicros(way.readers_plan.term_us()) + leadership_.timing().FanOutCopyLife();
-  leadership_.ChargeUntil(leadership_.now() + life, way.object.key, Charge::kPlannedCopy, Raw(copy.id),
+  leadership_.ChargeUntil(leadership_.now() + life, way.object.key, Charge::kPlannedCopy, Raw(copy),
                           ReplicaSpace(way.object.piece_bytes()));
 }
 
@@ -248,23 +230,25 @@ void FanOut::BeginPlan(const Object& object, const wire::Lookup& request, const 
   }
 }
 
-// A relay that has failed or been forgotten is left out, so that its child turns to its parent.
-void FanOut::AddToPlan(const Way& way, const Member& member) {
-  for (const Relay& relay : member.line) {
-    const auto found = way.tree.members.find(relay.node);
-    if (found == way.tree.members.end() || found->second.line.front().copy.id != relay.copy.id) continue;
-    if (!IsUsable(relay)) continue;
-    found->second.used = leadership_.now();
-    ChargeFor(way, relay.copy);
-    const Node& node = leadership_.fleet()[relay.node];
+// A relay that has failed is left out, so that its child turns to its parent.
+void FanOut::AddToPlan(const Way& way, NodeId first) {
+  for (Relay next = first; next;) {
+    const NodeId id = *next;
+    Member& member = way.tree.members.at(id);
+    member.used = leadership_.now();
+    next = member.parent;
+    const Node& node = leadership_.fleet()[id];
+    if (!CanRelay(node)) continue;
+    ChargeFor(way, member.copy);
     wire::Plan::Place& place = *way.readers_plan.add_relays();
     place.set_node(node.address);
-    place.set_replica(Raw(relay.copy.id));
+    place.set_replica(Raw(member.copy));
     place.set_stamp(node.stamp);
-    place.set_passes_on(&relay != &member.line.front() || way.plan.InnerPlaceOf(relay.node));
+    place.set_passes_on(id != first || way.plan.InnerPlaceOf(id));
   }
 }
 
+// Nothing here depends on the tables' order.
 Instant FanOut::Poll() {
   if (hot_.empty()) return kNever;
   const Instant now = leadership_.now();
@@ -278,7 +262,8 @@ Instant FanOut::Poll() {
       in_use |= !tree.members.empty();
     }
     if (!in_use) hot_shares_.GiveBack(it->second.tenant);
-    it = in_use ? std::next(it) : hot_.erase(it);
+    const auto swept = it++;
+    if (!in_use) hot_.erase(swept);
   }
   return next_sweep_ = now + idle / 8;
 }

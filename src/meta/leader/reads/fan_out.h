@@ -8,7 +8,7 @@
 // leader knows none of them, and their nodes drop them when the reading stops.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <array>
@@ -34,18 +34,17 @@ class FanOut {
   Instant Poll();
 
  private:
-  struct Relay {
-    NodeId node;
-    Replica copy;
-    SessionId session;
-  };
+  // A node that has a copy. None stands for the replicas.
+  using Relay = std::optional<NodeId>;
+  // It is made after its parent, and never used later than that. So no line has a loop or a gap.
   struct Member {
-    absl::InlinedVector<Relay, 6> line;  // Itself, its parent, and so on up.
-    Instant used = {};
+    ReplicaId copy;
+    Relay parent;
+    Instant used;
   };
   // The part of a TreePlan that is in use, for one piece.
   struct Tree {
-    absl::node_hash_map<NodeId, Member> members;
+    absl::flat_hash_map<NodeId, Member> members;
     uint32_t leaves = 0;
     std::deque<std::pair<Instant, uint32_t>> leaves_taken;  // Until when. The earliest first.
   };
@@ -70,24 +69,22 @@ class FanOut {
   void Send(const Way& way, std::optional<NodeId> readers_node, wire::LookupAnswer& answer);
   TreePlan::Place ParentOfNewLeaf(const Way& way) const;
 
-  // Each gives null if the reader, or the copy, must do with the replicas.
-  const Member* Find(Tree& tree, NodeId node) const;
-  const Member* AtOrAbove(const Way& way, TreePlan::Place place);
-  const Member* Add(const Way& way, NodeId node, const Member* parent);
+  Relay AtOrAbove(const Way& way, TreePlan::Place place);
+  // Returns `parent` if there is to be no copy.
+  Relay Add(const Way& way, NodeId node, Relay parent);
 
-  bool IsUsable(const Relay& relay) const;
   bool IsHolder(const Way& way, NodeId node) const;
   bool CanCopyTo(const Way& way, NodeId node) const;
   bool QuotaAllowsCopy(const Object& object) const;
-  void ChargeFor(const Way& way, const Replica& copy) const;
+  void ChargeFor(const Way& way, ReplicaId copy) const;
   void BeginPlan(const Object& object, const wire::Lookup& request, const wire::LookupAnswer& answer,
                  wire::Plan& plan) const;
-  void AddToPlan(const Way& way, const Member& member);
+  void AddToPlan(const Way& way, NodeId first);
 
   Leadership& leadership_;
   Sessions& sessions_;
   Advice<Key, Demand> demands_;  // Of the objects without a tree.
-  absl::btree_map<ObjectId, HotObject> hot_;
+  absl::node_hash_map<ObjectId, HotObject> hot_;
   Shares hot_shares_{4096, 128};
   Instant next_sweep_{};
 };
