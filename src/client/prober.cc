@@ -20,9 +20,12 @@ Instant Prober::Poll(Instant now) {
   for (auto& [address, probe] : probes_) {
     if (now >= probe.give_up_at) {
       // One that has had no connection of this process's yet says nothing of its node.
-      const bool queued = mover_.Queued(probe.transfer);
-      probe.give_up_at = queued ? now + timing_.node_absent : kNever;
-      if (!queued) mover_.Cancel(probe.transfer);
+      const Instant dialled_at = std::min(mover_.ProgressOf(probe.transfer).awaited_since, now);
+      probe.give_up_at = dialled_at + timing_.node_absent;
+    }
+    if (now >= probe.give_up_at) {
+      probe.give_up_at = kNever;
+      mover_.Cancel(probe.transfer);
     }
     wake = std::min(wake, probe.give_up_at);
   }
@@ -58,7 +61,7 @@ void Prober::Finish(Instant now, const Address& address, bool answered) {
   node.failed_probe = node.unreachable;
 }
 
-// A report replaces the last. It is repeated, since it may be lost and a server forgets it.
+// A report replaces the last. It is repeated, since it may be lost or overtaken, and a server forgets it.
 Instant Prober::Report(Instant now) {
   std::vector<Address> addresses;
   for (const KnownNode* node : nodes_.failed()) {
@@ -66,7 +69,7 @@ Instant Prober::Report(Instant now) {
   }
   if (addresses == reported_ && now < report_due_) return report_due_;
   pending_requests_.ReportUnreachable(addresses);
-  reported_ = std::move(addresses);
+  if (std::exchange(reported_, addresses) != addresses) return report_due_ = now + timing_.resend;
   return report_due_ = reported_.empty() ? kNever : now + timing_.node_absent / 2;
 }
 

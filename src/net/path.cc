@@ -1,8 +1,10 @@
-// What the kernel knows of the path that a connection takes. Apart from socket.cc, since the kernel's header
-// for TCP clashes with the C library's.
-#include <linux/tcp.h>
+// What the kernel knows of the path that a connection takes.
+#include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 
+#include <array>
 #include <cstring>
 
 #include "net/socket.h"
@@ -29,12 +31,13 @@ bool PeerIsThisHost(const Fd& socket) {
          ntohl(peer4.sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
 }
 
-std::optional<Duration> LeastRoundTrip(const Fd& socket) {
-  tcp_info info{};
-  socklen_t length = sizeof info;
-  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
-  if (info.tcpi_min_rtt == 0 || info.tcpi_min_rtt == UINT32_MAX) return std::nullopt;
-  return FromMicros(info.tcpi_min_rtt);
+uint64_t BytesYetToLeave(const Fd& socket) {
+  int unsent = 0;
+  ioctl(socket.get(), SIOCOUTQNSD, &unsent);
+  std::array<uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t length = sizeof memory;
+  getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
+  return uint64_t{memory[SK_MEMINFO_WMEM_ALLOC]} + unsent;
 }
 
 }  // namespace kvtarn::net

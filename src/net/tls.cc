@@ -12,6 +12,7 @@
 #include "base/files.h"
 #include "base/memory_reserve.h"
 #include "base/openssl_use.h"
+#include "net/wide_gcm.h"
 
 namespace kvtarn::net {
 namespace {
@@ -71,10 +72,12 @@ absl::StatusOr<TlsContext> LoadTls(const std::string& dir, TlsSide side) {
   const absl::StatusOr<std::string> pem = side == TlsSide::kCaller ? ReadFile(authority) : std::string();
   if (!pem.ok()) return pem.status();
   const OpenSslUse use;
-  const TlsContext owner(WithMemory([] { return SSL_CTX_new(TLS_method()); }), [](SSL_CTX* unused) {
-    const OpenSslUse last_use;
-    SSL_CTX_free(unused);
-  });
+  const TlsContext owner(
+      WithMemory([] { return SSL_CTX_new_ex(LibraryWithWideGcm(), kPreferWideGcm, TLS_method()); }),
+      [](SSL_CTX* unused) {
+        const OpenSslUse last_use;
+        SSL_CTX_free(unused);
+      });
   SSL_CTX* context = owner.get();
   KVTARN_CHECK(context != nullptr);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
@@ -184,19 +187,30 @@ absl::Status TlsSession::HandshakeFailure() {
       absl::StrCat("its certificate is not trusted: ", X509_verify_cert_error_string(verdict)));
 }
 
+ssize_t TlsSession::Encrypt(std::span<const std::span<const std::byte>> pieces) {
+  if (failed_) return -EPIPE;
+  if (const int flushed = records_.size() >= kSendBytes ? Flush() : 0; flushed != 0) return flushed;
+  if (records_.empty()) records_.swap(SpareRecords());
+  ssize_t taken = 0;
+  for (const std::span<const std::byte> piece : pieces) {
+    const int size = static_cast<int>(std::min(piece.size(), kSendBytes - records_.size()));
+    if (size > 0 && SSL_write(ssl_, piece.data(), size) != size) {
+      ERR_clear_error();
+      failed_ = true;
+      return -EPIPE;
+    }
+    taken += size;
+    if (records_.size() >= kSendBytes) break;
+  }
+  return taken;
+}
+
 ssize_t TlsSession::Send(std::span<const std::span<const std::byte>> pieces) {
   if (failed_) return -EPIPE;
   if (plain_bytes_ == 0) {
-    if (records_.empty()) records_.swap(SpareRecords());
-    for (const std::span<const std::byte> piece : pieces) {
-      const int size = static_cast<int>(std::min(piece.size(), kSendBytes - plain_bytes_));
-      if (size > 0 && SSL_write(ssl_, piece.data(), size) != size) {
-        ERR_clear_error();
-        failed_ = true;
-        return -EPIPE;
-      }
-      if ((plain_bytes_ += size) == kSendBytes) break;
-    }
+    const ssize_t taken = Encrypt(pieces);
+    if (taken < 0) return taken;
+    plain_bytes_ = taken;
   }
   const int flushed = Flush();
   return flushed != 0 ? flushed : static_cast<ssize_t>(std::exchange(plain_bytes_, 0));

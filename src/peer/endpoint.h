@@ -26,7 +26,6 @@ class Endpoint final : public Mover {
 
   TransferId Start(Transfer transfer, Done done) override;
   void Cancel(TransferId transfer) override;
-  uint64_t BytesMoved(TransferId transfer) const override { return ProgressOf(transfer).moved_bytes; }
   TransferProgress ProgressOf(TransferId transfer) const override;
   InboundLink inbound() const override;
 
@@ -44,7 +43,7 @@ class Endpoint final : public Mover {
   void Sent(Instant now, ConnectionId connection, std::unique_ptr<Parcel> parcel);
 
   bool needs_poll() const;
-  // Returns when to call it again at the latest: never, while it has no flow.
+  // Returns when to call it again at the latest: never, once it has no flow and all its payload has left.
   Instant Poll(Instant now);
 
   // The connections that it has dialled so far get no new flows, and are closed once idle. That is for a new

@@ -15,7 +15,7 @@
 #include <deque>
 
 #include "node/copies/relay_fetch.h"
-#include "node/replicas/reading.h"
+#include "node/replicas/sources.h"
 #include "node/sessions/tickets.h"
 #include "node/sessions/unlisted.h"
 
@@ -37,8 +37,9 @@ class Relays {
         unlisted_(unlisted),
         tickets_(tickets) {}
 
-  // For a copy that is not sealed. Without `wake` it is only announced.
-  std::unique_ptr<Reading> Open(Instant now, const wire::Read& request, Wake wake);
+  // Until a read is pulled it is only *announced*: its copy is fetched if there
+  // is room, and makes way for one that a reader is waiting for.
+  std::unique_ptr<Source> Open(Instant now, const wire::Read& request, Store::Wake wake);
 
   bool needs_poll() const { return needs_poll_; }
   // A node that is draining makes no copy.

@@ -10,11 +10,8 @@ constexpr size_t kLongestLine = 1024;
 
 }  // namespace
 
-Reservation::Reservation(ReservationQueue& reservation_queue, Pin pin, ReservationEvents events, Instant now)
-    : reservation_queue_(reservation_queue),
-      pin_(std::move(pin)),
-      events_(std::move(events)),
-      advanced_(now) {}
+Reservation::Reservation(ReservationQueue& reservation_queue, Pin pin, Store::Wake wake, Instant now)
+    : reservation_queue_(reservation_queue), pin_(std::move(pin)), wake_(std::move(wake)), advanced_(now) {}
 
 Reservation::~Reservation() {
   if (state() != State::kEnded) reservation_queue_.End(*this);
@@ -27,8 +24,7 @@ Reservation::State Reservation::state() const {
 }
 
 std::unique_ptr<Reservation> ReservationQueue::Begin(Instant now, ReplicaId id, const Object& object,
-                                                     Urgency urgency, ReservationEvents events,
-                                                     bool held_back) {
+                                                     Urgency urgency, Store::Wake wake, bool held_back) {
   const uint64_t footprint = table_.space(tier_, drive_).Footprint(object.piece_bytes());
   if (id == ReplicaId{} || !object.HasValidSize()) return nullptr;
   if (line_.size() >= kLongestLine || footprint > table_.space(tier_, drive_).capacity_bytes())
@@ -36,7 +32,7 @@ std::unique_ptr<Reservation> ReservationQueue::Begin(Instant now, ReplicaId id, 
   Replica* replica = table_.Add(id, object, tier_, drive_);
   if (replica == nullptr) return nullptr;
 
-  auto reservation = std::make_unique<Reservation>(*this, Pin(table_, *replica), std::move(events), now);
+  auto reservation = std::make_unique<Reservation>(*this, Pin(table_, *replica), std::move(wake), now);
   reservations_.emplace(id, reservation.get());
   const bool first = line_.empty() || urgency < line_.begin()->first.first;
   reservation->place_in_line_ = {urgency, arrivals_++};
@@ -59,14 +55,15 @@ void ReservationQueue::Grant(Instant now) {
     if (!table_.Reserve(reservation.replica())) return;
     LeaveLine(reservation);
     reservation.Advanced(now);
-    if (reservation.events_.waited) reservation.events_.waited();
+    if (reservation.place_in_line_.first == Urgency::kPut) put_granted_at_ = now;
+    if (reservation.wake_) reservation.wake_();
   }
 }
 
 void ReservationQueue::Tick(Instant now) {
   for (const auto& [id, reservation] : reservations_) {
-    const Duration idle = now - reservation->advanced_;
-    // A claim is renewed only while its bytes advance, so a longer wait would be for nothing.
+    const bool put_in_line = reservation->place_in_line_.first == Urgency::kPut && line_.contains(reservation->place_in_line_);
+    const Duration idle = now - std::max(reservation->advanced_, put_in_line ? put_granted_at_ : Instant());
     if (reservation->state() == Reservation::State::kWaiting && idle >= timing_.claim_term) {
       KVTARN_REACHED("write_found_no_space");
       if (Replica* source = table_.Find(reservation->replica().counterpart))
@@ -89,8 +86,13 @@ void ReservationQueue::NoteTicket(bool into_room, Instant now) {
 
 bool ReservationQueue::IsCrowded(size_t lone_puts) const {
   size_t puts = 0;
-  return std::ranges::any_of(
-      line_, [&](const auto& waiting) { return waiting.first.first == Urgency::kPut && ++puts > lone_puts; });
+  bool several_jobs = false;
+  const auto first = line_.lower_bound({Urgency::kPut, 0});
+  for (auto it = first; it != line_.end() && it->first.first == Urgency::kPut; ++it) {
+    several_jobs |= it->second->job_ != first->second->job_;
+    if (++puts > lone_puts && several_jobs) return true;
+  }
+  return false;
 }
 
 bool ReservationQueue::ClientsWait() const {
@@ -104,8 +106,7 @@ void ReservationQueue::Cancel(Replica& replica) {
   const bool had_space = reservation.state() == Reservation::State::kOpen;
   End(reservation);
   if (had_space && KVTARN_MUTANT("late_write_accepted")) return;
-  const auto& event = had_space ? reservation.events_.cancelled : reservation.events_.waited;
-  if (event) event();
+  if (reservation.wake_) reservation.wake_();
 }
 
 std::vector<ReplicaId> ReservationQueue::Unsealed() const {

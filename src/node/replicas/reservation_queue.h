@@ -9,17 +9,12 @@
 
 #include "base/timing.h"
 #include "node/replicas/replica_table.h"
+#include "peer/store.h"
 
 namespace kvtarn::node {
 
 // Who gets space first. The leaders keep few repairs going into any node, so those cannot crowd out the Puts.
 enum class Urgency { kFanOut, kRepair, kPut, kBackground };
-
-// Both are called from inside the logic, so they must not call back into it.
-struct ReservationEvents {
-  std::function<void()> waited;     // The wait for space is over, one way or the other.
-  std::function<void()> cancelled;  // It had space and has lost it: stop writing, then destroy it.
-};
 
 class ReservationQueue;
 
@@ -27,9 +22,9 @@ class ReservationQueue;
 // Destroying it unsealed gives the space back.
 class Reservation {
  public:
-  enum class State { kWaiting, kOpen, kEnded };
+  using State = Store::Space::State;
 
-  Reservation(ReservationQueue& reservation_queue, Pin pin, ReservationEvents events, Instant now);
+  Reservation(ReservationQueue& reservation_queue, Pin pin, Store::Wake wake, Instant now);
   ~Reservation();
 
   State state() const;
@@ -38,15 +33,18 @@ class Reservation {
   Pieces bytes() const { return pin_.bytes(0, replica().object.piece_bytes()); }
   // Call well within each Timing::write_stall while bytes arrive.
   void Advanced(Instant now) { advanced_ = now; }
+  // For a Put: the publish that it is part of.
+  void SetJob(uint64_t job) { job_ = job; }
 
  private:
   friend class ReservationQueue;
 
   ReservationQueue& reservation_queue_;
   Pin pin_;
-  ReservationEvents events_;
+  Store::Wake wake_;
   Instant advanced_;
   std::pair<Urgency, uint64_t> place_in_line_;
+  uint64_t job_ = 0;
   bool held_back_ = false;
 };
 
@@ -56,9 +54,10 @@ class ReservationQueue {
       : table_(table), tier_(tier), drive_(drive), timing_(timing) {}
 
   // Null if the id is taken, the object can never fit, or too much is waiting already. One that is
-  // `held_back` waits outside the line, so that nothing is evicted for it.
+  // `held_back` waits outside the line, so that nothing is evicted for it. `wake`, if there is one, is called
+  // when the queue has changed its state.
   std::unique_ptr<Reservation> Begin(Instant now, ReplicaId id, const Object& object, Urgency urgency,
-                                     ReservationEvents events, bool held_back = false);
+                                     Store::Wake wake, bool held_back = false);
   // Lets a replica that is held back into the line, or else cancels it. Any other is left alone.
   void Decide(Replica& replica, bool admitted);
   // Drops a replica that is waiting or reserved.
@@ -68,7 +67,7 @@ class ReservationQueue {
 
   // Gives free space to those who wait, strictly in turn, so that small objects cannot starve a large one.
   void Grant(Instant now);
-  // Cancels what has waited or stalled for too long.
+  // Cancels what has waited or stalled for too long. A Put waits for as long as other Puts are getting space.
   void Tick(Instant now);
 
   // A Put or a repair has come. Unless `into_room`, its leader has found no room for it, here or elsewhere.
@@ -76,7 +75,7 @@ class ReservationQueue {
   // Whether that is so of the last one, or of any that may still be waiting.
   bool overfilled(Instant now) const { return last_overfilled_ || now < overfilled_until_; }
 
-  // Whether more than `lone_puts` Puts wait for space.
+  // Whether more than `lone_puts` Puts wait for space, and are not all of one publish.
   bool IsCrowded(size_t lone_puts) const;
   // Whether a Put or a fan-out copy waits for space. The pool's own copies can be made later.
   bool ClientsWait() const;
@@ -100,6 +99,7 @@ class ReservationQueue {
   Timing timing_;
   absl::btree_map<ReplicaId, Reservation*> reservations_;
   absl::btree_map<std::pair<Urgency, uint64_t>, Reservation*> line_;
+  Instant put_granted_at_{};
   uint64_t arrivals_ = 0;
   uint64_t waiting_bytes_ = 0;
   bool last_overfilled_ = false;

@@ -14,6 +14,10 @@ class Quota : public Scenario {
   // Three servers share the shards, and the pool has room for 150 objects.
   void BootWithLimit(uint64_t objects, Settings settings = {.shards = 12, .memory_bytes = 100'000}) {
     Boot(settings);
+    for (ClientHost& each : world().clients) {
+      each.party.token = 1;
+      Restart({&each});
+    }
     RunFor(5s);  // The leads spread over the servers.
     if (objects > 0) Limit(objects * kStoredBytes);
   }
@@ -67,12 +71,12 @@ class Quota : public Scenario {
     return *std::ranges::find(world().nodes, target.node(), &NodeHost::name);
   }
   // Begins the write of one replica, and sends no bytes.
-  std::unique_ptr<node::Reservation> Present(const wire::ClaimAnswer& ticket, int target) {
+  std::unique_ptr<Store::Space> Present(const wire::ClaimAnswer& ticket, int target) {
     wire::Write write;
     *write.mutable_object() = ticket.object();
     *write.mutable_target() = ticket.targets(target);
     NodeHost& node = NodeOf(write.target());
-    return node.node().BeginWrite(node.Now(), write, {}, /*narrow=*/true);
+    return node.node().store().BeginWrite(node.Now(), write, {.party = {.token = 1}}, {});
   }
   uint64_t Used() {
     uint64_t bytes = 0;

@@ -30,13 +30,14 @@ class RelayTest : public NodeTest {
 
   static void StraightFromHolder(wire::Plan& plan) { plan.mutable_relays()->DeleteSubrange(1, 2); }
 
-  std::unique_ptr<Reading> Ask(uint64_t n, uint64_t bytes = kQuarter, bool local = false) {
+  std::unique_ptr<Source> Ask(uint64_t n, uint64_t bytes = kQuarter, bool local = false) {
     wire::Read read = ReadOf(n);
     read.set_relay(true);
     *read.mutable_plan() = plans_[n];
     read.set_length(bytes);
     read.set_local(local);
-    std::unique_ptr<Reading> reading = Open(read);
+    std::unique_ptr<Source> reading = Open(read);
+    EXPECT_TRUE(Pull(reading).awaits_source);
     Poll();
     return reading;
   }
@@ -70,10 +71,10 @@ TEST_F(RelayTest, FetchesOnlyWhatIsReadAndOnceForAllItsReaders) {
   ASSERT_EQ(mover_.started.size(), 1);
   EXPECT_EQ(Latest().transfer.node, "parent");
   EXPECT_EQ(Part().request.plan().plan(), plans_[1].plan());
-  EXPECT_TRUE(Latest().transfer.due) << "it takes its turns among the restores";
+  EXPECT_TRUE(Latest().transfer.job.due) << "it takes its place among the restores";
   End(wire::OK, 1, kQuarter);
-  EXPECT_EQ(SizeOf(early->Next(now_).bytes), kQuarter);
-  EXPECT_EQ(SizeOf(late->Next(now_).bytes), kQuarter);
+  EXPECT_EQ(SizeOf(Pull(early).bytes), kQuarter);
+  EXPECT_EQ(SizeOf(Pull(late).bytes), kQuarter);
 }
 
 TEST_F(RelayTest, PassesOnWholeBlocksAsTheyArriveAndTheLastOnlyOnceItIsVerified) {
@@ -81,25 +82,27 @@ TEST_F(RelayTest, PassesOnWholeBlocksAsTheyArriveAndTheLastOnlyOnceItIsVerified)
   const auto first_block = Ask(1, kBlock);
   const auto all = Ask(1);
   Part().on_bytes(kBlock - 1, {});
-  EXPECT_TRUE(first_block->Next(now_).awaits_source);
+  EXPECT_TRUE(Pull(first_block).awaits_source);
   wakes_ = 0;
   Part().on_bytes(kQuarter, {});
   EXPECT_GT(wakes_, 0);
-  EXPECT_EQ(SizeOf(first_block->Next(now_).bytes), kBlock);
-  EXPECT_TRUE(all->Next(now_).awaits_source);
+  EXPECT_EQ(SizeOf(Pull(first_block).bytes), kBlock);
+  EXPECT_EQ(SizeOf(Pull(all).bytes), kQuarter - kBlock);
+  EXPECT_TRUE(Pull(all).awaits_source);
 
   Latest().done(now_, {{.status = wire::OK, .bytes = kQuarter, .sum = {1, 1}, .stored_sum = {2, 2}}});
   Poll();
-  EXPECT_EQ(all->Next(now_).status, wire::BUSY);
+  EXPECT_EQ(Pull(all).status, wire::BUSY);
 }
 
 TEST_F(RelayTest, WaitsForAParentForAsLongAsThatSaysThatItWaits) {
   Plan(1);
   const auto reading = Ask(1);
   for (uint32_t i = 1; i < 80; ++i) {
-    Latest().reminders = {.count = i, .waiting = true};
+    Latest().progress.heard_at = now_;
+    Latest().progress.waiting = true;
     Pass(timing_.node_heartbeat);
-    ASSERT_TRUE(reading->Next(now_).awaits_source);
+    ASSERT_TRUE(Pull(reading).awaits_source);
   }
   EXPECT_FALSE(Latest().cancelled);
 }
@@ -113,9 +116,9 @@ TEST_F(RelayTest, ASilentParentIsReplacedByItsOwnAndNotWaitedForAgain) {
   End(wire::BROKEN, 1, kBlock);
   EXPECT_EQ(Latest().transfer.node, "grandparent");
   EXPECT_EQ(Part().request.offset(), kBlock);
-  EXPECT_TRUE(reading->Next(now_).awaits_source);
+  EXPECT_TRUE(Pull(reading).awaits_source);
   End(wire::OK, 1, kQuarter - kBlock);
-  EXPECT_EQ(SizeOf(reading->Next(now_).bytes), kQuarter);
+  EXPECT_EQ(SizeOf(Pull(reading).bytes), kQuarter);
 
   const auto next = Ask(2);
   EXPECT_EQ(Latest().transfer.node, "grandparent");
@@ -127,8 +130,8 @@ TEST_F(RelayTest, DoesNotTryAHolderThatHasFailedItsParent) {
   wakes_ = 0;
   End(wire::NO_REPLICA);
   EXPECT_GT(wakes_, 0);
-  EXPECT_EQ(reading->Next(now_).status, wire::NO_REPLICA);
-  EXPECT_EQ(Ask(1)->Next(now_).status, wire::NO_REPLICA);
+  EXPECT_EQ(Pull(reading).status, wire::NO_REPLICA);
+  EXPECT_EQ(Pull(Ask(1)).status, wire::NO_REPLICA);
   EXPECT_EQ(mover_.started.size(), 1);
   EXPECT_EQ(Stats().stale_reads(), 0);
 }
@@ -140,7 +143,7 @@ TEST_F(RelayTest, ComplainsOfADamagedHolder) {
   End(wire::BUSY);
   ASSERT_EQ(Latest().transfer.node, "holder");
   End(wire::DAMAGED);
-  EXPECT_EQ(reading->Next(now_).status, wire::NO_REPLICA);
+  EXPECT_EQ(Pull(reading).status, wire::NO_REPLICA);
   EXPECT_EQ(TakeSent().complaints_size(), 1);
 }
 
@@ -158,7 +161,7 @@ TEST_F(RelayTest, ACopyStaysWhileItIsReadAndThenGoesUnasked) {
 }
 
 TEST_F(RelayTest, APromptLargerThanTheRoomPassesThroughHalfTheMemory) {
-  std::vector<std::unique_ptr<Reading>> readings;
+  std::vector<std::unique_ptr<Source>> readings;
   for (uint64_t n = 1; n <= 8; ++n) {
     Plan(n);
     readings.push_back(Ask(n, kQuarter, /*local=*/true));
@@ -169,7 +172,7 @@ TEST_F(RelayTest, APromptLargerThanTheRoomPassesThroughHalfTheMemory) {
     EXPECT_LE(Stats().memory_used_bytes(), kMemoryBytes / 2);
     Pass(timing_.claim_term * 5 / 4);
     End(wire::OK, n, kQuarter);
-    EXPECT_EQ(SizeOf(readings[n - 1]->Next(now_).bytes), kQuarter);
+    EXPECT_EQ(SizeOf(Pull(readings[n - 1]).bytes), kQuarter);
     readings[n - 1].reset();
     Poll();
   }
@@ -178,13 +181,13 @@ TEST_F(RelayTest, APromptLargerThanTheRoomPassesThroughHalfTheMemory) {
 }
 
 TEST_F(RelayTest, RoomIsNotAwaitedForEverAndAPlanNotAtAll) {
-  std::vector<std::unique_ptr<Reading>> readings;
+  std::vector<std::unique_ptr<Source>> readings;
   for (uint64_t n = 1; n <= 3; ++n) Plan(n);
   for (uint64_t n = 1; n <= 4; ++n) readings.push_back(Ask(n));
   EXPECT_EQ(Stats().memory_used_bytes(), kMemoryBytes / 2);
-  EXPECT_EQ(readings[3]->Next(now_).status, wire::BUSY);
+  EXPECT_EQ(Pull(readings[3]).status, wire::BUSY);
   Pass(timing_.claim_term + timing_.resend);
-  EXPECT_EQ(readings[2]->Next(now_).status, wire::BUSY);
+  EXPECT_EQ(Pull(readings[2]).status, wire::BUSY);
 }
 
 TEST_F(RelayTest, AFetchThatNobodyWaitsForAnyMoreIsGivenUp) {
@@ -196,12 +199,12 @@ TEST_F(RelayTest, AFetchThatNobodyWaitsForAnyMoreIsGivenUp) {
   EXPECT_EQ(Stats().memory_used_bytes(), 0);
   const auto later = Ask(1);
   EXPECT_EQ(Latest().transfer.node, "parent");
-  EXPECT_TRUE(later->Next(now_).awaits_source);
+  EXPECT_TRUE(Pull(later).awaits_source);
 }
 
 TEST_F(RelayTest, FetchesThatWaitForOtherRelaysLeaveConnectionsForThoseThatOthersWaitFor) {
   constexpr uint64_t kMany = Relays::kFetchesPerLevel + 10;
-  std::vector<std::unique_ptr<Reading>> readings;
+  std::vector<std::unique_ptr<Source>> readings;
   for (uint64_t n = 1; n <= kMany + 1; ++n) {
     Plan(n, [&](wire::Plan& plan) {
       plan.mutable_object()->set_size_bytes(10);
@@ -230,23 +233,27 @@ TEST_F(RelayTest, APlanServesOnlyItsOwnKeyCopyAndNode) {
   Plan(2, [](wire::Plan& plan) { plan.clear_relays(); });
   Plan(3, [](wire::Plan& plan) { plan.mutable_relays(0)->set_stamp(~plan.relays(0).stamp()); });
   plans_[4].set_plan("no plan");
-  for (uint64_t n = 1; n <= 4; ++n) EXPECT_EQ(Ask(n)->Next(now_).status, wire::BUSY) << n;
+  for (uint64_t n = 1; n <= 4; ++n) EXPECT_EQ(Pull(Ask(n)).status, wire::BUSY) << n;
   EXPECT_TRUE(mover_.started.empty());
 }
 
 TEST_F(RelayTest, AHolderThatTricklesIsLeftAndReportedOnlyIfThereIsParity) {
-  std::vector<std::unique_ptr<Reading>> readings;
+  std::vector<std::unique_ptr<Source>> readings;
   for (const uint32_t pieces : {1, 2}) {
     Plan(pieces, [&](wire::Plan& plan) {
       plan.mutable_object()->set_data_pieces(pieces);
       StraightFromHolder(plan);
     });
     readings.push_back(Ask(pieces, kBlock));
-    for (int i = 0; i < 10; ++i, ++Latest().moved_bytes) Pass(timing_.resend);
+    for (int i = 0; i < 10; ++i) {
+      Pass(timing_.resend);
+      ++Latest().progress.moved_bytes;
+      Latest().progress.heard_at = now_;
+    }
     EXPECT_EQ(Latest().cancelled, pieces > 1);
   }
   End(wire::BROKEN);
-  EXPECT_EQ(readings.back()->Next(now_).status, wire::NO_REPLICA);
+  EXPECT_EQ(Pull(readings.back()).status, wire::NO_REPLICA);
   EXPECT_EQ(TakeSent().slow_nodes_size(), 1);
 }
 

@@ -22,7 +22,7 @@ wire::SignedPlan SignedUnder(const std::string& pool_token) {
 
 bool IsAllowed(const wire::SignedPlan& plan) {
   wire::NodeMessage frame;
-  wire::Read& read = *frame.mutable_read();
+  wire::Read& read = *frame.add_reads();
   ToWire(HashKey("chat", "key").key, read.mutable_key());
   *read.mutable_plan() = plan;
   return ReaderUnder("new").Allows(frame, "node", [] { return std::vector<std::string>{"new", "old"}; });
