@@ -378,6 +378,8 @@ class StandInClients : public Actor {
     Ledger::Row& row = ledger_[item.object];
     if (item.step == Step::kLookup) {
       RaiseTo(row.asked_until, ledger_.ToMillis(now + batch.term));
+      if (batch.kind != Kind::kEngineLookup || batch.unfinished < batch.items.size())
+        frame.set_lookups_under_way(true);
       wire::Lookup& lookup = *frame.add_lookups();
       lookup.set_tag(TagOf(id, batch, item));
       ToWire(key, lookup.mutable_key());

@@ -41,6 +41,7 @@ void LookupCall::Ask(Instant now, const std::vector<HashedKey>& keys) {
       lookup.set_tag(tag);
       ToWire(key, lookup.mutable_key());
       lookup.set_term_us(ToMicros(timing().lookup_lease));
+      if (open_ < outcomes_.size()) batch.set_lookups_under_way(true);
     };
     tags_.push_back(context_.pending_requests.Ask(
         now, key, write, [this, i, key](Instant, Answer answer) { Settle(i, OutcomeOf(key, answer)); }));

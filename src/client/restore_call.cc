@@ -119,6 +119,7 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
   ChunkRead& read = chunks_[chunk];
   const ReplicaId failed_relay = read.failed_relay();
   const auto write = [this, &read, failed_relay, term](uint64_t tag, wire::Message& batch) {
+    batch.set_lookups_under_way(true);
     wire::Lookup& lookup = *batch.add_lookups();
     lookup.set_tag(tag);
     ToWire(read.key(), lookup.mutable_key());

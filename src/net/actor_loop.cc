@@ -168,8 +168,8 @@ class ActorLoop::Impl {
     Instant now = Now();
     const size_t dropped = inbox_.Collect(now);
     if (dropped > 0 || WaitOfWorkUnderWay(now) > kFarBehind) actor_->Overwhelmed(dropped);
-    for (const Urgency urgency :
-         {kReplication, kNewLookups, kWorkUnderWay, kNodesWork, kHeartbeats, kNewPuts, kMonitoring}) {
+    for (const Urgency urgency : {kReplication, kLookupsUnderWay, kNewLookups, kWorkUnderWay, kNodesWork,
+                                  kHeartbeats, kNewPuts, kMonitoring}) {
       for (const Instant end = now + SliceOf(now, urgency); inbox_.Has(urgency) && now < end; now = Now()) {
         Receive(now, inbox_.Take(urgency));
       }
@@ -187,7 +187,8 @@ class ActorLoop::Impl {
     if (!serving_) return Timing().resend / 10;
     // A server that falls behind the others' logs is dropped as a backup, and then has to be sent everything.
     if (urgency == kReplication && inbox_.LongestWait(now, urgency) > kBehind) return kFarBehind;
-    if (urgency == kReplication || urgency == kNewLookups) return kUrgentSlice;
+    if (urgency == kNewLookups && inbox_.LongestWait(now, kLookupsUnderWay) > kBehind) return kBriefSlice;
+    if (urgency == kReplication || urgency == kLookupsUnderWay || urgency == kNewLookups) return kUrgentSlice;
     if (urgency <= kNodesWork && inbox_.LongestWait(now, urgency) > kFarBehind) return kUrgentSlice;
     // Each Put that is begun brings several more frames, so few are while those are behind. None is begun
     // while the proposals to evict that come with heartbeats are about to be dropped.

@@ -11,7 +11,7 @@ namespace {
 
 // A client's share is about a millisecond's work, so one that floods the server delays the others by no more.
 constexpr std::array<size_t, kUrgencies> kShareBytes = {4 << 20,  32 << 10, 256 << 10, 256 << 10,
-                                                        32 << 10, 32 << 10, 1 << 10};
+                                                        32 << 10, 32 << 10, 32 << 10,  1 << 10};
 // Counted for each frame, so that empty ones are bounded too.
 constexpr size_t kOverheadBytes = 128;
 
@@ -71,6 +71,8 @@ Urgency UrgencyOf(std::string_view frame) {
   switch (frame.empty() ? 0 : static_cast<uint8_t>(frame.front()) >> 3) {
     case wire::Message::kReplicationFieldNumber:
       return kReplication;
+    case wire::Message::kLookupsUnderWayFieldNumber:
+      return kLookupsUnderWay;
     case wire::Message::kLookupsFieldNumber:
     case wire::Message::kMapRequestFieldNumber:
       return kNewLookups;
@@ -116,7 +118,8 @@ bool Inbox::IsFull(const Line& line) {
 size_t Inbox::Collect(Instant now) {
   now_ = now;
   taken_ = {};
-  const size_t shed = Shed(now, kNewLookups) + Shed(now, kNewPuts) + std::exchange(trimmed_, 0);
+  const size_t shed =
+      Shed(now, kLookupsUnderWay) + Shed(now, kNewLookups) + Shed(now, kNewPuts) + std::exchange(trimmed_, 0);
   for (const Urgency urgency : {kHeartbeats, kNodesWork}) {
     if (collected_[urgency].size() <= kShortQueueFrames) short_at_[urgency] = now;
   }

@@ -27,6 +27,7 @@ enum Urgency {
   kHeartbeats,
   kNodesWork,  // What a node sends between its heartbeats.
   kWorkUnderWay,
+  kLookupsUnderWay,
   kNewLookups,
   kNewPuts,
   kMonitoring,

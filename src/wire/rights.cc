@@ -100,6 +100,7 @@ bool Rights::Screen(wire::Message& batch) const {
   const auto allowed = [&](const google::protobuf::FieldDescriptor* field) {
     switch (field->number()) {
       case wire::Message::kMapRequestFieldNumber:
+      case wire::Message::kLookupsUnderWayFieldNumber:
       case wire::Message::kPingFieldNumber:
       case wire::Message::kDetouredFieldNumber:
       case wire::Message::kPoolFieldNumber:
@@ -144,9 +145,7 @@ bool Rights::Screen(wire::Message& batch) const {
 bool Rights::Allows(const wire::NodeMessage& request, std::string_view node,
                     absl::FunctionRef<std::vector<std::string>()> pool_tokens) const {
   if (unlimited()) return true;
-  const auto may_read = [&](const wire::Read& read) {
-    return !read.trial() && MayRead(read, pool_tokens);
-  };
+  const auto may_read = [&](const wire::Read& read) { return !read.trial() && MayRead(read, pool_tokens); };
   const auto may_write = [&](const wire::Write& write) {
     const auto signed_with = [&](const std::string& token) {
       return SameSecret(write.target().proof(), ProofOf(token, write.object(), write.target()));

@@ -62,7 +62,8 @@ void ReservationQueue::Grant(Instant now) {
 
 void ReservationQueue::Tick(Instant now) {
   for (const auto& [id, reservation] : reservations_) {
-    const bool put_in_line = reservation->place_in_line_.first == Urgency::kPut && line_.contains(reservation->place_in_line_);
+    const bool put_in_line =
+        reservation->place_in_line_.first == Urgency::kPut && line_.contains(reservation->place_in_line_);
     const Duration idle = now - std::max(reservation->advanced_, put_in_line ? put_granted_at_ : Instant());
     if (reservation->state() == Reservation::State::kWaiting && idle >= timing_.claim_term) {
       KVTARN_REACHED("write_found_no_space");
