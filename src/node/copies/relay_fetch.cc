@@ -70,7 +70,7 @@ Job RelayFetch::JobFor(uint64_t bytes) const {
   const Duration head_start = plan_.passes_on ? timing.max_lease : 0s;
   const auto bound_us = static_cast<int64_t>(ToMicros(timing.longest_restart));
   const std::chrono::microseconds due_in(std::clamp(cause_.job().due_us(), -bound_us, bound_us));
-  return {.id = order_.replica(),
+  return {.id = cause_.replica(),
           .began_at = caused_at_ - std::min(FromMicros(cause_.job().waited_us()), timing.longest_restart),
           .lacking_bytes = bytes,
           .due = caused_at_ + due_in - head_start};
