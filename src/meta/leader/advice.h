@@ -6,9 +6,7 @@
 // So what bounds the table is how many entries can matter at once: it grows to about half as many again.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
-#include <iterator>
+#include <absl/container/flat_hash_map.h>
 
 namespace kvtarn::meta {
 
@@ -16,15 +14,15 @@ template <typename Name, typename Value>
 class Advice {
  public:
   // Value{} if there is none. The reference lasts until the next call. `spent` is given the name and the
-  // value of a few other entries.
+  // value of other entries, in no particular order.
   template <typename Spent>
   Value& Of(const Name& name, Spent spent) {
     if (const auto found = entries_.find(name); found != entries_.end()) return found->second;
-    auto next = entries_.upper_bound(last_seen_);
-    for (int seen = 0; seen < kSeenForEachAdded && !entries_.empty(); ++seen) {
-      if (next == entries_.end()) next = entries_.begin();
-      last_seen_ = next->first;
-      next = spent(next->first, next->second) ? entries_.erase(next) : std::next(next);
+    if (++added_ > kept_ / 2) {
+      absl::erase_if(entries_, [&](const auto& entry) { return spent(entry.first, entry.second); });
+      if (entries_.capacity() > kMostSparseness * (entries_.size() + 1)) entries_.rehash(0);
+      kept_ = entries_.size();
+      added_ = 0;
     }
     return entries_[name];
   }
@@ -32,10 +30,11 @@ class Advice {
   size_t size() const { return entries_.size(); }
 
  private:
-  static constexpr int kSeenForEachAdded = 3;
+  static constexpr size_t kMostSparseness = 8;
 
-  absl::btree_map<Name, Value> entries_;
-  Name last_seen_{};
+  absl::flat_hash_map<Name, Value> entries_;
+  size_t kept_ = 0;   // By the last sweep.
+  size_t added_ = 0;  // Since then.
 };
 
 }  // namespace kvtarn::meta

@@ -177,10 +177,9 @@ FanOut::Relay FanOut::AtOrAbove(const Way& way, TreePlan::Place place) {
   if (!place) return std::nullopt;
   const NodeId node = way.plan.NodeAt(*place);
   if (IsHolder(way, node)) return std::nullopt;
-  const bool able = CanCopyTo(way, node);
-  if (able && way.tree.members.contains(node)) return node;
+  if (CanRelay(leadership_.fleet()[node]) && way.tree.members.contains(node)) return node;
   const Relay parent = AtOrAbove(way, way.plan.ParentOf(*place));
-  return able ? Add(way, node, parent) : parent;
+  return CanCopyTo(way, node) ? Add(way, node, parent) : parent;
 }
 
 FanOut::Relay FanOut::Add(const Way& way, NodeId node, Relay parent) {
