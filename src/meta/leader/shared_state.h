@@ -15,6 +15,7 @@
 #include "meta/leader/nodes/reachability.h"
 #include "meta/leader/nodes/stragglers.h"
 #include "meta/leader/reads/holder_loads.h"
+#include "meta/leader/reads/spare_locations.h"
 #include "meta/leader/reads/tree_plan.h"
 #include "meta/leader/writes/placement.h"
 #include "meta/replicated.h"
@@ -72,6 +73,7 @@ struct SharedState {
   bool fan_out = true;
   absl::btree_map<PromptId, Roster> rosters{};  // For FanOut.
   wire::Plan plan{};                            // FanOut makes every plan here, to use its memory again.
+  SpareLocations spare_locations{};
   HolderLoads holder_loads{};
   // For Demand: until when the nodes of the groups that were read last would be busy sending them.
   Advice<PromptId, Instant> group_demands{};

@@ -143,7 +143,7 @@ void FanOut::Send(const Way& way, std::optional<NodeId> readers_node, wire::Look
   ++leadership_.counters().fan_out_reads;
 
   auto& locations = *answer.mutable_locations();
-  wire::Location& location = *locations.Add();
+  wire::Location& location = leadership_.shared_state().spare_locations.AddTo(answer);
   location.set_node(way.readers_plan.relays(first).node());
   location.set_replica(way.readers_plan.relays(first).replica());
   location.set_relay(true);

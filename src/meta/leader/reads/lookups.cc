@@ -62,9 +62,10 @@ bool MaySoonKnowBetter(const Leader& leader, const Record& record, const Candida
          std::ranges::any_of(record.replicas, hidden);
 }
 
-void AddLocations(const Candidates& candidates, wire::LookupAnswer& answer) {
+void AddLocations(const Candidates& candidates, SpareLocations& spares, wire::LookupAnswer& answer) {
+  answer.mutable_locations()->Reserve(static_cast<int>(candidates.size()));
   for (const auto& [rank, replica, node, local] : candidates) {
-    wire::Location* location = answer.add_locations();
+    wire::Location* location = &spares.AddTo(answer);
     ToWire(*replica, node->address, location);
     location->set_local(local);
   }
@@ -118,7 +119,7 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, ui
   leadership.Commit(Lease{key, leadership.now() + (KVTARN_MUTANT("no_clock_margin") ? term : Guarded(term))});
   answer.set_outcome(wire::LookupAnswer::HIT);
   ToWire(record->object, answer.mutable_object());
-  AddLocations(candidates, answer);
+  AddLocations(candidates, leadership.shared_state().spare_locations, answer);
   if (!request.will_read()) return;
   leader.fan_out.Direct(*record, request, readers_node, answer);
   // A slow node is given nothing, so it evicts nothing, and what is popular would stay there for good.
