@@ -6,12 +6,18 @@
 namespace kvtarn::meta {
 namespace {
 
-constexpr uint32_t kMaxRepairsPerServer = 256;
 constexpr uint32_t kMaxRepairsPerNode = 2 * Node::kWholeRepair;
-// Several times a shard's share of one node at the target's size, so that one search can put it all in order.
-constexpr size_t kMaxQueued = 4'096;
 constexpr uint32_t kRowsPerStep = 512;
-constexpr size_t kJobsPerStep = 16;
+constexpr size_t kJobsPerStep = 64;
+
+// A larger pool has more links to repair with.
+bool MayRepairMore(const SharedState& shared_state) {
+  return shared_state.repairs < std::max(256U, shared_state.fleet.heard());
+}
+
+// One search lists all that one rack in twenty has held, so that none of it waits for another search. A full queue
+// takes a fifth as much memory as the shard's records.
+size_t MostQueued(const Index& index) { return std::max<size_t>(4'096, index.records().size() / 4); }
 
 bool HasRoom(const Node& node, const Object& object) {
   return !node.lacked_room && HasRoomFor(node.stats, object.piece_bytes());
@@ -23,7 +29,7 @@ void Repairs::MakeWayFor(const Record& record, ReplicaId leaving) { Enqueue(reco
 
 void Repairs::TryToBypass(const Key& key, ReplicaId slow) {
   if (leadership_.rebuilding() || !leadership_.Admits(Leadership::Priority::kBackground)) return;
-  if (leadership_.shared_state().repairs < kMaxRepairsPerServer) Start(key, slow);
+  if (MayRepairMore(leadership_.shared_state())) Start(key, slow);
 }
 
 Replicas Repairs::SuccessorsOf(const Record& record, const Replica& replica) const {
@@ -75,7 +81,7 @@ void Repairs::Step() {
   bool moved = false;
   auto job = queue_.begin();
   for (size_t i = 0;
-       i < kJobsPerStep && job != queue_.end() && leadership_.shared_state().repairs < kMaxRepairsPerServer;
+       i < kJobsPerStep && job != queue_.end() && MayRepairMore(leadership_.shared_state());
        ++i) {
     if (!Start(job->key, job->leaving)) {
       ++job;
@@ -119,7 +125,7 @@ void Repairs::Enqueue(const Record& record, ReplicaId leaving, bool only_surplus
                  .staleness = Instant{} - record.used_at,
                  .key = record.object.key,
                  .leaving = leaving});
-  if (queue_.size() <= kMaxQueued) return;
+  if (queue_.size() <= MostQueued(leadership_.index())) return;
   queued_.erase(queue_.rbegin()->key);
   queue_.erase(std::prev(queue_.end()));
 }
