@@ -21,6 +21,7 @@ Prompt::Prompt(uint64_t run, uint64_t name, uint32_t chunks, uint64_t bytes_each
     ids.push_back(Mix(run + (name << 32) + i));
     keys.push_back(absl::StrCat("fanout/", ids.back()));
   }
+  keys = GroupKeys(keys);
 }
 
 absl::Status Publish(Client& client, const Tape& tape, const Prompt& prompt,

@@ -20,16 +20,19 @@ class PoolStore : public Store {
 
   void Restore(Restoring call) override {
     client_.RestoreAsync(
-        KeysOf(call.ids), InOnePiece(call.buffers),
+        GroupKeys(KeysOf(call.ids)), InOnePiece(call.buffers),
         [done = std::move(call.done)](const ReadResult& result) { done(result.count, result.stopped_by); },
         Until(call.deadline));
   }
 
   void Publish(Publishing call) override {
-    const std::vector<std::string> prefix = KeysOf(call.prefix);
+    std::vector<uint64_t> prompt(call.prefix.begin(), call.prefix.end());
+    prompt.insert(prompt.end(), call.ids.begin(), call.ids.end());
+    const std::vector<std::string> keys = GroupKeys(KeysOf(prompt));
     CallOptions options = Until(call.deadline);
-    options.prefix = prefix;
-    client_.PublishAsync(KeysOf(call.ids), InOnePiece(call.chunks), std::move(call.done), options);
+    options.prefix = std::span(keys).first(call.prefix.size());
+    client_.PublishAsync(std::span(keys).last(call.ids.size()), InOnePiece(call.chunks), std::move(call.done),
+                         options);
   }
 
   std::map<std::string, uint64_t> Counters() const override { return client_.Counters(); }

@@ -53,7 +53,7 @@ Writer Write(const Member& member, const Pool& pool, const Tape& tape, const Sto
     ids.push_back(setup.run() + chunk);
     chunks.push_back({tape.Chunk(VersionId(writer.number(), chunk), setup.chunk_bytes())});
   }
-  const std::vector<std::string> keys = KeysOf(ids);
+  const std::vector<std::string> keys = GroupKeys(KeysOf(ids));
 
   ClientOptions client_options = pool.client_options();
   client_options.replicas = static_cast<int>(setup.replicas());
