@@ -1,10 +1,11 @@
 """A crowd of readers after one prompt."""
 
 import json
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import MIB, missing, payload, save, wait_until
+from harness import MIB, Pool, missing, payload, save, wait_until
 from harness.web import scrape
 
 # So that the crowd outruns the replicas on any machine.
@@ -39,6 +40,18 @@ def test_without_fan_out_the_replicas_send_it_all(make_pool, fan_out):
     others = [node for node in pool.status()["nodes"] if node["name"] not in holders]
     moved = sum(node["payload_bytes_received"] + node["payload_bytes_sent"] for node in others)
     assert (len(others), moved > 0) == (11, fan_out)
+
+
+def test_readers_with_a_narrow_token_carry_their_plans_up_the_tree(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=1, nodes=16, memory="64MiB", node_flag=SLOW_LINKS, token="a-token-for-the-crowd-test")
+    data = payload("hot", 2 * MIB)
+    assert pool.client().put("hot", data).value == "stored"
+    options = {"token": pool.token("--read=default"), "timeout": 120, "threads": 1}
+    readers = [pool.client(local_node=name, **options) for name in pool.names("node")]
+    calls = [reader.start_get("hot") for reader in readers * 3]
+    assert all(call.result() == data for call in calls)
+    assert sum(reader.counters()["relays_failed"] for reader in readers) == 0
+    assert sum(scrape(node.http)["kvtarn_node_relayed_reads_total"] for node in pool.servers("node")) > 0
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

@@ -18,7 +18,8 @@ class InboxTest : public testing::Test {
     Duration waited{};
     for (const Instant end = now_ + length; now_ < end; now_ += 1ms) {
       Add(arriving, [&](wire::Message& message) {
-        if (urgency == kNewLookups) message.add_lookups();
+        if (urgency == kNewLookups || urgency == kLookupsUnderWay) message.add_lookups();
+        message.set_lookups_under_way(urgency == kLookupsUnderWay);
         if (urgency == kNewPuts) message.add_claims();
         if (urgency == kWorkUnderWay) message.add_publishes();
       });
@@ -42,7 +43,7 @@ TEST_F(InboxTest, ABurstIsServedWholeIfThatEndsBeforeItsCallersAskAgain) {
 }
 
 TEST_F(InboxTest, UnderLastingOverloadWhatIsServedIsFreshAndTheQueueEndsWithTheLoad) {
-  for (const Urgency urgency : {kNewLookups, kNewPuts}) {
+  for (const Urgency urgency : {kLookupsUnderWay, kNewLookups, kNewPuts}) {
     shed_ = 0;
     EXPECT_LE(Run(2s, urgency, 60, 20), 21ms);
     Run(25ms, urgency, 0, 20);

@@ -15,8 +15,8 @@ bool MayRepairMore(const SharedState& shared_state) {
   return shared_state.repairs < std::max(256U, shared_state.fleet.heard());
 }
 
-// One search lists all that one rack in twenty has held, so that none of it waits for another search. A full queue
-// takes a fifth as much memory as the shard's records.
+// One search lists all that one rack in twenty has held, so that none of it waits for another search. A full
+// queue takes a fifth as much memory as the shard's records.
 size_t MostQueued(const Index& index) { return std::max<size_t>(4'096, index.records().size() / 4); }
 
 bool HasRoom(const Node& node, const Object& object) {
@@ -80,8 +80,7 @@ void Repairs::Step() {
   if (SearchDue() <= leadership_.now()) Search();
   bool moved = false;
   auto job = queue_.begin();
-  for (size_t i = 0;
-       i < kJobsPerStep && job != queue_.end() && MayRepairMore(leadership_.shared_state());
+  for (size_t i = 0; i < kJobsPerStep && job != queue_.end() && MayRepairMore(leadership_.shared_state());
        ++i) {
     if (!Start(job->key, job->leaving)) {
       ++job;

@@ -1,7 +1,7 @@
 // The locations in lookups' answers, kept once they have been sent, to be filled in again.
 //
-// A string on an arena still takes its characters from the heap, and an answer names five nodes. Allocating and
-// freeing those costs more than finding the key. A location that is only cleared keeps its memory.
+// A string on an arena still takes its characters from the heap, and an answer names five nodes. Allocating
+// and freeing those costs more than finding the key. A location that is only cleared keeps its memory.
 #pragma once
 
 #include <google/protobuf/arena.h>
