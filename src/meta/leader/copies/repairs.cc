@@ -198,6 +198,8 @@ std::optional<NodeId> Repairs::ChooseTarget(const Record& record, const Replica*
                                             bool must_have_room) {
   const Object& object = record.object;
   const Fleet& fleet = leadership_.fleet();
+  // A search that fails goes through hundreds of nodes, and in a full pool every piece would make one.
+  if (must_have_room && !fleet.MayHaveRoomFor(object.piece_bytes())) return std::nullopt;
   NodeList staying;
   for (const Replica& replica : record.replicas) {
     const NodeId holder = sessions_.NodeIdOf(replica.slot);

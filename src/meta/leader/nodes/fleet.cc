@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "base/names.h"
 #include "base/probe.h"
+#include "kvtarn/limits.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -39,6 +40,10 @@ uint64_t LinkRateOf(const wire::NodeStats& stats) {
   const uint64_t measured = link.sent_bytes_per_s() > 0 ? link.sent_bytes_per_s() : link.bytes_per_s();
   const uint64_t cap = stats.link_bytes_per_s();
   return measured > 0 && cap > 0 ? std::min(measured, cap) : std::max(measured, cap);
+}
+
+uint64_t LargestThatFits(const wire::NodeStats& stats) {
+  return HasRoomFor(stats, kMaxObjectBytes) ? kMaxObjectBytes : RoomOf(stats);
 }
 
 }  // namespace
@@ -140,6 +145,7 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   const bool overtaken = !arrived && heartbeat.stats().ssd_bytes() < node.stats.ssd_bytes() &&
                          heartbeat.stats().ssd_failed() <= node.stats.ssd_failed();
   if (!overtaken) node.stats = heartbeat.stats();
+  most_room_bytes_ = std::max(most_room_bytes_, LargestThatFits(node.stats));
   // A node that has just started counts nothing. It has read its drives by the time that it is attached.
   const bool attached = heartbeat.map_version() != 0 && node.unattached_shards == 0;
   node.emptied = heartbeat.draining() && (attached || node.emptied) && node.stats.replicas() == 0;
@@ -306,8 +312,10 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
   size_t expected = 0;
   double roomy_less_full = 0;
   capacity_bytes_ = 0;
+  most_room_bytes_ = 0;
   for (const Node& node : nodes_) {
     expected += node.presence != Node::Presence::kGone;
+    if (node.present()) most_room_bytes_ = std::max(most_room_bytes_, LargestThatFits(node.stats));
     if (!node.takes_replicas()) continue;
     roomy_less_full += node.full() ? -node.capacity_bytes() : node.capacity_bytes();
     capacity_bytes_ += node.capacity_bytes();

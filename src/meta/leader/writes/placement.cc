@@ -172,10 +172,12 @@ void Placement::Rank(GroupId group, size_t candidates, Ranking& ranking) const {
   ranking.nodes.clear();
   ranking.capacity = 0;
   candidates = std::min(candidates, ring_.size() / kPointsPerNode);
+  std::vector<bool> seen(members_.size());
   for (auto point = ring_.lower_bound({Mix(0, Raw(group)), NodeId{}}); scored.size() < candidates; ++point) {
     if (point == ring_.end()) point = ring_.begin();
     const NodeId id = point->second;
-    if (std::ranges::find(ranking.nodes, id) != ranking.nodes.end()) continue;
+    if (seen[Raw(id)]) continue;
+    seen[Raw(id)] = true;
     ranking.nodes.push_back(id);
     const Member& member = members_[Raw(id)];
     const double draw = static_cast<double>((Mix(member.name, Raw(group)) >> 11) + 1) * 0x1.0p-53;
