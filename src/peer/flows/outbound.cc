@@ -13,11 +13,12 @@ namespace {
 constexpr size_t kEntryBytes = 48;
 // A connection may keep so many ranges for each flow that it may have, and so many full headers.
 constexpr size_t kMostBacklog = 16;
+constexpr size_t kMostWaitingReceipts = 128;
 
 }  // namespace
 
 wire::NodeMessage& Outbound::Frame(size_t bytes) {
-  if (frame_bytes_ + bytes + kEntryBytes > kMostHeaderBytes) Send();
+  if (frame_bytes_ + bytes + kEntryBytes > kMostHeaderBytes - kMostWaitingReceipts * kEntryBytes) Send();
   frame_bytes_ += bytes + kEntryBytes;
   if (!frame_) frame_ = std::make_unique<wire::NodeMessage>();
   return *frame_;
@@ -30,7 +31,6 @@ wire::Data& Outbound::AddData(const Range& range, Cargo cargo, std::shared_ptr<S
   next_.payload_bytes += range.bytes;
   if (hold && cargo.lent) {
     data.set_wants_receipt(true);
-    frame_wants_receipt_ = true;
     if (!KVTARN_MUTANT("loan_ends_when_sent"))
       loans_.emplace(std::pair(range.number, range.until), Loan{hold, sent_bytes_ + next_.payload_bytes});
   }
@@ -38,6 +38,17 @@ wire::Data& Outbound::AddData(const Range& range, Cargo cargo, std::shared_ptr<S
   cargo_.push_back(std::move(cargo));
   departures_.push_back({.range = range, .ends_at = next_.payload_bytes});
   return data;
+}
+
+void Outbound::AddReceipt(uint64_t number, uint64_t until) {
+  receipts_.emplace_back(number, until);
+  if (receipts_.size() < kMostWaitingReceipts) return;
+  HastenReceipts();
+  Send();
+}
+
+void Outbound::HastenReceipts() {
+  if (!receipts_.empty() && !frame_) Frame();
 }
 
 // Closes take effect first, so one must not share a frame with the request that opens its flow.
@@ -53,11 +64,15 @@ void Outbound::EndLoans(uint64_t number, uint64_t until) {
 
 void Outbound::Send() {
   if (!frame_) return;
+  for (const auto& [number, until] : std::exchange(receipts_, {})) {
+    wire::Receipt& receipt = *frame_->add_receipts();
+    receipt.set_flow(number);
+    receipt.set_until(until);
+  }
   std::string header;
   wire::AppendFrame(*frame_, header);
   frame_.reset();
   frame_bytes_ = 0;
-  frame_wants_receipt_ = false;
 
   for (Departure& departure : std::span(departures_).last(cargo_.size()))
     departure.ends_at += sent_bytes_ + header.size();

@@ -7,7 +7,7 @@ namespace {
 
 // The queue that a window aims for. The fetcher's is in the network, and covers peers that answer late. The
 // sender's is on this machine, and covers only its own late wake-ups.
-const Duration kFetchersSlack = KVTARN_TRIAL_MS("in", 4);
+const Duration kFetchersSlack = KVTARN_TRIAL_MS("in", 6);
 const Duration kSendersSlack = KVTARN_TRIAL_MS("out", 2);
 const Duration kBackgroundSlack = KVTARN_TRIAL_MS("put", 2);
 constexpr Duration kRangeTime = 1ms;
@@ -18,18 +18,18 @@ constexpr Duration kLongestRangeTime = 50ms;
 const int kHorizonsToLapse = KVTARN_TRIAL("lapse", 2);
 // By priority: a job that is this old may have a range whatever else fills the window. Most bursts of
 // restores have passed by then.
-const std::array<Duration, 2> kLongestGivingWay = {2s, KVTARN_TRIAL_MS("starved", 1000)};
+const std::array<Duration, 2> kLongestGivingWay = {2s, KVTARN_TRIAL_MS("starved", 2000)};
 constexpr uint64_t kRangesPerStarvedRange = 9;
 // A capped link saves up this much while idle, which makes up for timers that fire late.
 constexpr Duration kCapsBurst = 10ms;
-constexpr Duration kPingInterval = 100ms;
+const Duration kPingInterval = KVTARN_TRIAL_MS("ping", 20);
 
 Duration SlackOf(Direction direction) {
   return direction == Direction::kInbound ? kFetchersSlack : kSendersSlack;
 }
 
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
-int64_t Fine(uint64_t bytes) { return static_cast<int64_t>(bytes) * 2 * kHorizonsToLapse; }
+int64_t Fine(uint64_t bytes) { return static_cast<int64_t>(bytes) * kHorizonsToLapse * (kFetchersSlack / kBackgroundSlack); }
 
 }  // namespace
 
@@ -108,7 +108,7 @@ double Channel::WithinCap(double measured) const {
 double Channel::ProvenRate(Instant now) const { return WithinCap(gauge_.ProvenRate(now)); }
 
 Channel::Sizes Channel::Measure() const {
-  const double rate = WithinCap(gauge_.rate());
+  const double rate = KVTARN_TRIAL("rate", 0) && settings_.ledger ? KVTARN_TRIAL("rate", 0) : WithinCap(gauge_.rate());
   const uint64_t least = settings_.least_range_bytes;
   // However slow the link, each millisecond of slack is a range.
   const auto bytes_in = [&](Duration round_trip, Duration slack) {
@@ -119,48 +119,44 @@ Channel::Sizes Channel::Measure() const {
   sizes.range = std::min((bytes_in({}, kRangeTime) + least / 2) / least * least, kMostRangeBytes);
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
-  const Duration round_trip = gauge_.round_trip();
-  const std::array slacks = {
-      std::chrono::duration_cast<Duration>(SlackOf(direction_) * gauge_.gain()),
-      inbound() ? kBackgroundSlack : std::chrono::duration_cast<Duration>(kBackgroundSlack * gauge_.gain())};
+  const Duration round_trip = gauge_.round_trip() * int(KVTARN_TRIAL("rtt", 1));
+  const std::array slacks = {std::chrono::duration_cast<Duration>(SlackOf(direction_) * (inbound() || KVTARN_TRIAL("ogain", 1) ? gauge_.gain() : 1)),
+                             kBackgroundSlack};
   for (const Priority priority : {kRestores, kBackground}) {
-    const uint64_t window = sizes.window[priority] = bytes_in(round_trip, slacks[priority]);
-    // A peer may keep one job waiting, for a drive or for its own source, and serve the next at once. But
-    // what is sent to a peer leaves in order.
-    sizes.peer[priority] =
-        inbound()
-            ? Line::PeerLimits{bytes_in(round_trip,
-                                        slacks[priority] * static_cast<int>(KVTARN_TRIAL("peer", 50)) / 100),
-                               UINT64_MAX}
-            : Line::PeerLimits{window, window};
+    const Duration slack = slacks[priority];
+    sizes.window[priority] = bytes_in(round_trip, slack);
+    const uint64_t share = bytes_in(round_trip, inbound() ? slack * int(KVTARN_TRIAL("peer", 50)) / 100 : slack);
+    // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
+    sizes.peer[priority] = {share, (inbound() && priority == kRestores) || !KVTARN_TRIAL("owed", 1) ? UINT64_MAX : share};
+    sizes.horizon[priority] = round_trip + std::max(slack, kFetchersSlack) * sizes.range_time.count() / kRangeTime.count();
   }
-  sizes.horizon = round_trip +
-                  std::max(slacks[kRestores], kFetchersSlack) * sizes.range_time.count() / kRangeTime.count();
   return sizes;
 }
 
 Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
-  if (full()) neighbours_.Refresh(now, kRangeTime / 4);
+  if (!flows_.empty()) neighbours_.Refresh(now, kRangeTime / 2);
   const Sizes sizes = Measure();
-  const Duration patience = kHorizonsToLapse * sizes.horizon;
+  const auto lapse = [&] { return std::min(Lapse(now, kRestores, sizes), Lapse(now, kBackground, sizes)); };
   JudgeNewcomers(now, decisions);
-  Lapse(now, patience);
+  lapse();
   Instant again_at = GrantAll(now, sizes, decisions);
   again_at = std::min(again_at, TurnAwayLate(now, decisions));
-  if (full()) again_at = std::min(again_at, Lapse(now, patience));
-  gauge_.SetPressed(now, full());
+  if (full()) again_at = std::min(again_at, lapse());
+  const Gauge::Pressure pressure = full() ? Gauge::Pressure::kBackground : Gauge::Pressure::kNone;
+  gauge_.SetPressed(now, lines_[kRestores].waits() ? Gauge::Pressure::kRestores : pressure);
   return std::min(again_at, TellNeighbours(now, sizes));
 }
 
-Instant Channel::Lapse(Instant now, Duration patience) {
-  for (; !granted_.empty(); granted_.pop_front()) {
-    const Granted& oldest = granted_.front();
+Instant Channel::Lapse(Instant now, Priority priority, const Sizes& sizes) {
+  const Duration patience = kHorizonsToLapse * sizes.horizon[priority];
+  for (std::deque<Granted>& granted = granted_[priority]; !granted.empty(); granted.pop_front()) {
+    const Granted& oldest = granted.front();
     Flow* flow = Find(oldest.flow);
     if (flow == nullptr || flow->progress.through >= oldest.until) continue;
     if (now < oldest.at + patience) return oldest.at + patience;
     Progress progress = flow->progress;
     progress.lapsed = std::clamp(oldest.until, progress.lapsed, progress.granted);
-    LineOf(*flow).Update(*flow, progress, Fine(flow->progress.counted() - progress.counted()));
+    lines_[priority].Update(*flow, progress, Fine(flow->progress.counted() - progress.counted()));
   }
   return kNever;
 }
@@ -171,10 +167,7 @@ Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisio
     Grant(now, *flow, sizes.range, decisions);
   }
   // Nobody says when another process makes room.
-  const LinkUse& others = neighbours_.use();
-  const bool shared =
-      others.counted_bytes != LinkUse{}.counted_bytes || others.first_due != LinkUse{}.first_due;
-  return full() && shared ? now + sizes.range_time : kNever;
+  return full() && !neighbours_.use().idle() ? now + sizes.range_time : kNever;
 }
 
 Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
@@ -184,8 +177,11 @@ Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
   const bool outranked = restore != nullptr && (lines_[kRestores].counted() > 0 || HasRoom(*restore, sizes));
   const bool owed = !outranked || restored_bytes_ >= kRangesPerStarvedRange * sizes.range;
   if (other != nullptr && owed && IsStarved(now, *other)) return other;
-  if (restore != nullptr) return HasRoom(*restore, sizes) || IsStarved(now, *restore) ? restore : nullptr;
-  return other != nullptr && HasRoom(*other, sizes) ? other : nullptr;
+  Flow* first = restore != nullptr ? restore : other;
+  if (first == nullptr) return nullptr;
+  if (!HasRoom(*first, sizes)) return IsStarved(now, *first) ? first : nullptr;
+  had_room_at_[PriorityOf(first->demand)] = now;
+  return first;
 }
 
 // Restores count only restores. The rest count everything.
@@ -196,6 +192,7 @@ bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
   uint64_t counted = lines_[kRestores].counted() + others.counted_bytes[kRestores];
   if (priority == kBackground) {
     if (others.first_due[kRestores] != kNever) return false;
+    if (KVTARN_TRIAL("strict", 0) && inbound() && counted > 0) return false;
     counted += lines_[kBackground].counted() + others.counted_bytes[kBackground];
   }
   return counted < sizes.window[priority];
@@ -203,7 +200,7 @@ bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
 
 bool Channel::IsStarved(Instant now, const Flow& flow) const {
   const Priority priority = PriorityOf(flow.demand);
-  return lines_[priority].counted() == 0 && flow.strand->work->since <= now - kLongestGivingWay[priority];
+  return lines_[priority].counted() == 0 && std::max(flow.strand->work->since, KVTARN_TRIAL("held", 1) ? had_room_at_[priority] : Instant()) <= now - kLongestGivingWay[priority];
 }
 
 void Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions) {
@@ -211,9 +208,9 @@ void Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decis
   const uint64_t wanted = progress.ready - progress.granted;
   const uint64_t bytes = wanted < range + range / 2 ? wanted : range;
   progress.granted += bytes;
-  LineOf(flow).Update(flow, progress, static_cast<int64_t>(bytes));
   flow.ranges.push_back({progress.granted, now, gauge_.carried_bytes()});
-  granted_.push_back({flow.id, progress.granted, now});
+  LineOf(flow).Update(flow, progress, static_cast<int64_t>(bytes));
+  granted_[PriorityOf(flow.demand)].push_back({flow.id, progress.granted, now});
   restored_bytes_ = PriorityOf(flow.demand) == kRestores ? restored_bytes_ + bytes : 0;
   if (settings_.cap_bytes_per_s > 0)
     paced_until_ = std::max(paced_until_, now - kCapsBurst) + TimeToCarry(bytes, WithinCap(0));
@@ -239,17 +236,15 @@ LinkSchedule::Demand Channel::DemandOf(FlowId id) const {
   return demand;
 }
 
-// A ping that goes out with the first pulls after a lull comes back ahead of their bytes.
 bool Channel::TakePing(Instant now) {
-  if (flows_.empty() || now < ping_at_ || (!granted_.empty() && granted_.front().at < now)) return false;
-  if (neighbours_.use().counted_bytes != LinkUse{}.counted_bytes) return false;
+  if (flows_.empty() || now < ping_at_) return false;
   ping_at_ = now + kPingInterval;
   return true;
 }
 
 InboundLink Channel::link() const {
   return {.bytes_per_s = static_cast<uint64_t>(WithinCap(gauge_.rate())),
-          .horizon = Measure().horizon,
+          .horizon = Measure().horizon[kRestores],
           .backlog_bytes = lines_[kRestores].backlog()};
 }
 

@@ -27,7 +27,7 @@ class Channel {
   LinkSchedule::Demand DemandOf(FlowId id) const;
   bool full() const { return lines_[kRestores].waits() || lines_[kBackground].waits(); }
   bool TakePing(Instant now);
-  void NoteRoundTrip(Duration took) { gauge_.NoteRoundTrip(took); }
+  void NoteRoundTrip(Duration took) { gauge_.NoteRoundTrip( took); }
   InboundLink link() const;
   double ProvenRate(Instant now) const;
 
@@ -39,9 +39,10 @@ class Channel {
   struct Sizes {
     uint64_t range;
     Duration range_time;
+    // These are by priority.
     std::array<uint64_t, 2> window;
     std::array<Line::PeerLimits, 2> peer;
-    Duration horizon;  // How long the link takes to carry a window.
+    std::array<Duration, 2> horizon;  // How long a range takes if the link is full.
   };
 
   struct Granted {
@@ -51,6 +52,7 @@ class Channel {
   };
 
   bool inbound() const { return direction_ == Direction::kInbound; }
+  
   Flow* Find(FlowId id);
   Priority PriorityOf(const LinkSchedule::Demand& demand) const;
   Line& LineOf(const Flow& flow) { return lines_[PriorityOf(flow.demand)]; }
@@ -58,7 +60,7 @@ class Channel {
   Sizes Measure() const;
 
   // Each of these returns when it next has something to do.
-  Instant Lapse(Instant now, Duration patience);
+  Instant Lapse(Instant now, Priority priority, const Sizes& sizes);
   Instant GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisions& decisions);
   Instant TellNeighbours(Instant now, const Sizes& sizes);
 
@@ -78,11 +80,12 @@ class Channel {
   Neighbours neighbours_;
   absl::node_hash_map<FlowId, Flow> flows_;
   std::array<Line, 2> lines_;
-  std::deque<Granted> granted_;  // Oldest first. Some are through already.
+  std::array<std::deque<Granted>, 2> granted_;  // Oldest first. Some are through already.
   std::vector<FlowId> newcomers_;
   Seats<Line::Rank, Line::Work> admitted_;  // Optional jobs, by when they must have begun.
   uint64_t restored_bytes_ = 0;             // Granted to restores since anything else was.
   Instant paced_until_;
+  std::array<Instant, 2> had_room_at_{};  // When each line last had a grant that was not for being starved.
   Instant ping_at_;
 };
 
