@@ -7,20 +7,6 @@
 #include "base/probe.h"
 
 namespace kvtarn::node {
-namespace {
-
-template <typename Owner>
-void AddTo(absl::btree_map<Owner, int64_t>& counts, const Owner& owner, int64_t change) {
-  if ((counts[owner] += change) == 0) counts.erase(owner);
-}
-
-template <typename Owner>
-int64_t CountOf(const absl::btree_map<Owner, int64_t>& counts, const Owner& owner) {
-  const auto found = counts.find(owner);
-  return found == counts.end() ? 0 : found->second;
-}
-
-}  // namespace
 
 void ReadPlaces::Remove(Name name) {
   Want(name, std::nullopt);
@@ -28,9 +14,9 @@ void ReadPlaces::Remove(Name name) {
   reads_.erase(name);
 }
 
-void ReadPlaces::Want(Name name, std::optional<Need> need) {
+bool ReadPlaces::Want(Name name, std::optional<Need> need) {
   Read& read = reads_.at(name);
-  if (read.need == need) return;
+  if (read.need == need) return false;
   if (read.need) {
     auto& queues = LineFor(*read.need).queues;
     const auto queue = queues.find(read.party);
@@ -38,9 +24,10 @@ void ReadPlaces::Want(Name name, std::optional<Need> need) {
     if (queue->second.names.empty()) queues.erase(queue);
   }
   read.need = need;
-  if (!need) return;
+  if (!need) return true;
   const auto queue = LineFor(*need).queues.try_emplace(read.party, Queue{.last_turn = turns_}).first;
   queue->second.names.insert(name);
+  return true;
 }
 
 void ReadPlaces::Release(Name name, size_t places) {
@@ -79,10 +66,9 @@ ReadPlaces::Name ReadPlaces::Rotate(Line& line) {
 // The party that is furthest ahead pays, with the stretch that it will want last.
 std::optional<ReadPlaces::Name> ReadPlaces::FindVictim(Instant now, Party taker, Need need) const {
   std::optional<std::tuple<int64_t, int, Name>> best;
-  for (const Name name : holders_) {
-    const Read& read = reads_.at(name);
-    const Need worth = WorthOf(now, read);
-    const int64_t lead = Lead(read.party, taker);
+  for (const auto& [name, read] : holders_) {
+    const Need worth = WorthOf(now, *read);
+    const int64_t lead = Lead(read->party, taker);
     if (worth > need || (worth == need && lead < 2)) continue;
     const std::tuple rank(lead, -static_cast<int>(worth), name);
     if (!best || rank > *best) best = rank;
@@ -97,8 +83,8 @@ ReadPlaces::Need ReadPlaces::WorthOf(Instant now, const Read& read) const {
 
 int64_t ReadPlaces::Lead(Party one, Party other) const {
   if (one == other) return 0;
-  if (one.tenant == other.tenant) return CountOf(places_by_party_, one) - CountOf(places_by_party_, other);
-  return CountOf(places_by_tenant_, one.tenant) - CountOf(places_by_tenant_, other.tenant);
+  if (one.tenant == other.tenant) return places_by_party_.Of(one) - places_by_party_.Of(other);
+  return places_by_tenant_.Of(one.tenant) - places_by_tenant_.Of(other.tenant);
 }
 
 void ReadPlaces::Count(Name name, Read& read, int64_t places) {
@@ -106,12 +92,12 @@ void ReadPlaces::Count(Name name, Read& read, int64_t places) {
   read.places += places;
   taken_ += places;
   KVTARN_INVARIANT(read.places <= taken_ && taken_ <= kPlaces);
-  AddTo(places_by_party_, read.party, places);
-  AddTo(places_by_tenant_, read.party.tenant, places);
+  places_by_party_.Add(read.party, places);
+  places_by_tenant_.Add(read.party.tenant, places);
   if (read.places == 0) {
     holders_.erase(name);
   } else {
-    holders_.insert(name);
+    holders_.try_emplace(name, &read);
   }
 }
 

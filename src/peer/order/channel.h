@@ -27,7 +27,7 @@ class Channel {
   LinkSchedule::Demand DemandOf(FlowId id) const;
   bool full() const { return lines_[kRestores].waits() || lines_[kBackground].waits(); }
   bool TakePing(Instant now);
-  void NoteRoundTrip(Duration took) { gauge_.NoteRoundTrip( took); }
+  void NoteRoundTrip(Duration took) { gauge_.NoteRoundTrip(took); }
   InboundLink link() const;
   double ProvenRate(Instant now) const;
 
@@ -52,7 +52,7 @@ class Channel {
   };
 
   bool inbound() const { return direction_ == Direction::kInbound; }
-  
+
   Flow* Find(FlowId id);
   Priority PriorityOf(const LinkSchedule::Demand& demand) const;
   Line& LineOf(const Flow& flow) { return lines_[PriorityOf(flow.demand)]; }
@@ -67,7 +67,8 @@ class Channel {
   Flow* Next(Instant now, const Sizes& sizes);
   bool HasRoom(const Flow& flow, const Sizes& sizes) const;
   bool IsStarved(Instant now, const Flow& flow) const;
-  void Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions);
+  // Returns how many bytes.
+  uint64_t Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions);
 
   // These are in admission.cc.
   void JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions);

@@ -3,20 +3,19 @@
 #include <cmath>
 
 #include "base/probe.h"
-#include "peer/order/trial.h"
 
 namespace kvtarn::order {
 namespace {
 
 // A restore passes one that is e times as long, unless that has waited this much longer.
-const Duration kHeadStart = KVTARN_TRIAL_MS("head", 300);
+constexpr Duration kHeadStart = 300ms;
 // Restores of this size or more have no head start.
 constexpr double kLongBytes = 16e9;
 // No sum of jobs this large overflows.
 constexpr uint64_t kMostJobBytes = uint64_t{1} << 40;
 // A job that has more ahead of it counts as the last.
 constexpr size_t kMostJobsCounted = 128;
-const size_t kRangesBeforeNextFlow = KVTARN_TRIAL("flows", 3);
+constexpr size_t kRangesBeforeNextFlow = 3;
 
 Instant DueTime(const Job& job) {
   if (job.kind != wire::Job::RESTORE) return job.began_at;
@@ -65,6 +64,7 @@ void Line::Add(Instant now, Flow& flow, bool all_here) {
   Update(flow, {.size = demand.bytes});
 }
 
+// Each of the job's strands takes a new rank when it next changes, since there may be thousands.
 void Line::Describe(Work& work, const LinkSchedule::Demand& demand) {
   // A job is as long as the most that it has lacked: its first flows may come before all its lookups have.
   const Instant due =
@@ -77,7 +77,6 @@ void Line::Describe(Work& work, const LinkSchedule::Demand& demand) {
   if (rank == work.rank) return;
   work.token->by_rank.erase(std::exchange(work.rank, rank));
   work.token->by_rank.emplace(rank, &work);
-  for (auto& [peer, strand] : work.strands) Seat(strand, 0);
 }
 
 void Line::Remove(Flow& flow) {
@@ -121,7 +120,9 @@ void Line::Update(Flow& flow, const Progress& progress, int64_t charge) {
   counted_ += progress.counted() - before.counted();
 
   const bool waits = progress.ready > progress.granted;
-  waiting_flows_ += (waits ? 1 : 0) - (flow.seat ? 1 : 0);
+  const int more_waiting = (waits ? 1 : 0) - (flow.seat ? 1 : 0);
+  waiting_flows_ += more_waiting;
+  work.waiting_flows += more_waiting;
   // A peer's flows may be on several connections, and one connection may be unable to fill a wide window.
   const Flow::Key key(flow.ranges.size() / kRangesBeforeNextFlow, flow.number);
   strand.waiting.Move(flow, waits ? std::optional(key) : std::nullopt);
@@ -146,7 +147,7 @@ void Line::Seat(Strand& strand, int64_t charge) {
 void Line::Seat(Token& token, Peer& peer, bool has_room, int64_t charge) {
   std::optional<Peer::Key> key;
   if (const Strand* first = peer.waiting.first(); first != nullptr && has_room)
-    key.emplace(first->work->rank, KVTARN_TRIAL("spread", 1) ? peer.owed : 0, first->waiting.first()->number);
+    key.emplace(first->work->rank, peer.owed, first->waiting.first()->number);
   token.waiting.Move(peer, key);
   Tenant& tenant = *token.tenant;
   tenant.waiting.Update(token, charge, token.waiting.first() != nullptr);
