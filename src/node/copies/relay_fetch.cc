@@ -10,10 +10,10 @@ constexpr uint64_t kPiecesAtOnce = 8;
 
 }  // namespace
 
-RelayFetch::RelayFetch(Context& context, wire::CopyOrder order, std::unique_ptr<Reservation> reservation,
+RelayFetch::RelayFetch(Context& context, CopyPlan plan, std::unique_ptr<Reservation> reservation,
                        wire::Read cause, Instant caused_at)
     : context_(context),
-      order_(std::move(order)),
+      plan_(std::move(plan)),
       reservation_(std::move(reservation)),
       cause_(std::move(cause)),
       caused_at_(caused_at) {}
@@ -24,24 +24,24 @@ std::optional<wire::TransferStatus> RelayFetch::Poll(Instant now) {
     if (!transfer_) return wire::BUSY;
     transfer_->Cancel(context_.mover);  // The space stays pinned until the mover has let go of it.
   } else if (reservation_->state() == Reservation::State::kOpen && !transfer_) {
-    while (next_source_ <= order_.further_sources_size() && context_.shunned.contains(source().node()))
-      ++next_source_;
-    if (next_source_ > order_.further_sources_size()) return wire::NO_REPLICA;
+    while (next_source_ < plan_.sources.size() && context_.shunned.contains(source().node())) ++next_source_;
+    if (next_source_ == plan_.sources.size()) return wire::NO_REPLICA;
     Ask(now);
   }
   return std::nullopt;
 }
 
 void RelayFetch::Ask(Instant now) {
-  const uint64_t bytes = PieceBytesOf(order_.object()) - fetched_bytes_;
+  const uint64_t bytes = PieceBytesOf(plan_.object) - fetched_bytes_;
   ReadPart part{.into = Slice(reservation_->bytes(), fetched_bytes_, bytes)};
   wire::Read& request = part.request;
-  *request.mutable_key() = order_.object().key();
+  *request.mutable_key() = plan_.object.key();
   request.set_replica(source().replica());
   request.set_offset(fetched_bytes_);
   request.set_length(bytes);
   request.set_depth(cause_.depth());
   request.set_relay(source().relay());
+  if (source().relay()) *request.mutable_plan() = cause_.plan();
 
   // Whole blocks only, since another source may send the rest of one again. The last waits for the seal.
   // Relayed bytes may be unverified, which is safe since every reader verifies them for itself.
@@ -67,10 +67,10 @@ void RelayFetch::Ask(Instant now) {
 // its source, whose other readers it will relieve.
 Job RelayFetch::JobFor(uint64_t bytes) const {
   const Timing& timing = context_.timing;
-  const Duration head_start = order_.passes_on() ? timing.max_lease : 0s;
+  const Duration head_start = plan_.passes_on ? timing.max_lease : 0s;
   const auto bound_us = static_cast<int64_t>(ToMicros(timing.longest_restart));
   const std::chrono::microseconds due_in(std::clamp(cause_.job().due_us(), -bound_us, bound_us));
-  return {.id = order_.replica(),
+  return {.id = cause_.replica(),
           .began_at = caused_at_ - std::min(FromMicros(cause_.job().waited_us()), timing.longest_restart),
           .lacking_bytes = bytes,
           .due = caused_at_ + due_in - head_start};
@@ -86,7 +86,7 @@ void RelayFetch::Watch(Instant now) {
   const Duration time_left =
       std::max(FromMicros(std::min(cause_.job().time_left_us(), ToMicros(timing.LongestPlan()))),
                timing.max_lease / 2);
-  const uint64_t bytes = PieceBytesOf(order_.object());
+  const uint64_t bytes = PieceBytesOf(plan_.object);
   const double share = static_cast<double>(bytes) /
                        static_cast<double>(std::max(bytes, cause_.job().lacking_bytes() / kPiecesAtOnce));
   // A crowd waits behind this copy, and would follow it to the next source. So it has a far longer leeway
@@ -97,11 +97,11 @@ void RelayFetch::Watch(Instant now) {
   const Lateness lateness = Judge(now, transfer_->history, expected, timing);
 
   // Its readers can do without a holder if there is parity.
-  const bool has_choice = next_source_ < order_.further_sources_size() || order_.object().data_pieces() > 1;
+  const bool has_choice = next_source_ + 1 < plan_.sources.size() || plan_.object.data_pieces() > 1;
   const bool slow = lateness == Lateness::kSlowLink || lateness == Lateness::kHopeless;
   if (transfer_->cancelled || !(lateness == Lateness::kDead || (slow && has_choice))) return;
   transfer_->Cancel(context_.mover);
-  const Key key = FromWire(order_.object().key());
+  const Key key = FromWire(plan_.object.key());
   if (slow && context_.sessions.IsOpen(key))
     context_.outbox.To(context_.sessions.LeaderOf(key)).add_slow_nodes(source().node());
 }
@@ -112,7 +112,7 @@ void RelayFetch::Answered(Instant now, const PartResult& result) {
   if (reservation_->state() != Reservation::State::kOpen) return;
   fetched_bytes_ += result.bytes;
   fetched_sum_ += result.sum;
-  if (fetched_bytes_ == PieceBytesOf(order_.object())) return Verify(result.stored_sum);
+  if (fetched_bytes_ == PieceBytesOf(plan_.object)) return Verify(result.stored_sum);
 
   KVTARN_REACHED("relay_lost_its_source");
   ++context_.sources_failed;
@@ -139,10 +139,10 @@ void RelayFetch::Verify(const Checksum& stored_sum) {
 }
 
 void RelayFetch::Complain() {
-  const Key key = FromWire(order_.object().key());
+  const Key key = FromWire(plan_.object.key());
   if (!context_.sessions.IsOpen(key)) return;
   wire::Complaint& complaint = *context_.outbox.To(context_.sessions.LeaderOf(key)).add_complaints();
-  *complaint.mutable_key() = order_.object().key();
+  *complaint.mutable_key() = plan_.object.key();
   complaint.set_replica(source().replica());
 }
 

@@ -1,5 +1,6 @@
 #include "meta/leader/reads/fan_out.h"
 
+#include "base/check.h"
 #include "base/fan_out_room.h"
 #include "base/probe.h"
 #include "meta/leader/wire_records.h"
@@ -10,6 +11,10 @@ namespace {
 // A roster takes time and memory in proportion to the pool. With so many in each Timing::fan_out_idle, that
 // is a few hundredths of a server's time at 1,800 nodes.
 constexpr size_t kMostRosters = 256;
+
+// A copy on a slow node would hold up every reader below it in the tree. One on a draining node must fall
+// idle, or the drain would not end.
+bool CanRelay(const Node& node) { return node.takes_replicas() && !node.slow; }
 
 }  // namespace
 
@@ -46,8 +51,12 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, std::opti
 
   // A reader that has been turned back is offered the parity too, in case a holder is what has failed. In
   // case it is its own node, it reads the data pieces elsewhere.
-  const auto replicas = answer.locations();
-  const auto piece_of = [&](const wire::Location& each) { return object.PieceOf(ReplicaId{each.replica()}); };
+  wire::Plan& plan = leadership_.shared_state().plan;
+  BeginPlan(object, request, answer, plan);
+  const auto& replicas = plan.holders();
+  const auto piece_of = [&](const wire::Plan::Place& each) {
+    return object.PieceOf(ReplicaId{each.replica()});
+  };
   const int needed = static_cast<int>(object.data_pieces);
   const int offered = turned_back && object.has_parity() ? replicas.size() : needed;
   // The parity takes the stripe of the piece that it stands in for.
@@ -60,16 +69,21 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, std::opti
     return piece;
   }();
   for (int i = 0; i < offered; ++i) {
-    if (replicas[i].local()) continue;
+    if (sessions_.NodeIdOf(record.Find(ReplicaId{replicas[i].replica()})->slot) == readers_node) continue;
     const uint32_t piece = piece_of(replicas[i]);
     const bool parity = object.has_parity() && piece == object.data_pieces;
-    const uint64_t stripe = !object.has_parity() ? object.key.high : parity ? replaced : piece;
-    Way way{object, request, piece, found->second.trees[piece], TreePlan(roster, stripes, stripe % stripes)};
-    for (const wire::Location& each : replicas) {
-      if (piece_of(each) == piece) way.replicas.push_back(&each);
+    const uint64_t stripe = !object.has_parity() ? object.key.high ^ object.key.low
+                            : parity             ? replaced
+                                                 : piece;
+    Way way{object, request, piece, found->second.trees[piece], TreePlan(roster, stripes, stripe % stripes),
+            plan};
+    for (const Replica& each : record.replicas) {
+      if (object.PieceOf(each.id) == piece && sessions_.IsVisible(each.slot))
+        way.holders.push_back(sessions_.NodeIdOf(each.slot));
     }
     Send(way, turned_back && !parity ? std::nullopt : readers_node, answer);
   }
+  if (!plan.relays().empty()) plan.SerializeToString(answer.mutable_plan()->mutable_plan());
 }
 
 // Readers whose transfers overlap take turns between the replicas, which chance alone does not ensure.
@@ -106,35 +120,34 @@ const Roster& FanOut::RosterOf(const Object& object) const {
   }
 
   std::vector<NodeId> nodes = shared_state.placement.OthersFirst(object);
-  std::erase_if(nodes, [&](NodeId id) {
-    const Node& node = shared_state.fleet[id];
-    return !node.takes_replicas() || node.slow;
-  });
+  std::erase_if(nodes, [&](NodeId id) { return !CanRelay(shared_state.fleet[id]); });
   return rosters.try_emplace(prompt, std::move(nodes), shared_state.now).first->second;
 }
 
 // Puts the relay that the reader is to use ahead of the other locations of its piece.
 void FanOut::Send(const Way& way, std::optional<NodeId> readers_node, wire::LookupAnswer& answer) {
-  const Member* member = readers_node ? Find(way.tree, *readers_node) : nullptr;
-  if (member == nullptr && readers_node && CanCopyTo(way, *readers_node)) {
+  Relay relay = readers_node;
+  if (!readers_node || !CanCopyTo(way, *readers_node)) {
+    relay = AtOrAbove(way, ParentOfNewLeaf(way));
+  } else if (!way.tree.members.contains(*readers_node)) {
     // The crowd may be no more than this server's readers, who need nobody between them and the replica.
     const TreePlan::Place place = way.plan.InnerPlaceOf(*readers_node);
-    const Member* parent = way.tree.members.empty()
-                               ? nullptr
-                               : AtOrAbove(way, place ? way.plan.ParentOf(*place) : ParentOfNewLeaf(way));
-    member = Add(way, *readers_node, parent);
-    if (member == nullptr) member = parent;
-  } else if (member == nullptr) {
-    member = AtOrAbove(way, ParentOfNewLeaf(way));
+    const Relay parent = way.tree.members.empty()
+                             ? Relay()
+                             : AtOrAbove(way, place ? way.plan.ParentOf(*place) : ParentOfNewLeaf(way));
+    relay = Add(way, *readers_node, parent);
   }
-  if (member == nullptr) return;
-  KeepInUse(way, *member);
+  if (!relay) return;
+  const int first = way.readers_plan.relays_size();
+  AddToPlan(way, *relay);
   ++leadership_.counters().fan_out_reads;
 
   auto& locations = *answer.mutable_locations();
-  wire::Location* location = locations.Add();
-  Describe(member->line.front(), location);
-  location->set_local(member->line.front().node == readers_node);
+  wire::Location& location = leadership_.shared_state().spare_locations.AddTo(answer);
+  location.set_node(way.readers_plan.relays(first).node());
+  location.set_replica(way.readers_plan.relays(first).replica());
+  location.set_relay(true);
+  location.set_local(relay == readers_node);
   const auto of_piece = [&](auto* each) {
     return way.object.PieceOf(ReplicaId{each->replica()}) == way.piece;
   };
@@ -159,55 +172,31 @@ TreePlan::Place FanOut::ParentOfNewLeaf(const Way& way) const {
   return way.plan.ParentOfLeaf(leaf);
 }
 
-// A copy on a slow node would hold up every reader below it in the tree. One on a draining node must fall
-// idle, or the drain would not end.
-bool FanOut::IsUsable(const Relay& relay) const {
-  const Slot slot = relay.copy.slot;
-  const Node& node = leadership_.fleet()[relay.node];
-  return sessions_.OpenOf(relay.node) == slot && sessions_.IsReachable(slot) &&
-         sessions_.IdOf(slot) == relay.session && !node.slow && !node.draining;
-}
-
-const FanOut::Member* FanOut::Find(Tree& tree, NodeId node) const {
-  const auto found = tree.members.find(node);
-  if (found == tree.members.end()) return nullptr;
-  if (IsUsable(found->second.line.front())) return &found->second;
-  tree.members.erase(found);
-  return nullptr;
-}
-
 // A node that cannot take its place gives its children to its parent.
-const FanOut::Member* FanOut::AtOrAbove(const Way& way, TreePlan::Place place) {
-  if (!place) return nullptr;
+FanOut::Relay FanOut::AtOrAbove(const Way& way, TreePlan::Place place) {
+  if (!place) return std::nullopt;
   const NodeId node = way.plan.NodeAt(*place);
-  if (const Member* member = Find(way.tree, node)) return member;
-  if (IsHolder(way, node)) return nullptr;
-  const Member* parent = AtOrAbove(way, way.plan.ParentOf(*place));
-  const Member* member = CanCopyTo(way, node) ? Add(way, node, parent) : nullptr;
-  return member != nullptr ? member : parent;
+  if (IsHolder(way, node)) return std::nullopt;
+  if (CanRelay(leadership_.fleet()[node]) && way.tree.members.contains(node)) return node;
+  const Relay parent = AtOrAbove(way, way.plan.ParentOf(*place));
+  return CanCopyTo(way, node) ? Add(way, node, parent) : parent;
 }
 
-const FanOut::Member* FanOut::Add(const Way& way, NodeId node, const Member* parent) {
-  if (!QuotaAllowsCopy(way.object)) return nullptr;
-  const Slot slot = *sessions_.OpenOf(node);
-  const Replica copy{way.object.NewReplicaId(way.piece, leadership_.shared_state().random.Next()), slot};
-  Member member{{Relay{node, copy, sessions_.IdOf(slot)}}};
-  if (parent != nullptr) member.line.insert(member.line.end(), parent->line.begin(), parent->line.end());
-
+FanOut::Relay FanOut::Add(const Way& way, NodeId node, Relay parent) {
+  if (!QuotaAllowsCopy(way.object)) return parent;
+  const ReplicaId copy = way.object.NewReplicaId(way.piece, leadership_.shared_state().random.Next());
+  const bool is_new = way.tree.members.emplace(node, Member{copy, parent, leadership_.now()}).second;
+  KVTARN_CHECK(is_new);
   ++leadership_.counters().fan_out_copies;
-
-  const Member& added = way.tree.members[node] = std::move(member);
-  KeepInUse(way, added);
-  return &added;
+  ChargeFor(way, copy);
+  return node;
 }
 
-bool FanOut::IsHolder(const Way& way, NodeId node) const {
-  return std::ranges::count(way.replicas, leadership_.fleet()[node].address, &wire::Location::node) > 0;
-}
+bool FanOut::IsHolder(const Way& way, NodeId node) const { return std::ranges::count(way.holders, node) > 0; }
 
 bool FanOut::CanCopyTo(const Way& way, NodeId id) const {
   const Node& node = leadership_.fleet()[id];
-  return node.takes_replicas() && !node.slow && sessions_.OpenOf(id) && !IsHolder(way, id) &&
+  return CanRelay(node) && sessions_.OpenOf(id) && !IsHolder(way, id) &&
          way.object.piece_bytes() <= FanOutRoom(node.stats.memory_bytes(), way.request.tenant());
 }
 
@@ -217,49 +206,48 @@ bool FanOut::QuotaAllowsCopy(const Object& object) const {
          leadership_.quotas().HasRoomForCopy(leadership_.now(), *quota, ReplicaSpace(object.piece_bytes()));
 }
 
-// A plan lapses at its node, and the replicas may change, so it is sent again for as long as it is handed
-// out.
-void FanOut::KeepInUse(const Way& way, const Member& member) {
-  const Instant now = leadership_.now();
+// A quota is charged for as long as the copy could be made and then kept.
+void FanOut::ChargeFor(const Way& way, ReplicaId copy) const {
+  const Duration life = FromMicros(way.readers_plan.term_us()) + leadership_.timing().FanOutCopyLife();
+  leadership_.ChargeUntil(leadership_.now() + life, way.object.key, Charge::kPlannedCopy, Raw(copy),
+                          ReplicaSpace(way.object.piece_bytes()));
+}
+
+void FanOut::BeginPlan(const Object& object, const wire::Lookup& request, const wire::LookupAnswer& answer,
+                       wire::Plan& plan) const {
   const Timing& timing = leadership_.timing();
-  // A quota is charged for as long as the copy could be made and then kept, so its plans are short.
-  const bool limited = leadership_.namespaces().QuotaOf(way.object.key.name_space) != nullptr;
-  const Duration term = limited ? timing.max_lease : timing.LongestPlan();
-  for (const Relay& relay : member.line) {
-    const auto found = way.tree.members.find(relay.node);
-    if (found == way.tree.members.end() || found->second.line.front().copy.id != relay.copy.id) continue;
-    found->second.used = now;
-    if (found->second.ordered_at > now - timing.fan_out_idle || !IsUsable(relay)) continue;
-    found->second.ordered_at = now;
-    Order(way, found->second, term);
-    leadership_.ChargeUntil(now + term + timing.FanOutCopyLife(), way.object.key, Charge::kPlannedCopy,
-                            Raw(relay.copy.id), ReplicaSpace(way.object.piece_bytes()));
+  const Quota* quota = leadership_.namespaces().QuotaOf(object.key.name_space);
+  plan.Clear();
+  *plan.mutable_object() = answer.object();
+  plan.set_term_us(ToMicros(quota != nullptr ? timing.max_lease : timing.LongestPlan()));
+  plan.set_tenant(request.tenant());
+  plan.set_charged(quota != nullptr && quota->EvictsForCopies(leadership_.now()));
+  for (const wire::Location& location : answer.locations()) {
+    wire::Plan::Place& holder = *plan.add_holders();
+    holder.set_node(location.node());
+    holder.set_replica(location.replica());
   }
 }
 
-void FanOut::Order(const Way& way, const Member& member, Duration term) {
-  const Relay& relay = member.line.front();
-  auto& order = sessions_.Tell<wire::CopyOrder>(relay.copy.slot);
-  const auto next_source = [&] {
-    return order.has_source() ? order.add_further_sources() : order.mutable_source();
-  };
-  for (const Relay& above : std::span(member.line).subspan(1)) Describe(above, next_source());
-  for (const wire::Location* replica : way.replicas) *next_source() = *replica;
-  ToWire(way.object, order.mutable_object());
-  order.set_replica(Raw(relay.copy.id));
-  order.set_purpose(wire::CopyOrder::FAN_OUT);
-  order.set_passes_on(way.plan.InnerPlaceOf(relay.node).has_value());
-  order.set_tenant(way.request.tenant());
-  const Quota* quota = leadership_.namespaces().QuotaOf(way.object.key.name_space);
-  order.set_charged(quota != nullptr && quota->EvictsForCopies(leadership_.now()));
-  order.set_term_us(ToMicros(term));
+// A relay that has failed is left out, so that its child turns to its parent.
+void FanOut::AddToPlan(const Way& way, NodeId first) {
+  for (Relay next = first; next;) {
+    const NodeId id = *next;
+    Member& member = way.tree.members.at(id);
+    member.used = leadership_.now();
+    next = member.parent;
+    const Node& node = leadership_.fleet()[id];
+    if (!CanRelay(node)) continue;
+    ChargeFor(way, member.copy);
+    wire::Plan::Place& place = *way.readers_plan.add_relays();
+    place.set_node(node.address);
+    place.set_replica(Raw(member.copy));
+    place.set_stamp(node.stamp);
+    place.set_passes_on(id != first || way.plan.InnerPlaceOf(id));
+  }
 }
 
-void FanOut::Describe(const Relay& relay, wire::Location* out) const {
-  ToWire(relay.copy, leadership_.fleet()[relay.node].address, out);
-  out->set_relay(true);
-}
-
+// Nothing here depends on the tables' order.
 Instant FanOut::Poll() {
   if (hot_.empty()) return kNever;
   const Instant now = leadership_.now();
@@ -273,7 +261,8 @@ Instant FanOut::Poll() {
       in_use |= !tree.members.empty();
     }
     if (!in_use) hot_shares_.GiveBack(it->second.tenant);
-    it = in_use ? std::next(it) : hot_.erase(it);
+    const auto swept = it++;
+    if (!in_use) hot_.erase(swept);
   }
   return next_sweep_ = now + idle / 8;
 }
