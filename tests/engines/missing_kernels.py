@@ -5,9 +5,7 @@ The models, layers, caches, block tables and scheduler are vLLM's own, and those
 sees. Each function keeps its state where the real kernel does, and nowhere else.
 """
 
-import os
 import sys
-from pathlib import Path
 from types import SimpleNamespace
 
 import torch
@@ -15,14 +13,6 @@ import vllm
 from torch.nn import functional
 
 IS_OLD = vllm.__version__.startswith("0.32.")
-
-
-def plug_in(folder: Path) -> dict[str, str]:
-    """The variables with which each of a server's processes calls install() as it starts."""
-    (package := folder / "plug-in/missing_kernels-1.dist-info").mkdir(parents=True)
-    (package / "METADATA").write_text("Metadata-Version: 2.1\nName: missing_kernels\nVersion: 1\n")
-    (package / "entry_points.txt").write_text("[vllm.general_plugins]\nkernels = missing_kernels:install\n")
-    return {"PYTHONPATH": f"{package.parent}:{os.environ['PYTHONPATH']}"}
 
 
 def install() -> None:

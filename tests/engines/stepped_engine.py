@@ -49,15 +49,22 @@ class SteppedEngine(contextlib.AbstractContextManager):
     def __exit__(self, *exception) -> None:
         self._engine.engine_core.shutdown()
 
-    def add(self, prompt: list[int], max_tokens: int = 1) -> str:
+    def add(self, prompt: list[int], max_tokens: int = 1, **options) -> str:
         name = next(self._names)
         self._added[name] = (self._steps, time.perf_counter())
         self._engine.add_request(
             name,
             {"prompt_token_ids": prompt},
             vllm.SamplingParams(temperature=0, max_tokens=max_tokens, ignore_eos=True),
+            **options,
         )
         return name
+
+    def wait_for_lookups(self) -> None:
+        """So that the next step takes up every request."""
+        for visit in self.scheduler.connector._planner._visits.values():
+            while not visit.search.is_answered(0, time.monotonic()):
+                time.sleep(0.001)
 
     def abort(self, name: str) -> None:
         self._engine.abort_request([name])

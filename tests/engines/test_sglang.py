@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import functools
 import json
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -191,6 +192,16 @@ def test_every_setting_separates_servers_unless_it_is_harmless(extra, monkeypatc
     assert not backend(host, extra, {"json_model_override_args": '{"rope_theta": 1}'}).exists("key")
     monkeypatch.setenv("SGLANG_SOMETHING_NEW", "1")
     assert not backend(host, extra).exists("key")
+
+
+def test_the_same_model_in_another_folder_is_shared_only_if_that_is_vouched_for(extra, tmp_path):
+    host, here = host_pool(device_pool()), {"served_model_name": "llama"}
+    elsewhere = here | {"model_path": str(shutil.copytree(model_folder("llama").name, tmp_path / "copy"))}
+    vouching = extra | {"kvtarn": extra["kvtarn"] | {"harmless": ["model"]}}
+    for settings in (extra, vouching):
+        backend(host, settings, here).batch_set_v1(["key"], slots([0]))
+        assert backend(host, settings, elsewhere).exists("key") == (settings is vouching)
+    assert not backend(host, vouching, elsewhere | {"served_model_name": "tuned"}).exists("key")
 
 
 def test_state_of_equal_size_but_other_meaning_is_never_shared(shared_pool, extra):

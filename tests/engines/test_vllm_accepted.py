@@ -9,14 +9,14 @@ import sys
 from dataclasses import dataclass
 from pathlib import Path
 
-import missing_kernels
 import pytest
+import ray_on_cpu
 import test_vllm_models
 import tiny_models
 import vllm
 from harness import free_address
 from kvtarn.engines.vllm import _reuse
-from vllm_server import AS_ON_A_GPU, ENVIRONMENT, Server, agree, connector, new_prompt, running
+from vllm_server import AS_ON_A_GPU, ENVIRONMENT, Server, agree, connector, new_prompt, plug_in, running
 
 IS_OLD = vllm.__version__.startswith("0.32.")
 TP2 = "--tensor-parallel-size=2"
@@ -38,6 +38,7 @@ CASES = {
     "heads_that_differ_by_layer": Case("mimo", (TP2,)),
     "pipeline": Case("llama", ("--pipeline-parallel-size=2",)),
     "data_parallel": Case("llama", ("--data-parallel-size=2",)),
+    "ray": Case("llama", (TP2, "--distributed-executor-backend=ray")),
     "speculation": Case("llama", (f"--speculative-config={json.dumps(NGRAM)}",)),
     "fp8_cache": Case("llama", (), ("--dtype=bfloat16", "--kv-cache-dtype=fp8")),
     "chunked_attention": Case("llama4_text"),
@@ -51,6 +52,7 @@ CASES = {
     "eagle": Case("llama", draft="eagle"),
 }
 WITH_MISSING_KERNELS = ("jamba", "bailing", "deepseek_v32")
+RECURRENT = ("granitemoehybrid", "jamba", "bailing")
 SAVERS = {"mimo": tiny_models.save_mimo, "bailing": tiny_models.save_bailing}
 
 
@@ -65,8 +67,14 @@ def drafting(method: str | None, model: Path) -> list[str]:
     return [f"--speculative-config={json.dumps({'method': method, 'model': str(draft)} | GUESSES)}"]
 
 
+@pytest.fixture
+def ray_cluster(tmp_path):
+    with ray_on_cpu.cluster(tmp_path / "ray.log", devices=2) as variables:
+        yield variables | plug_in("ray_on_cpu", tmp_path)
+
+
 @pytest.mark.parametrize("name", CASES)
-def test_a_restored_prompt_is_answered_as_without_the_connector(name, tmp_path, shared_pool):
+def test_a_restored_prompt_is_answered_as_without_the_connector(name, tmp_path, shared_pool, request):
     case, model = CASES[name], tmp_path / "model"
     if (name in ("speculation", "mamba") or case.draft) and not IS_OLD:
         pytest.skip("later versions cannot run this on the kernels of 0.32")
@@ -78,7 +86,9 @@ def test_a_restored_prompt_is_answered_as_without_the_connector(name, tmp_path, 
         tiny_models.save(tiny_models.build(case.model), model)
     # Unless this is set, to anything, each replica wants a NUMA node of its own.
     variables = AS_ON_A_GPU | {"VLLM_CPU_SIM_MULTI_NUMA": "0"}
-    kernels = missing_kernels.plug_in(tmp_path) if case.model in WITH_MISSING_KERNELS else {}
+    kernels = plug_in("missing_kernels", tmp_path) if case.model in WITH_MISSING_KERNELS else {}
+    if name == "ray":
+        variables |= request.getfixturevalue("ray_cluster")
     flags = ("--dtype=float32", *case.flags_of_both)
     own = (*case.flags, *drafting(case.draft, model))
     with running(
@@ -101,6 +111,17 @@ def test_a_restored_prompt_is_answered_as_without_the_connector(name, tmp_path, 
             guessed, taken = (ours.metric(f"spec_decode_num_{x}_tokens_total") for x in ("draft", "accepted"))
             # A model that is its own draft guesses right, unless the draft's state came back wrong.
             assert guessed > 0 and (taken == guessed or case.draft != "draft_model")
+
+        history = new_prompt(1010, f"{name} answers")
+        history += ours.ask(history, max_tokens=15).tokens + new_prompt(9, "next turn")
+        if name == "data_parallel":
+            ours.forget()  # Which waits for both replicas to have begun their saves.
+        ours.wait_for_saves()
+        ours.forget()
+        restored = ours.ask(history)
+        assert restored.cached_tokens == (768 if case.model in RECURRENT else 1024)
+        plain.ask(history[:1010], max_tokens=16)
+        assert agree(restored, plain.ask(history))
 
 
 # The kinds of layer beside attention, each with the model in tiny_models.py on which answers are compared.

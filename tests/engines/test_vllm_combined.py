@@ -92,6 +92,22 @@ def test_beside_offloading_in_either_order(model, start, shared_pool, tmp_path):
             assert server.metric("kvtarn_loads_total", "miss") > 0
 
 
+@pytest.mark.parametrize("policy", [{}, *[{"load_policy": "range_aware"}] * (not IS_OLD)], ids=str)
+def test_a_short_hit_in_host_memory_does_not_hide_a_long_one(policy, model, start, shared_pool, tmp_path):
+    settings = combined(OFFLOADING, ours(shared_pool), **policy)
+    with running(start("first", settings), start("second", settings)) as (first, second):
+        system = new_prompt(CHUNK, f"system {policy}")
+        first.ask(prompt := system + new_prompt(5 * CHUNK + 1, "conversation"))
+        second.ask(system + new_prompt(100, "another"))
+        second.forget()
+        stress.check(model, prompt, answer := second.ask(prompt))
+        assert answer.cached_tokens == 6 * CHUNK
+        if policy:  # The test above crowds servers that have none.
+            (tmp_path / "fault").write_text("some loads fail")
+            stress.crowd(model, [first, second], "ranges", users=14)
+            assert sum(server.metric("kvtarn_loads_total", "miss") for server in (first, second)) > 0
+
+
 def test_offloading_brings_back_no_recurrent_state_from_inside_a_block(shared_pool, tmp_path):
     """On 0.32 a step ends at 640, and vLLM would offload its state as that at 768. So that is refused."""
     folder = tiny_models.save(tiny_models.build("qwen3_next"), tmp_path / "model")
@@ -156,7 +172,7 @@ def test_the_failure_policy_that_counts_is_the_schedulers(start, shared_pool):
         ({"kv_connector": "ExampleConnector", "kv_role": "kv_both"}, {}, "beside ExampleConnector"),
         (combined(OFFLOADING), {}, "beside MultiConnector"),
         (connector("127.0.0.1:1"), {}, "beside KvtarnConnector"),
-        (OFFLOADING, {"load_policy": "range_aware"}, "load_policy"),
+        (OFFLOADING, {"load_policy": "novel"}, "load_policy"),
         *[(nixl("kv_both"), {}, "only one connector's handshake. Use vLLM 0.36")] * IS_OLD,
     ],
 )

@@ -119,6 +119,14 @@ class TestEachModel:
         assert hits[0] == 0 and hits[1] >= CHUNK and hits[2:] == [768, 1536]
         assert fleet.agree(answer, fleet.afresh(prompt))
 
+    def test_an_answer_is_restored_unless_the_model_is_recurrent(self, fleet):
+        history = new_prompt(3 * CHUNK - 20, seed="answer")
+        history += fleet.first.ask(history, max_tokens=200).tokens + new_prompt(9, seed="next turn")
+        fleet.first.wait_for_saves()
+        restored = fleet.second.ask(history)
+        assert restored.cached_tokens == (384 if fleet.case.model == "qwen3_next" else 3 * CHUNK)
+        assert fleet.agree(restored, fleet.afresh(history))
+
     def test_a_shared_prefix_hits_once_two_prompts_have_shown_where_it_ends(self, fleet):
         first, second, third = (new_prompt(800, "system") + new_prompt(700, f"user {n}") for n in range(3))
         fleet.first.ask(first)

@@ -12,9 +12,10 @@ import tiny_models
 import torch
 import transformers
 import vllm
+from kvtarn.engines._parts import Group, Keeps
 from kvtarn.engines.vllm import KvtarnConnector
 from kvtarn.engines.vllm._reuse import check_layers, check_recurrent_blocks
-from kvtarn.engines.vllm._settings import VllmSettings, namespace
+from kvtarn.engines.vllm._settings import VllmSettings, check_supported, namespace
 from kvtarn.engines.vllm._shards import Shards, heads_of_layers, shards_of
 from kvtarn.engines.vllm._worker import watched_steps
 from stepped_engine import SteppedEngine
@@ -64,9 +65,8 @@ def start(engine, config, groups=None, role=KVConnectorRole.SCHEDULER) -> Kvtarn
         ({"prefix_caching_hash_algo": "xxhash"}, "use --prefix-caching-hash-algo sha256"),
         ({"hf_overrides": {"is_causal": False}}, "not causal"),
         ({"attention_config": {"use_non_causal": True}}, "not causal"),
-        ({"weight_transfer_config": {"backend": "nccl"}}, "weight transfer"),
+        ({"weight_transfer_config": {"backend": "sharded_rdt"}}, "weight transfer"),
         ({"worker_extension_cls": "trainer.Extension"}, "a worker extension"),
-        ({"scheduling_policy": "priority"}, "schedules by priority"),
         ({"worker_cls": "trainer.Worker"}, "with the worker trainer.Worker"),
         ({"scheduler_cls": "vllm.v1.core.sched.async_scheduler.AsyncScheduler"}, "with a scheduler other"),
         (POOLING | {"pooler_config": {"seq_pooling_type": "CLS"}}, "pools the outputs"),
@@ -92,7 +92,6 @@ def test_an_unsafe_option_is_refused(running_engine, llama, options, reason):
     [
         ("parallel_config", "decode_context_parallel_size", 2, "context parallelism"),
         ("parallel_config", "prefill_context_parallel_size", 2, "context parallelism"),
-        ("parallel_config", "distributed_executor_backend", "ray", "with the executor ray"),
         ("parallel_config", "distributed_executor_backend", "trainer.Executor", "with the executor trainer"),
         ("parallel_config", "enable_elastic_ep", True, "elastic expert parallelism"),
         ("parallel_config", "enable_fault_tolerance", True, "fault tolerance"),
@@ -124,10 +123,22 @@ def test_a_server_that_prunes_videos_is_refused(running_engine, llama):
         start(running_engine, config)
 
 
-def test_a_server_that_only_loads_may_schedule_by_priority(running_engine, llama):
-    config = configured(llama, scheduling_policy="priority")
+def test_with_recurrent_layers_only_a_server_that_does_not_save_may_schedule_by_priority(llama):
+    config, groups = configured(llama, scheduling_policy="priority"), [Group(Keeps.STATE, 128, {})]
+    config.cache_config.mamba_cache_mode = "align"
+    with pytest.raises(ValueError, match="kvtarn.*schedules by priority"):
+        check_supported(config, groups)
     config.kv_transfer_config.kv_role = "kv_consumer"
-    start(running_engine, config)
+    check_supported(config, groups)
+
+
+@pytest.mark.skipif(not vllm.__version__.startswith("0.32."), reason="later versions have no such executor")
+def test_rays_compiled_graphs_are_refused(running_engine, llama, monkeypatch):
+    config = configured(llama)
+    config.parallel_config.distributed_executor_backend = "ray"
+    monkeypatch.setattr(vllm.envs, "VLLM_USE_RAY_V2_EXECUTOR_BACKEND", False)
+    with pytest.raises(ValueError, match="kvtarn.*Ray's compiled graphs"):
+        start(running_engine, config)
 
 
 def test_a_worker_extension_can_be_vouched_for(running_engine, llama):
@@ -275,7 +286,8 @@ def test_only_a_request_whose_hashes_name_its_state_is_looked_up(running_engine,
     usual = {"sampling_params": vllm.SamplingParams(), "pooling_params": None, "block_hasher": hasher}
     request = Request("request", new_prompt(2 * CHUNK, "brought"), **usual | brought)
     planner = running_engine.scheduler.connector._planner
-    assert len(planner.visit(request).asked) == chunks
+    visit = planner.visit(request)
+    assert (len(visit.search._asked) if visit else 0) == chunks
     planner.forget(request)
 
 

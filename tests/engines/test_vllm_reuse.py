@@ -143,26 +143,6 @@ def test_prompt_embeddings_neither_load_nor_save(llama, shared_pool):
         assert shared_pool.status()["objects"] == before
 
 
-def lora_flags(adapter: Path) -> list[str]:
-    return ["--dtype=bfloat16", "--enable-lora", "--lora-modules", f"latest={adapter}"]
-
-
-def test_an_adapter_that_is_retrained_and_reloaded_in_place_gets_no_old_state(llama, tmp_path, shared_pool):
-    adapter, prompt = tiny_models.save_adapter(tmp_path / "latest", seed=1), new_prompt(800, "in place")
-    updating = {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1"}
-    with three(llama, settings(shared_pool), *lora_flags(adapter), **updating) as (first, second, plain):
-        before = shared_pool.status()["objects"]
-        old = first.ask(prompt, model="latest")
-        tiny_models.save_adapter(adapter, seed=2)
-        for server in (second, plain):
-            server.post(
-                "/v1/load_lora_adapter", lora_name="latest", lora_path=str(adapter), load_inplace=True
-            )
-        new = plain.ask(prompt, model="latest")
-        assert second.ask(prompt, model="latest") == new and new.tokens != old.tokens
-        assert shared_pool.status()["objects"] == before
-
-
 def test_a_server_whose_weights_are_replaced_or_discarded_leaves_the_pool(llama, tmp_path, shared_pool):
     retrained = tiny_models.save(tiny_models.build("llama", seed=1), tmp_path / "retrained")
     saved, later, last = (new_prompt(600, f"weights {n}") for n in range(3))

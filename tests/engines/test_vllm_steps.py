@@ -48,7 +48,7 @@ class TestSteps:
     def test_a_miss_adds_no_step_if_its_lookup_is_answered_in_time(self, engine, planner):
         name = engine.add(new_prompt(600, seed="miss"))
         (visit,) = planner._visits.values()
-        wait_until(visit.lookups[0].done, "the lookup, begun on arrival, is answered")
+        wait_until(visit.search._lookups[0].done, "the lookup, begun on arrival, is answered")
         assert engine.finish(name).steps == 1
 
     def test_other_requests_run_while_one_waits_for_the_pool(self, engine, planner, shared_pool):

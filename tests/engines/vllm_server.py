@@ -61,6 +61,14 @@ def connector(
     }
 
 
+def plug_in(module: str, folder: Path) -> dict[str, str]:
+    """The variables with which each of a server's processes calls the module's install() as it starts."""
+    (package := folder / f"plug-in/{module}-1.dist-info").mkdir(parents=True)
+    (package / "METADATA").write_text(f"Metadata-Version: 2.1\nName: {module}\nVersion: 1\n")
+    (package / "entry_points.txt").write_text(f"[vllm.general_plugins]\n{module} = {module}:install\n")
+    return {"PYTHONPATH": f"{package.parent}:{os.environ['PYTHONPATH']}"}
+
+
 def about_image(colour: str | None, uuid: str | None = None) -> list[dict]:
     """The prompt has three whole chunks, and the image begins in the first."""
     PIL.Image.new("RGB", (336, 336), colour or 0).save(png := io.BytesIO(), "PNG")
@@ -132,6 +140,10 @@ class Server(contextlib.AbstractContextManager):
     def forget(self) -> None:
         """Empties its own cache, which it refuses while a save holds blocks."""
         wait_until(lambda: self.post("/reset_prefix_cache").json()["success"], "its cache is empty")
+
+    def wait_for_saves(self) -> None:
+        """For a server with `wait_for_saves`, which does not cover answers. Saves begin in order."""
+        self.ask(new_prompt(2 * CHUNK, random.random()), max_tokens=1)
 
     def metric(self, name: str, label: str = "") -> float:
         """The sum of the series that have `label` among their labels' values."""

@@ -160,3 +160,12 @@ def test_a_worker_with_peers_runs_nothing_after_a_failure(failing):
         with pytest.raises(RuntimeError, match="a step has failed"):
             getattr(worker, name)(lambda: "too late")
     assert ran == ["sound"] and steps.has_failed
+
+
+@pytest.mark.parametrize("module", ["lmcache", "lmcache_vllm"])
+def test_a_version_of_lmcache_that_is_not_known_is_refused_before_its_modules_are_missed(module, tmp_path):
+    (package := tmp_path / "lmcache-0.6.0.dist-info").mkdir()
+    (package / "METADATA").write_text("Metadata-Version: 2.1\nName: lmcache\nVersion: 0.6.0\n")
+    command = [sys.executable, "-c", f"import kvtarn.engines.{module}"]
+    ended = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert "was tested with LMCache 0.5, and this is 0.6.0" in ended.stderr

@@ -36,12 +36,19 @@ _LONGEST_SHOWN = 120
 _DEEPEST = 12
 
 
-def facts_of(settings: Mapping[str, Any], harmless: Sequence[str]) -> Facts:
-    """Flattens nested settings to dotted names, less those that match a shell-style pattern in `harmless`."""
+def facts_of(
+    settings: Mapping[str, Any], harmless: Sequence[str], aliases: Mapping[str, str] | None = None
+) -> Facts:
+    """Flattens nested settings to dotted names, less those that match a shell-style pattern in `harmless`.
+
+    A value that is among `aliases` is replaced by its alias.
+    """
 
     def walk(name: str, value: Any, depth: int) -> Iterator[tuple[str, str]]:
         if any(fnmatchcase(name, pattern) for pattern in harmless):
             return
+        if aliases and isinstance(value, str):
+            value = aliases.get(value, value)
         if (text := _as_text(value)) is not None:
             hidden = len(text) > _LONGEST_SHOWN or _SECRET.search(name)
             yield name, f"sha256:{_digest(text)}" if hidden else text
@@ -53,6 +60,11 @@ def facts_of(settings: Mapping[str, Any], harmless: Sequence[str]) -> Facts:
             yield name, f"unique:{uuid.uuid4().hex}"
 
     return {name: text for top, value in settings.items() for name, text in walk(top, value, 0)}
+
+
+def model_name(settings: Settings, path: str, served_name: str) -> str:
+    """Two models may share a configuration and a revision, so the path counts unless it is vouched for."""
+    return served_name if "model" in settings.harmless else path
 
 
 def merged(workers: Sequence[Facts]) -> Facts:

@@ -14,7 +14,7 @@ from kvtarn.engines._cache import log
 
 
 class Steps:
-    """The scheduler numbers the steps that compute tokens, from 1. One that computes none is number 0."""
+    """The scheduler numbers the steps that compute or save, from 1. Any other is number 0."""
 
     def __init__(self) -> None:
         self.finished = 0  # This step and all before it ran to their ends here.

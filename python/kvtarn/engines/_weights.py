@@ -1,4 +1,4 @@
-"""Whether this process still has the weights that `revision` names.
+"""Whether this process still has the weights that its keys name.
 
 Once they are replaced in place, the pool's state is wrong for this server, and this server's is wrong for the
 whole fleet. No engine tells its store, so the adapters wrap the engine's methods that replace weights.
@@ -17,13 +17,20 @@ def have_changed() -> bool:
 
 
 def note_change() -> None:
-    """From now on this process neither loads nor saves."""
+    """This process neither loads nor saves until note_name()."""
     global _changed
     if not _changed:
         _changed = True
         logging.getLogger("kvtarn").error(
-            "kvtarn: the weights have changed, so the pool is not used. Restart with a new revision"
+            "kvtarn: the weights have changed, so the pool is not used until they have a new name. "
+            "See docs/engines.md"
         )
+
+
+def note_name() -> None:
+    """The caller sees to it that all keys from now on name the weights that the process has now."""
+    global _changed
+    _changed = False
 
 
 def watch(owner: type, method: str, changes: Callable[..., bool] = lambda *_, **__: True) -> None:

@@ -1,5 +1,10 @@
 """kvtarn as an L2 store for LMCache's multi-process mode, as a `native_plugin`. See docs/lmcache.md."""
 
+# Before the imports that another version would fail, with a less helpful message.
+import kvtarn.engines._lmcache_version  # noqa: F401
+
+# isort: split
+
 import dataclasses
 import functools
 import hashlib

@@ -6,6 +6,11 @@ the engine's settings, and the adapter shares no key without one. It keeps out o
 key would still not name: some requests, a step that has failed, and everything after a change of weights.
 """
 
+# Before the imports that another version would fail, with a less helpful message.
+import kvtarn.engines._lmcache_version  # noqa: F401
+
+# isort: split
+
 import itertools
 import secrets
 import time
@@ -133,7 +138,8 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         return tracker
 
     def _may_share(self, request: Request) -> bool:
-        if self._goes_without_lmcache:
+        # LMCache's keys do not cover an adapter's weights.
+        if self._goes_without_lmcache or request.lora_request is not None:
             return False
         return not self._workers.have_new_weights() and may_share(request, self._harmless)
 
@@ -231,6 +237,7 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         layers = {name: config.compilation_config.static_forward_context[name] for name in caches}
         check_model(config, self._harmless)
         check_running(config)
+        _check_behind_lmcache(config)
         check_layers(layers.values())
         if self.lazy_offload:
             raise ValueError("kvtarn has not been run with lmcache.mp.lazy_offload")
@@ -265,6 +272,19 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         self._steps.end(self._get_connector_metadata().kvtarn_step)
         if not self._steps.has_failed and not _weights.have_changed():
             super().wait_for_save()
+
+
+def _check_behind_lmcache(config: Any) -> None:
+    """Refuses what only kvtarn's own connector is known to get right."""
+    if config.scheduler_config.policy != "fcfs" and config.kv_transfer_config.is_kv_producer:
+        raise ValueError(
+            "kvtarn cannot save the state of a server that schedules by priority. vLLM then takes some of a "
+            'preempted request\'s blocks for computed when they are not. Use "kv_role": "kv_consumer"'
+        )
+    if config.parallel_config.distributed_executor_backend == "ray":
+        raise ValueError("kvtarn has not been run behind LMCache with the executor ray")
+    if config.weight_transfer_config is not None:
+        raise ValueError("kvtarn has not been run behind LMCache with weight transfer")
 
 
 def _recurrent_groups(kv_cache_config: Any) -> set[int]:

@@ -199,7 +199,11 @@ class KvtarnStorage(HiCacheStorage):
         }
         if server["load_format"] == "dummy":
             settings["weights_seed"] = [server["random_seed"], config.tp_size]
-        facts = _identity.facts_of(settings, _identity.harmless(__package__, self._settings.harmless))
+        path = server["model_path"]
+        aliases = {path: _identity.model_name(self._settings, path, server["served_model_name"] or path)}
+        facts = _identity.facts_of(
+            settings, _identity.harmless(__package__, self._settings.harmless), aliases
+        )
         return _identity.namespace(self._settings, "sglang", config.model_name or "", facts)
 
 

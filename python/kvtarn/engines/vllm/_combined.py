@@ -9,6 +9,7 @@ from typing import Any
 import vllm
 from vllm.config import KVTransferConfig
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
+from vllm.distributed.kv_transfer.kv_connector.v1.multi_connector import MultiConnector
 
 NAME = "KvtarnConnector"
 # The connectors that have been run beside this one, by class. None of them lets a step run on a load that may
@@ -29,6 +30,30 @@ def ours_in(outermost: Any) -> Any:
     return next((connector for connector in inner if type(connector).__name__ == NAME), None)
 
 
+def prefer_longest_hit(outermost: Any) -> None:
+    """Has a MultiConnector load the longest hit, and of equal ones the first.
+
+    By itself it takes the first connector that has any, so a system prompt in host memory would hide a whole
+    conversation in the pool. With `range_aware`, which only vLLM 0.36 has, it compares them itself.
+    """
+    if not isinstance(outermost, MultiConnector) or getattr(outermost, "_range_load", False):
+        return
+
+    def longest_hit(request: Any, num_computed_tokens: int) -> tuple[int | None, bool]:
+        hits: list[tuple[int | None, bool]] = [
+            one.get_num_new_matched_tokens(request, num_computed_tokens) for one in outermost._connectors
+        ]
+        lengths = [tokens for tokens, _ in hits if tokens is not None]
+        if len(lengths) < len(hits):
+            return None, False
+        if max(lengths) == 0:
+            return 0, False
+        outermost._requests_to_connector[request.request_id] = chosen = lengths.index(max(lengths))
+        return hits[chosen]
+
+    outermost.get_num_new_matched_tokens = longest_hit
+
+
 def check_connectors(outermost: KVTransferConfig, *, is_recurrent: bool) -> None:
     if outermost.kv_load_failure_policy != "recompute":
         raise ValueError(
@@ -40,8 +65,8 @@ def check_connectors(outermost: KVTransferConfig, *, is_recurrent: bool) -> None
     if outermost.kv_connector != "MultiConnector":
         raise ValueError(f"kvtarn cannot run inside {outermost.kv_connector}, but only inside MultiConnector")
     extra = outermost.kv_connector_extra_config
-    if extra.get("load_policy") is not None:
-        raise ValueError('kvtarn has not been run with a "load_policy" for MultiConnector; leave it out')
+    if extra.get("load_policy") not in (None, "range_aware"):
+        raise ValueError(f'kvtarn has not been run with the "load_policy" {extra["load_policy"]}')
     others = [
         KVConnectorFactory.get_connector_class(KVTransferConfig(**one)).__name__
         for one in extra["connectors"]

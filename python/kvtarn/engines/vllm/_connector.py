@@ -23,13 +23,17 @@ from vllm.v1.request import Request
 from kvtarn.engines._cache import Cache
 from kvtarn.engines._callers import held_by_callers
 from kvtarn.engines._metrics import Observations, Series, Tally
+from kvtarn.engines._parts import Keeps
 from kvtarn.engines.vllm import _combined
-from kvtarn.engines.vllm._layout import Keeps, Layout, groups_of
+from kvtarn.engines.vllm._adapters import Adapter
+from kvtarn.engines.vllm._layout import groups_of, layout_of
+from kvtarn.engines.vllm._names import Namer
 from kvtarn.engines.vllm._plan import Plan, Report, Share
 from kvtarn.engines.vllm._planner import Planner
 from kvtarn.engines.vllm._remote import RemoteWorkers
 from kvtarn.engines.vllm._resets import watch_resets
-from kvtarn.engines.vllm._reuse import check_model, check_recurrent_blocks
+from kvtarn.engines.vllm._reuse import check_model, check_recurrent_blocks, watch_preemptions
+from kvtarn.engines.vllm._saves import Saves
 from kvtarn.engines.vllm._settings import VllmSettings, check_supported, namespace
 from kvtarn.engines.vllm._worker import Worker
 
@@ -72,28 +76,36 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
             return
         watch_resets()
         # vLLM gives a connector no way to call the workers. It is the engine's core that makes this call.
-        self._remote = RemoteWorkers(
-            held_by_callers(EngineCore)[0].model_executor,
-            self._vllm_config.parallel_config.pipeline_parallel_size,
-        )
+        core = held_by_callers(EngineCore)[0]
+        stages = self._vllm_config.parallel_config.pipeline_parallel_size
+        self._remote = RemoteWorkers(core.model_executor, stages)
+        watch_preemptions(core.scheduler)
+        _combined.prefer_longest_hit(core.scheduler.connector)
         shares = [share for _, share in sorted(metadata.items())]
-        manager, config = self._kv_cache_manager, self._kv_transfer_config
-        layout = Layout(
-            self._groups,
-            manager.coordinator.single_type_managers,
-            self._settings.chunk_tokens,
-            manager.block_pool.hash_block_size,
-        )
+        layout = layout_of(self._groups, self._kv_cache_manager, self._settings.chunk_tokens)
         recurrent = (group.block_tokens for group in self._groups if group.keeps is Keeps.STATE)
         check_recurrent_blocks(recurrent, layout.hash_tokens)
         self._cache = Cache(self._settings, namespace(self._settings, self._vllm_config, layout, shares))
-        roles = {"loads": config.is_kv_consumer, "saves": config.is_kv_producer}
+        self._namer = Namer(layout, shares, self._settings.harmless, self._remote)
+        self._namer.watch(core)
+        self._saves = Saves(layout, self._kv_cache_manager, len(shares))
         self._planner = Planner(
-            self._settings, self._cache, self._tally, layout, shares, manager.block_pool, **roles
+            self._settings,
+            self._kv_transfer_config,
+            self._cache,
+            self._tally,
+            layout,
+            shares,
+            self._namer,
+            self._saves,
         )
 
     def on_new_request(self, request: Request) -> None:
-        self._planner.receive(request)
+        self._planner.visit(request)
+
+    def may_load_async(self, request: Request) -> bool:
+        """With --max-num-inflight-kv-loads, vLLM then begins the load while its batch is full."""
+        return self._planner.may_load(request)
 
     def get_num_new_matched_tokens(
         self, request: Request, num_computed_tokens: int
@@ -110,28 +122,28 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         return self._planner.plan_step(scheduler_output)
 
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
-        self._planner.hear(
-            connector_output.kv_connector_worker_meta or Report(),
-            connector_output.finished_recving or set(),
-            self._vllm_config.parallel_config.pipeline_parallel_size,
-        )
-        finished = self._planner.take_finished_step()
+        report = connector_output.kv_connector_worker_meta or Report()
+        self._namer.hear(report)
+        self._saves.hear(report)
+        stages = self._vllm_config.parallel_config.pipeline_parallel_size
+        self._planner.hear(report, connector_output.finished_recving or set(), stages)
+        finished = self._saves.take_finished_step()
         awaited: set[str] = set()
-        if self._planner.awaits_saves():
+        if self._saves.are_awaited():
             # They are asked outright, since with speculation a step's report is made before the step ends.
             finished = self._remote.finished_step()
-            awaited = self._planner.take_awaited(finished)
-        is_last = finished >= self._planner.last_step_with_saves
+            awaited = self._saves.take_awaited(finished)
+        is_last = finished >= self._saves.last_step
         for observations in self._remote.publish(finished, awaited, is_last=is_last):
             self._tally.add_all(observations)
 
     def has_pending_push_work(self) -> bool:
         """Keeps an idle engine stepping, and a pause waiting, until the workers have let go of every
         block."""
-        return self._planner.holds_blocks()
+        return self._saves.hold_blocks() or bool(self._planner.loading())
 
     def free_blocks_of_saves(self) -> None:
-        self._planner.free_blocks_of_saves(before=self._remote.let_go_of_blocks())
+        self._saves.free_blocks(before=self._remote.let_go_of_blocks())
 
     def end_loads(self) -> list[str]:
         """Gives the requests that hold blocks for a load, which the caller must discard."""
@@ -196,7 +208,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         return self._worker.take_report()
 
     def finished_step(self) -> int:
-        return self._worker.steps.finished
+        return self._worker.finished_step()
 
     def publish(self, finished: int, awaited: set[str]) -> Observations:
         self._worker.publish(finished, awaited)
@@ -204,6 +216,15 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
 
     def let_go_of_blocks(self, finished: int) -> int:
         return self._worker.let_go_of_blocks(finished)
+
+    def take_adapters(self) -> tuple[dict[int, Adapter], bool]:
+        return self._worker.adapters.take()
+
+    def drop_unconfirmed(self) -> None:
+        self._worker.drop_unconfirmed()
+
+    def accept_weights(self, number: int) -> None:
+        self._worker.accept_weights(number)
 
     def wait_for_loads(self) -> None:
         self._worker.wait_for_loads()

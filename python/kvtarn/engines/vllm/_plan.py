@@ -52,7 +52,7 @@ class Plan(KVConnectorMetadata):
     namespace: str
     loads: list[PlannedLoad] = field(default_factory=list)
     saves: list[PlannedSave] = field(default_factory=list)
-    # Its number among the steps that compute tokens, from 1. Or 0 if it computes none.
+    # Its number among the steps that compute or save, from 1. Or 0 if it does neither.
     step: int = 0
     # There is one worker, which may publish as soon as it has finished the step. Several wait to be told.
     is_alone: bool = False
@@ -75,7 +75,9 @@ class Report(KVConnectorWorkerMetadata):
     # For each load: the seconds for each byte, and whether the load was too slow to finish.
     load_speeds: list[tuple[float, bool]] = field(default_factory=list)
     step_times: list[tuple[Prefill, float]] = field(default_factory=list)
-    weights_changed: bool = False
+    # The scheduler's numbers for the weights that a worker had, and has since changed.
+    changed_weights: frozenset[int] = frozenset()
+    has_new_adapters: bool = False
     has_failed: bool = False
 
     def aggregate(self, other: "Report") -> "Report":
@@ -84,6 +86,7 @@ class Report(KVConnectorWorkerMetadata):
             self.finished + other.finished,
             self.load_speeds + other.load_speeds,
             self.step_times + other.step_times,
-            self.weights_changed or other.weights_changed,
+            self.changed_weights | other.changed_weights,
+            self.has_new_adapters or other.has_new_adapters,
             self.has_failed or other.has_failed,
         )

@@ -46,6 +46,8 @@ _HARMLESS_ARGUMENTS = (
     "kv_transfer_params._p_side_truncated",
     "kv_transfer_params._remote_blocks_processed",
 )
+# These write to the weights only within the worker's calls that `watch_weights` wraps.
+_WEIGHT_TRANSFERS = ("nccl", "ipc")
 # From this level on, vLLM's sleep discards the weights.
 _DISCARDING_SLEEP = 2
 
@@ -73,8 +75,8 @@ def check_model(config: VllmConfig, harmless: Sequence[str]) -> None:
         )
     if not config.cache_config.prefix_caching_hash_algo.startswith("sha256"):
         raise ValueError("kvtarn: use --prefix-caching-hash-algo sha256; a collision would be a wrong answer")
-    if config.weight_transfer_config is not None:
-        _refuse("has weight transfer, which changes its weights in place")
+    if (transfer := config.weight_transfer_config) is not None and transfer.backend not in _WEIGHT_TRANSFERS:
+        _refuse(f"has weight transfer by {transfer.backend}, which may change its weights at any time")
     extension = "parallel_config.worker_extension_cls"
     if config.parallel_config.worker_extension_cls and not _is_among(extension, harmless):
         _refuse(f'has a worker extension. If that never changes the weights, add "{extension}" to "harmless"')
@@ -119,21 +121,20 @@ def check_recurrent_blocks(block_tokens: Iterable[int], hash_tokens: int) -> Non
 
 
 def watch_weights(config: VllmConfig) -> None:
-    """In a worker. These are the calls that need no weight transfer."""
+    """In a worker."""
     worker = resolve_obj_by_qualname(config.parallel_config.worker_cls)
-    _weights.watch(worker, "reload_weights")
-    _weights.watch(worker, "reset_weights")
+    transfer = "start_weight_update", "update_weights", "finish_weight_update"
+    for method in ("reload_weights", "reset_weights", *transfer):
+        _weights.watch(worker, method)
     _weights.watch(worker, "sleep", lambda level=1: level >= _DISCARDING_SLEEP)
 
 
 def may_share(request: Request, harmless: Sequence[str]) -> bool:
-    """Whether the request's block hashes name its state. If not, it neither loads nor saves."""
+    """Whether the request's block hashes name its state, given the weights and any adapter's. If not, it
+    neither loads nor saves."""
     return (
-        # The hashes have an adapter's name and path. Its files say no more, since a worker may have read them
-        # before they changed, and vLLM's own cache keeps the old adapter's state through a reload.
-        request.lora_request is None
-        # They have the embeddings' bytes, but not their type, nor which positions hold tokens instead.
-        and request.prompt_embeds is None
+        # The hashes have the embeddings' bytes, but not their type, nor which positions hold tokens instead.
+        request.prompt_embeds is None
         # They have a medium's name, which two clients may give to different contents.
         and (all(map(is_named_by_contents, request.mm_features)) or _is_among("media.uuid", harmless))
         # A prompt that arrives in parts is rewritten as it goes.
@@ -150,9 +151,36 @@ def keep_apart(request: Request, harmless: Sequence[str]) -> None:
     plain one would find it there and save it to the pool.
     """
     if arguments := _unhashed_arguments(request, harmless):
-        request.cache_salt = hashlib.sha256(ascii((request.cache_salt, arguments)).encode()).hexdigest()
-        request.block_hashes.clear()
-        request.update_block_hashes()
+        add_salt(request, arguments)
+
+
+def add_salt(request: Request, salt: object) -> None:
+    """In vLLM's own cache, the new request will share state only with those that are given the same."""
+    request.cache_salt = hashlib.sha256(ascii((request.cache_salt, salt)).encode()).hexdigest()
+    request.block_hashes.clear()
+    request.update_block_hashes()
+
+
+def watch_preemptions(scheduler: Any) -> None:
+    """Takes out of vLLM's own cache the blocks that a preempted request was about to compute.
+
+    1. vLLM puts a request in a step, and caches the step's blocks under their hashes.
+    2. A more urgent request finds no room in that step, and vLLM takes the first one out again.
+    3. Its blocks stay cached, and are never computed.
+
+    A request that found them there would compute nonsense from then on, and save that to the pool.
+    """
+    if scheduler.scheduler_config.policy == "fcfs":
+        return  # It preempts only requests that it has yet to put in the step.
+    preempt, manager = scheduler._preempt_request, scheduler.kv_cache_manager
+
+    def watched(request: Request, *arguments: Any, **options: Any) -> None:
+        tables = manager.get_block_ids(request.request_id)
+        for group, table in zip(manager.coordinator.single_type_managers, tables, strict=True):
+            manager.block_pool.evict_blocks(set(table[request.num_computed_tokens // group.block_size :]))
+        preempt(request, *arguments, **options)
+
+    scheduler._preempt_request = watched
 
 
 def evict_false_states(

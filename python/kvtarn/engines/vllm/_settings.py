@@ -4,13 +4,16 @@ import dataclasses
 from typing import Any
 
 import vllm
+from vllm import envs
 from vllm.config import VllmConfig
 
 from kvtarn.engines import _identity
 from kvtarn.engines._cache import Settings
-from kvtarn.engines.vllm._layout import Group, Keeps, Layout, refuse
+from kvtarn.engines._parts import Group, Keeps, Layout
+from kvtarn.engines.vllm._layout import refuse
 from kvtarn.engines.vllm._plan import Share
 
+_EXECUTORS = ("uni", "mp", "ray")
 _WORKERS = ("vllm.v1.worker.gpu_worker.Worker", "vllm.v1.worker.cpu_worker.CPUWorker")
 
 
@@ -21,6 +24,7 @@ class VllmSettings(Settings):
     chunk_tokens: int = 256
     head_shards: int = 8
     staging_mib: int = 1024
+    save_answers: bool = True
     # Loads every hit, which spares the GPU the prompt's computation; that gain was not measured. Off, since a
     # hit can be slower than a miss: an H200 computes 4,096 tokens of Llama-3-8B in 110 ms, and their state
     # needs 172 ms at 25 Gbit/s. Turn it on for servers that only decode what others have prefilled. See
@@ -36,7 +40,7 @@ class VllmSettings(Settings):
         for name in ("chunk_tokens", "head_shards", "staging_mib"):
             if type(getattr(self, name)) is not int or getattr(self, name) < 1:
                 raise ValueError(f"kvtarn: {name} must be a whole number, at least 1")
-        for name in ("always_load", "wait_for_saves"):
+        for name in ("save_answers", "always_load", "wait_for_saves"):
             if type(getattr(self, name)) is not bool:
                 raise ValueError(f"kvtarn: {name} must be true or false")
 
@@ -58,6 +62,11 @@ def check_supported(config: VllmConfig, groups: list[Group]) -> None:
             f"kvtarn: add --block-size {states[0].block_tokens}, or this pipeline caches a recurrent state "
             "from inside a block as that of its end"
         )
+    if states and config.scheduler_config.policy != "fcfs" and config.kv_transfer_config.is_kv_producer:
+        raise ValueError(
+            "kvtarn cannot save the recurrent states of a server that schedules by priority. vLLM may take "
+            'those of a preempted request for computed when they are not. Use "kv_role": "kv_consumer"'
+        )
     check_running(config)
 
 
@@ -66,11 +75,6 @@ def check_running(config: VllmConfig) -> None:
     parallel = config.parallel_config
     if parallel.decode_context_parallel_size > 1 or parallel.prefill_context_parallel_size > 1:
         refuse("context parallelism")
-    if config.scheduler_config.policy != "fcfs" and config.kv_transfer_config.is_kv_producer:
-        raise ValueError(
-            "kvtarn cannot save the state of a server that schedules by priority. vLLM then takes some of a "
-            'preempted request\'s blocks for computed when they are not. Use "kv_role": "kv_consumer"'
-        )
     _check_executor(config)
 
 
@@ -83,8 +87,10 @@ def _check_executor(config: VllmConfig) -> None:
             "kvtarn cannot run under external_launcher. Each rank then has a scheduler of its own, and the "
             "pool's answers would put them out of step. Use --distributed-executor-backend mp"
         )
+    is_old_ray = vllm.__version__.startswith("0.32.") and not envs.VLLM_USE_RAY_V2_EXECUTOR_BACKEND
     untested = {
-        f"the executor {executor}. Use --distributed-executor-backend mp": executor not in ("uni", "mp"),
+        f"the executor {executor}. Use --distributed-executor-backend mp": executor not in _EXECUTORS,
+        "Ray's compiled graphs. Unset VLLM_USE_RAY_V2_EXECUTOR_BACKEND": executor == "ray" and is_old_ray,
         f"the worker {parallel.worker_cls}": parallel.worker_cls not in _WORKERS,
         "a scheduler other than vLLM's own": config.scheduler_config.scheduler_cls is not None,
         "elastic expert parallelism, which replaces workers": parallel.enable_elastic_ep,
@@ -114,7 +120,11 @@ def namespace(settings: VllmSettings, config: VllmConfig, layout: Layout, shares
         "hash_tokens": layout.hash_tokens,
         "groups": [f"{group.keeps.name} in blocks of {group.block_tokens}" for group in layout.groups],
     }
-    facts = _identity.facts_of(everything, _identity.harmless(__package__, settings.harmless))
+    if config.speculative_config is not None and config.speculative_config.method == "ngram":
+        everything["speculative_config"] = None  # It guesses from the tokens, and keeps no state.
+    path = config.model_config.model
+    model = _identity.model_name(settings, path, config.model_config.served_model_name)
+    facts = _identity.facts_of(everything, _identity.harmless(__package__, settings.harmless), {path: model})
     for name, text in _identity.merged([share.facts for share in shares]).items():
         facts[f"workers.{name}"] = text
-    return _identity.namespace(settings, "vllm", config.model_config.model, facts)
+    return _identity.namespace(settings, "vllm", model, facts)

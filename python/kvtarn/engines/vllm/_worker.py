@@ -4,6 +4,7 @@ import collections
 import platform
 import struct
 import time
+import zlib
 from typing import Any
 
 import torch
@@ -19,8 +20,10 @@ from kvtarn.engines._callers import held_by_callers
 from kvtarn.engines._metrics import Tally
 from kvtarn.engines._mover import Load, Loader, Save, Saver
 from kvtarn.engines._paged import BlockGroup, Chunk, Mark, Ring
+from kvtarn.engines._parts import Group, Keeps, chunk_tokens
 from kvtarn.engines._steps import Steps
-from kvtarn.engines.vllm._layout import Group, Keeps, chunk_tokens, refuse
+from kvtarn.engines.vllm._adapters import LoadedAdapters
+from kvtarn.engines.vllm._layout import refuse
 from kvtarn.engines.vllm._plan import Plan, PlannedSave, Prefill, Report, Share
 from kvtarn.engines.vllm._reuse import check_layers, watch_weights
 from kvtarn.engines.vllm._settings import VllmSettings
@@ -108,6 +111,10 @@ class Worker:
         self._saving: list[tuple[str, Save]] = []
         self._next_save = 0  # They come in the order of their numbers.
         self.steps = watched_steps(config)
+        self.adapters = LoadedAdapters()
+        if config.lora_config is not None:
+            self.adapters.watch(held_by_callers(WorkerBase)[0].model_runner.lora_manager)
+        self._weights_number = 0
         # Saves that wait in their blocks until every worker has finished their step, whose number is first.
         self._unconfirmed: collections.deque[tuple[int, PlannedSave, Mark]] = collections.deque()
         self._step_began: Mark | None = None
@@ -121,7 +128,7 @@ class Worker:
         self.steps.begin()
         if plan.has_failed:
             self.steps.note_failure()
-            self._drop_unconfirmed()
+            self.drop_unconfirmed()
         for load in plan.loads:
             if chunks := [chunk for chunk in load.chunks if self._groups[chunk.group]]:
                 self._loader.start(Load(load.request, chunks, Mark(self._device), load.recompute_s))
@@ -138,14 +145,28 @@ class Worker:
         if plan.prefill:
             self._timed_steps.append((plan.prefill, self._step_began, computed))
         self._unconfirmed += [(plan.step, planned, computed) for planned in plan.saves]
-        if self.steps.has_failed:
-            self._drop_unconfirmed()
+        if self.steps.has_failed or self._has_misnamed_weights():
+            self.drop_unconfirmed()
         elif plan.saves and not plan.is_alone:
             self._report.finished[plan.step] += 1
         if plan.short_of_blocks:
             self._saver.drop_what_finds_no_room()
         if plan.is_alone:
             self.publish(self.steps.finished, plan.awaited)
+
+    def finished_step(self) -> int:
+        """The last whose saves may be published, as far as this worker knows."""
+        return 0 if self._has_misnamed_weights() else self.steps.finished
+
+    def _has_misnamed_weights(self) -> bool:
+        """Whether the scheduler may still plan saves under the name of weights that have been replaced."""
+        return _weights.have_changed() or self.adapters.were_replaced
+
+    def accept_weights(self, number: int) -> None:
+        """The scheduler has named the present weights, and plans no more saves under an earlier name."""
+        self.drop_unconfirmed()
+        self._weights_number = number
+        _weights.note_name()
 
     def publish(self, finished: int, awaited: set[str]) -> None:
         """Starts the saves of the steps that every worker has finished, and waits for some requests' saves.
@@ -159,7 +180,7 @@ class Worker:
                 self._saver.wait_for(save)
         self._saving = [(request, save) for request, save in self._saving if not save.ended.is_set()]
 
-    def _drop_unconfirmed(self) -> None:
+    def drop_unconfirmed(self) -> None:
         while self._unconfirmed:
             self._start_next_save(is_sound=False)
 
@@ -175,7 +196,7 @@ class Worker:
     def let_go_of_blocks(self, finished: int) -> int:
         """Copies or drops the rest of each save, with no wait for the pool. Gives the next one's number."""
         self.publish(finished, set())
-        self._drop_unconfirmed()
+        self.drop_unconfirmed()
         for _, save in self._saving:
             self._saver.drop_what_finds_no_room()
             self._saver.wait_until_copied(save)
@@ -183,7 +204,7 @@ class Worker:
 
     def _is_ours(self, chunk: Chunk) -> bool:
         shards = self._shards[chunk.group]
-        return self._groups[chunk.group] is not None and chunk.name[0] % shards.copies == shards.copy
+        return self._groups[chunk.group] is not None and zlib.crc32(chunk.name) % shards.copies == shards.copy
 
     def take_loads(self) -> tuple[set[str], set[str]]:
         """The requests whose loads have ended, and those of them that must be computed from the start."""
@@ -222,7 +243,9 @@ class Worker:
 
     def take_report(self) -> Report | None:
         report, self._report = self._report, Report()
-        report.weights_changed, report.has_failed = _weights.have_changed(), self.steps.has_failed
+        report.has_failed, report.has_new_adapters = self.steps.has_failed, self.adapters.have_news
+        if _weights.have_changed():
+            report.changed_weights = frozenset([self._weights_number])
         report.released.update(save.number for save in (self._saver.take_results() if self._cache else ()))
         while self._timed_steps and self._timed_steps[0][2].reached():
             prefill, began, ended = self._timed_steps.popleft()

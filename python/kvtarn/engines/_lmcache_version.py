@@ -1,0 +1,7 @@
+"""Refuses, on import, a version of LMCache that has not been tested."""
+
+import importlib.metadata
+
+from kvtarn.engines._cache import check_version
+
+check_version("LMCache", importlib.metadata.version("lmcache"), tested=("0.5",))

@@ -1,0 +1,166 @@
+"""The keys of a request's chunks: vLLM's hashes of its tokens, and a name for the weights that compute it.
+
+The namespace names the weights with which the server started. An adapter, or weights that have replaced
+those, are named by their contents, as the workers have hashed them.
+"""
+
+import copy
+import functools
+import hashlib
+import secrets
+import struct
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from vllm.v1.request import Request
+
+from kvtarn import group_keys
+from kvtarn.engines import _weights
+from kvtarn.engines._cache import log
+from kvtarn.engines._parts import Keeps, Layout, Part
+from kvtarn.engines.vllm._adapters import Adapter, files_in
+from kvtarn.engines.vllm._plan import Report, Share
+from kvtarn.engines.vllm._remote import RemoteWorkers
+from kvtarn.engines.vllm._reuse import add_salt, keep_apart, may_share
+
+
+@dataclass(eq=False)
+class _Weights:
+    """The model's or an adapter's, from when the workers got them until they are replaced."""
+
+    name: bytes  # The same on every server. Empty for those that the namespace names.
+    # vLLM's own cache does not know of a change, and a request that runs through one leaves state there that
+    # is right for neither weights. So their requests get a salt that no others ever have.
+    salt: str = field(default_factory=secrets.token_hex)
+    are_replaced: bool = False
+
+
+class Names:
+    """Those of one request."""
+
+    def __init__(self, namer: "Namer", request: Request, weights: list[_Weights]) -> None:
+        self._namer, self._weights = namer, weights
+        self._name_of_weights = b"".join(one.name for one in weights)
+        self._hashed = request
+        if self._name_of_weights:
+            # It shares the request's tokens, but is hashed without the adapter's path, and without our salt.
+            self._hashed = copy.copy(request)
+            self._hashed.lora_request, self._hashed.block_hashes = None, []
+            add_salt(request, [one.salt for one in weights])
+        self._chunks: list[bytes] = []
+
+    def are_current(self) -> bool:
+        """If not, the request's weights have been replaced, and it must neither load nor save."""
+        return not any(one.are_replaced for one in self._weights)
+
+    def chunks_in(self, tokens: int) -> int:
+        """Names the whole chunks among so many of the request's tokens, and counts them."""
+        layout = self._namer.layout
+        self._hashed.update_block_hashes()
+        step, hashes = layout.chunk_tokens // layout.hash_tokens, self._hashed.block_hashes
+        chunks = min(tokens // layout.chunk_tokens, len(hashes) // step)
+        if chunks > len(self._chunks):
+            keys = hashes[step - 1 : chunks * step : step]
+            if self._name_of_weights:
+                keys = [_digest(self._name_of_weights, key) for key in keys]
+            self._chunks = group_keys(keys)
+        return chunks
+
+    def name(self, part: Part) -> bytes:
+        """A key is this, and then the tag of a worker's shard."""
+        return self._chunks[part.chunk] + struct.pack("<HH", part.group, part.end - part.first)
+
+    def keys(self, part: Part) -> list[bytes]:
+        name = self.name(part)
+        return [name + tag for tag in self._namer.tags[part.group]]
+
+    def prefix(self, chunks: int) -> list[bytes]:
+        """Every worker and group gives the same keys as its prefix, so that the pool keeps them together."""
+        namer = self._namer
+        before = (namer.layout.whole(namer.prefix_group, chunk) for chunk in range(chunks))
+        return [self.name(part) + tag for part in before for tag in namer.prefix_tags]
+
+
+class Namer:
+    """In the scheduler. It knows which weights the workers have."""
+
+    def __init__(
+        self, layout: Layout, shares: list[Share], harmless: Sequence[str], workers: RemoteWorkers
+    ) -> None:
+        self.layout, self._harmless, self._workers = layout, harmless, workers
+        groups = range(len(layout.groups))
+        self.tags = [sorted({tag for share in shares for tag in share.tags[group]}) for group in groups]
+        self.prefix_group = (layout.keeping(Keeps.ALL) or [0])[0]
+        self.prefix_tags = next(tags for share in shares if (tags := share.tags[self.prefix_group]))
+        self._model, self._model_number = _Weights(b""), 0
+        self._adapters: dict[int, tuple[list[Adapter], _Weights]] = {}  # With what each worker has read.
+
+    def watch(self, core: Any) -> None:
+        """vLLM tells a connector neither of a new adapter, nor of a new version of the weights."""
+        add_lora, set_weight_version = core.add_lora, core.set_weight_version
+
+        @functools.wraps(add_lora)
+        def add_and_name(lora_request: Any) -> Any:
+            added = add_lora(lora_request)
+            self._name_adapters()
+            return added
+
+        @functools.wraps(set_weight_version)
+        def set_and_name(weight_version: str) -> None:
+            set_weight_version(weight_version)
+            self._model.are_replaced = True
+            if "weights" in core.model_executor.sleeping_tags:
+                log.error("kvtarn: the pool is not used until a version is set while the weights are awake")
+            else:
+                self._name_model(weight_version)
+
+        core.add_lora, core.set_weight_version = add_and_name, set_and_name
+
+    def names_of(self, request: Request) -> Names | None:
+        """Call it once, before vLLM looks in its own cache. None if the request must not use the pool."""
+        keep_apart(request, self._harmless)
+        if self._model.are_replaced or _weights.have_changed() or not may_share(request, self._harmless):
+            return None
+        if self._model_number > 0 and request.mm_features:
+            return None  # vLLM may still have what the earlier weights made of the medium.
+        if request.lora_request is None:
+            return Names(self, request, [self._model])
+        adapter = self._adapter_for(request.lora_request)
+        return Names(self, request, [self._model, adapter]) if adapter else None
+
+    def hear(self, report: Report) -> None:
+        self._model.are_replaced |= self._model_number in report.changed_weights
+        if report.has_new_adapters:
+            self._name_adapters()
+
+    def _adapter_for(self, wanted: Any) -> _Weights | None:
+        """None if a worker might read other weights for this request than it last did."""
+        if wanted.lora_int_id not in self._adapters:
+            return None
+        read, weights = self._adapters[wanted.lora_int_id]
+        files = files_in(wanted.lora_path)
+        return weights if files and any(one.files == files for one in read) else None
+
+    def _name_adapters(self) -> None:
+        by_worker = self._workers.take_adapters()
+        for number in set.intersection(*map(set, by_worker)):
+            read = [adapters[number] for adapters in by_worker]
+            if number in self._adapters:
+                old, weights = self._adapters[number]
+                if old == read:
+                    continue
+                weights.are_replaced = True
+            # Ranks read the same tensors, unless they share out the experts.
+            digests = dict.fromkeys(one.digest for one in read)
+            self._adapters[number] = read, _Weights(_digest("adapter", *digests))
+
+    def _name_model(self, version: str) -> None:
+        self._model_number += 1
+        checksums = [sorted(one.items()) for one in self._workers.take_weights(self._model_number)]
+        self._model = _Weights(_digest("model", version, checksums))
+        log.warning("kvtarn: the weights of version %r have the name %s", version, self._model.name.hex())
+
+
+def _digest(*parts: object) -> bytes:
+    return hashlib.sha256(ascii(parts).encode()).digest()
