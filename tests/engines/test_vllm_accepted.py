@@ -20,6 +20,7 @@ from vllm_server import AS_ON_A_GPU, ENVIRONMENT, Server, agree, connector, new_
 
 IS_OLD = vllm.__version__.startswith("0.32.")
 TP2 = "--tensor-parallel-size=2"
+ASYNC = "--async-scheduling"
 GUESSES = {"num_speculative_tokens": 3}
 NGRAM = {"method": "ngram", "prompt_lookup_min": 1, "prompt_lookup_max": 2} | GUESSES
 
@@ -50,6 +51,8 @@ CASES = {
     "sparse_indexer_on_two_ranks": Case("deepseek_v32", (TP2,), test_vllm_models.MLA[1:]),
     "draft_model": Case("llama", draft="draft_model"),
     "eagle": Case("llama", draft="eagle"),
+    "eagle_planned_ahead": Case("llama", (ASYNC,), draft="eagle"),
+    "two_ranks_planned_ahead": Case("gemma3_text", (TP2, ASYNC)),
 }
 WITH_MISSING_KERNELS = ("jamba", "bailing", "deepseek_v32")
 RECURRENT = ("granitemoehybrid", "jamba", "bailing")
@@ -87,6 +90,8 @@ def test_a_restored_prompt_is_answered_as_without_the_connector(name, tmp_path, 
     # Unless this is set, to anything, each replica wants a NUMA node of its own.
     variables = AS_ON_A_GPU | {"VLLM_CPU_SIM_MULTI_NUMA": "0"}
     kernels = plug_in("missing_kernels", tmp_path) if case.model in WITH_MISSING_KERNELS else {}
+    if ASYNC in case.flags:
+        variables |= plug_in("async_on_cpu", tmp_path)
     if name == "ray":
         variables |= request.getfixturevalue("ray_cluster")
     flags = ("--dtype=float32", *case.flags_of_both)

@@ -19,7 +19,7 @@ from harness import Pool, scrape, wait_until
 from kvtarn.engines._search import FRESH_S
 from stepped_engine import SteppedEngine
 from test_vllm_accepted import NGRAM
-from vllm_server import AS_ON_A_GPU, CHUNK, Answer, Server, agree, connector, new_prompt, running
+from vllm_server import AS_ON_A_GPU, CHUNK, Answer, Server, agree, connector, new_prompt, plug_in, running
 
 IS_OLD = vllm.__version__.startswith("0.32.")
 HEADS = 2
@@ -61,11 +61,13 @@ def trio(tmp_path_factory: pytest.TempPathFactory, shared_pool: Pool) -> Iterato
     (fault := folder / "fault").write_text("")
     flags = ["--dtype=float32", "--served-model-name=llama", "--num-gpu-blocks-override=33"]
     first = ["--all2all-backend=deepep_high_throughput", "--scheduling-policy=priority"]
-    first += [f"--long-prefill-token-threshold={CHUNK}"]
+    first += [f"--long-prefill-token-threshold={CHUNK}", "--async-scheduling"]
     second = ["--all2all-backend=deepep_low_latency", *[f"--speculative-config={json.dumps(NGRAM)}"] * IS_OLD]
     ours, variables = settings(shared_pool, "faulty_connector"), AS_ON_A_GPU | {"FAULT": str(fault)}
     with running(
-        Server(model, folder / "first.log", ours, *flags, *first, **variables),
+        Server(
+            model, folder / "first.log", ours, *flags, *first, **variables, **plug_in("async_on_cpu", folder)
+        ),
         Server(
             shutil.copytree(model, folder / "copy"), folder / "second.log", ours, *flags, *second, **variables
         ),
@@ -97,6 +99,15 @@ class TestThreeServers:
             trio.second.metric(f"spec_decode_num_{x}_tokens_total") for x in ("draft", "accepted")
         )
         assert 0 < taken < guessed or not IS_OLD
+
+    def test_answers_can_be_left_unsaved(self, trio: Trio) -> None:
+        objects = trio.pool.status()["objects"]
+        prompts_only = connector(trio.pool.address, save_answers=False, wait_for_saves=True, staging_mib=64)
+        with SteppedEngine(trio.folder / "model", prompts_only) as engine:
+            engine.add(new_prompt(2 * CHUNK - 3, "unsaved"), max_tokens=9)
+            engine.idle()
+            engine.ask(new_prompt(CHUNK, "its save comes after any of the answer"))
+        assert trio.pool.status()["objects"] == objects + 2 * HEADS
 
     def test_a_chunk_costs_one_lookup_and_then_one_for_each_object_that_is_loaded(self, trio: Trio) -> None:
         def lookups() -> float:
