@@ -13,11 +13,6 @@ int UsableCores();
 // of the processor for that, but gets it sooner when every core is busy. Linux before 6.12 ignores it.
 void PreferShortWaits();
 
-// For one of `count` threads that are woken together and should run side by side: keeps it to a share of the
-// cores that is its own, or that of as few others as can be. Otherwise Linux tends to queue them all behind
-// the thread that woke them, while cores stand idle.
-void KeepApart(int index, int count);
-
 // Make one first thing on any thread that a client may start. It then outlives a lack of memory
 // (base/memory_reserve.h). In a process that has no client it changes nothing.
 class OwnThread {

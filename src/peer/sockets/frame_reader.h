@@ -15,12 +15,11 @@ class FrameReader {
   // Each returns whether to read on.
   class Listener {
    public:
+    virtual ~Listener() = default;
+
     // Sets `intake` if the frame has payload.
     virtual bool Receive(const wire::NodeMessage& frame, std::unique_ptr<Intake>& intake) = 0;
     virtual bool Landed(std::unique_ptr<Intake> intake) = 0;
-
-   protected:
-    ~Listener() = default;
   };
 
   // A thread's own. Payload is summed here and goes on past the cache, which costs less than having the

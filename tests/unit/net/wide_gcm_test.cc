@@ -48,7 +48,7 @@ std::optional<Record> Apply(const EVP_CIPHER* cipher, Record record, bool encryp
 
 class WideGcm : public testing::Test {
  protected:
-  ~WideGcm() override { EVP_CIPHER_free(cipher_); }
+  void TearDown() override { EVP_CIPHER_free(cipher_); }
 
   EVP_CIPHER* cipher_ = EVP_CIPHER_fetch(LibraryWithWideGcm(), "id-aes128-GCM", kPreferWideGcm);
 };
