@@ -43,6 +43,7 @@ It had a transfer protocol of its own, so no seed had ever run a node's scheduli
 Lent memory is read when the far process takes it, and a caller overwrites its buffers as soon as a call ends. 300 seeds took 21 s of CPU, against 16.
 
 - A writer on a slow path took its node for dead while one long frame was on its way. Bytes that move now count as news.
+- A reader of tiny objects stayed with a hung drive although the parity was at hand. Its link looked so slow that the leeway outlasted the wait for a dead node. The leeway is now bounded.
 - The prober never repeated an empty report, so one that it had overtaken left a sound node named as unreachable.
 - Capped seeds failed at first, because a trial's sample was hundreds of times as large as their objects. Caps are now drawn only where the sample shrinks too.
 - Seeds no longer left an SSD behind its Puts, so a scenario does.

@@ -29,8 +29,10 @@ Lateness JudgePace(Instant now, const TransferHistory& history, const Expectatio
 }  // namespace
 
 Duration Leeway(const InboundLink& link, const Timing& timing) {
-  // Until its link has been measured, an asker cannot tell a pause from a link that is slow.
-  return std::max(kLeewayHorizons * link.horizon, link.bytes_per_s > 0 ? 0s : timing.claim_term / 4);
+  // Until its link has been measured, an asker cannot tell a pause from a link that is slow. Tiny objects can
+  // make any link look slow, so the leeway is bounded, or a silent node would never be left.
+  const Duration least = link.bytes_per_s > 0 ? 0s : timing.claim_term / 4;
+  return std::clamp(kLeewayHorizons * link.horizon, least, timing.claim_term / 2);
 }
 
 Lateness Judge(Instant now, const TransferHistory& history, const Expectation& expected,

@@ -42,6 +42,8 @@ class NodeHost final : public Process {
   // Payload moves in steps of at most this size, with this pause before each.
   uint64_t step_bytes = UINT32_MAX;
   Duration step_pause{};
+  // Payload that has crossed to or from its visitors. Its own counters go by whole frames.
+  uint64_t crossed_bytes = 0;
 
  private:
   void RepeatDrainOrder(uint64_t command, uint64_t orders_changed_in);

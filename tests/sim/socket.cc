@@ -212,6 +212,7 @@ size_t Socket::TakePayload(Instant now, std::string_view bytes, std::string_view
 
   intake_->Take(std::as_bytes(std::span(payload)));
   left -= payload.size();
+  node_.crossed_bytes += payload.size();
   if (left == 0) arriving_.pop_front();
   if (arriving_.empty()) mover_->endpoint().Landed(now, id_, std::move(intake_));
   return payload.size();

@@ -216,7 +216,7 @@ TEST_F(Publish, PausedWriterWakesAfterItsSpaceWasWanted) {
   NodeHost& node = world().nodes[0];
   node.step_bytes = 400;
   BeginPut(NewItem(), 60s, 1);
-  ASSERT_TRUE(RunUntil([&] { return node.Stats().payload_bytes_received() > 0; }));
+  ASSERT_TRUE(RunUntil([&] { return node.crossed_bytes > 0; }));
   client(1).Freeze();
   RunFor(kTiming.write_stall + kTiming.resend);
 

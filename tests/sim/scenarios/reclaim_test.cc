@@ -250,11 +250,14 @@ TEST_F(Reclaim, ReadResumesAtAnotherReplicaWhenItsNodeDies) {
   constexpr uint32_t kBytes = 3 * kBlockBytes;
   Boot({.nodes = 2, .object_bytes = kBytes, .memory_bytes = kBytes});
   const Item item = Saved();
-  for (NodeHost& node : world().nodes) node.step_bytes = kBlockBytes / 2;
+  for (NodeHost& node : world().nodes) {
+    node.step_bytes = kBlockBytes / 2;
+    node.crossed_bytes = 0;
+  }
   std::optional<StopReason> stopped_by;
   client().Restore({item}, 5s, [&](const ReadResult& result) { stopped_by = result.stopped_by; });
 
-  const auto half_way = [](const NodeHost& node) { return node.Stats().payload_bytes_sent() >= kBytes / 2; };
+  const auto half_way = [](const NodeHost& node) { return node.crossed_bytes >= kBytes / 2; };
   ASSERT_TRUE(RunUntil([&] { return std::ranges::any_of(world().nodes, half_way); }));
   std::ranges::find_if(world().nodes, half_way)->Kill();
   ASSERT_TRUE(RunUntil([&] { return stopped_by.has_value(); }));

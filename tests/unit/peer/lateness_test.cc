@@ -32,6 +32,7 @@ const Case kCases[] = {
     {"paused before it answered", kSilent, 30ms},
     {"the same silence on a slow link", kOnTime, 30ms, 30ms, false, 0, {}, 0, 0, {{kRate, 42ms}}},
     {"the same on a link that has not been measured", kOnTime, 30ms, 30ms, false, 0, {}, 0, 0, {{0, 4ms}}},
+    {"a longer one on the slowest link", kSilent, 600ms, 600ms, false, 0, {}, 0, 0, {{kRate, 300ms}}},
     {"paused for long", kDead, 1600ms},
     {"paused, but not yet for long", kSilent, 800ms},
     {"the same, after other nodes have died", kDead, 800ms, 800ms, false, 0, {}, 0, 0, {.patience = kWary}},
