@@ -182,7 +182,7 @@ Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisio
     if (paced_until_ > now) return paced_until_;
     // A range spans small flows, so that they share frames.
     const Line::Strand& strand = *flow->strand;
-    for (uint64_t bytes = 0; flow != nullptr && bytes < sizes.range * 2 / 3; flow = strand.waiting.first())
+    for (uint64_t bytes = 0; flow != nullptr && 3 * bytes < 2 * sizes.range; flow = strand.waiting.first())
       bytes += Grant(now, *flow, sizes.range, decisions);
   }
   // Nobody says when another process makes room.
