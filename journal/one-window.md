@@ -80,10 +80,12 @@ Equal shares alone [let everything begin and nothing end](bugs/honest-puts-all-r
 | `link_sitters tenants crowd` | 10 ms alone, and 14 beside twelve tenants that sit |
 | `honest_puts_all_refused` | 11 of 24 are stored, where 15 would fit |
 | `heavy_tenants_refuse_light` | 8 of 8 are stored |
-| `surge_wasted` | Whole restores get 100% of the link |
+| `surge_wasted` | Whole restores get 98 to 100% of the link, in two runs |
 
 ## What is open
 
 - At 50% and 70% load, `narrow` hits too seldom to be valid.
 - Short restores take about twice as long as they would alone. They meet the Puts' queue at both ends.
+- With two capped nodes, whole restores got 79% of the links in one of two runs of `test_three_times_the_capacity_wastes_little_of_it[restores]`, which asks for 80%. The cause is unknown. We guessed that a client turns away
+  restores for an idle node because of its backlog at a busy one, but without the client's judgement four runs gave 75 to 83%.
 - Shallow queues, loss and capped flows were not measured.
