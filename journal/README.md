@@ -35,7 +35,15 @@ If you read only three, read the first of each of the first three tables.
 
 | File | The question |
 |---|---|
-| [one-order](one-order.md) | Which transfer gets a server's link next, and how much of it do Puts get? |
+| [one-window](one-window.md) | Whose bytes cross a server's link next, and how many? |
+| [pulled-flows](pulled-flows.md) | How does one protocol move restores, Puts, relays and repairs? |
+| [loops](loops.md) | Which threads move the bytes, and how near is that to the hardware's limit? |
+| [calls-hand-over-jobs](calls-hand-over-jobs.md) | What is left for a call to decide, and how does the simulator run the rest? |
+| [ssd-pulled-reads](ssd-pulled-reads.md) | How does a drive read ahead of readers who may stop? |
+| [waiting-for-puts](waiting-for-puts.md) | Where do agents lose their hits? |
+| [plans-in-answers](plans-in-answers.md) | How is fan-out kept from swamping the metadata servers? |
+| [grouped-keys](grouped-keys.md) | How does a prompt come to cost few frames? |
+| [one-order](one-order.md) | How did transfers share a link by turns, until release 0.4? |
 | [moving-bytes](moving-bytes.md) | What does a byte cost on ordinary sockets, and what halved it? |
 | [right-of-way](right-of-way.md) | What else was running when the slowest restores were slow, and how is it kept out of their way? |
 | [short-restores](short-restores.md) | Why does a restore of one chunk wait longer under load? |

@@ -126,6 +126,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Behind LMCache, a sliding window's empty blocks were saved as a prompt's head](lmcache-stores-null-block.md)
 - [Behind LMCache, a half-computed chunk was saved for the whole fleet](lmcache-stores-too-soon.md)
 - [A stalled reader of the log hung every server and client](log-reader-stalls.md)
+- [A lost order for a fan-out copy made restores time out](lost-plan.md)
 - [A local pool whose token file had gone was started open](lost-token-file-opens-pool.md)
 - [The audit of `kvtarn bench meta` could hide a loss, or report a false one](meta-audit.md)
 - [Metadata servers that fell behind did not recover](metadata-overload.md)
@@ -229,7 +230,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A stop hook gave up while etcd was down, and so stopped the pool](stop-hook-gives-up.md)
 - [A metadata server that missed a rack's stop repaired it](stop-unheard.md)
 - [One failing node made every miss "unavailable"](straggler-hides-misses.md)
-- [In a surge, links carry restores that do not end (open)](surge-wasted.md)
+- [In a surge, links carry restores that do not end](surge-wasted.md)
 - [A tenant's false complaints kept the restart gate at no](tenant-holds-gate.md)
 - [One tenant could spend the whole of an SSD's write budget](tenant-spends-budget.md)
 - [A token file that hung kept every call from ending](token-file-blocks-calls.md)
