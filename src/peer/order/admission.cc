@@ -7,6 +7,8 @@ namespace {
 
 // Other processes' entries may be lies, so they count for no more than a job gives way to them.
 constexpr Duration kMostTimeForNeighbours = 2s;
+// A token that has been in line for this long has had its part in the link's measure.
+constexpr Duration kTimeToMeasure = 250ms;
 
 bool MayBeTurnedAway(const Line::Work& work) {
   return work.job.optional && work.job.deadline != kNever && !work.begun && !work.granted;
@@ -21,14 +23,22 @@ Instant LatestStart(const Line::Work& work, double rate) {
 
 }  // namespace
 
-void Channel::JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions) {
+// The recent rate may be only the pace of another token's slow peer. Nothing would correct that, if it turned
+// away all who could show a better one.
+double Channel::RateFor(Instant now, const Line& line, const Line::Token& token) const {
   const double rate = ProvenRate(now);
+  const bool measured_by_others = now - token.since < kTimeToMeasure && line.backlog() > token.backlog;
+  return rate > 0 && measured_by_others ? WithinCap(gauge_.peak_rate()) : rate;
+}
+
+void Channel::JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions) {
   const Line::Work* judged = nullptr;
   for (const FlowId id : newcomers_) {
     const Flow* flow = Find(id);
     if (flow == nullptr) continue;
     Line::Work& work = *flow->strand->work;
     if (&work == judged || !MayBeTurnedAway(work)) continue;
+    const double rate = RateFor(now, LineOf(*flow), *work.token);
     uint64_t ahead = LineOf(*flow).BytesAhead(work);
     const bool background = PriorityOf(flow->demand) == kBackground;
     if (background) ahead += lines_[kRestores].backlog();

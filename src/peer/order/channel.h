@@ -71,6 +71,7 @@ class Channel {
   uint64_t Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions);
 
   // These are in admission.cc.
+  double RateFor(Instant now, const Line& line, const Line::Token& token) const;
   void JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions);
   Instant TurnAwayLate(Instant now, LinkSchedule::Decisions& decisions);
   void TurnAway(const Line::Work& work, LinkSchedule::Decisions& decisions);

@@ -55,6 +55,7 @@ void Gauge::EndSample(Instant now) {
   Probe(background_gain_, seen, pressed && !sample.met_restores);
   Probe(gain_, seen, sample.pressed_by_restores > took * 3 / 4);
   best_[0] = std::max(best_[0], seen);
+  peak_ = std::max(peak_, seen);
 }
 
 // Behind somebody else's queue, a link gives as much more as the window is wider. Nothing else tells that

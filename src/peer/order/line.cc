@@ -42,7 +42,10 @@ void Line::Add(Instant now, Flow& flow, bool all_here) {
   Tenant& tenant = tenants_[TenantOf(demand)];
   if (tenant.tokens.empty()) tenant.number = flow.number;
   Token& token = tenant.tokens[demand.party.token];
-  if (token.works.empty()) token.number = flow.number;
+  if (token.works.empty()) {
+    token.number = flow.number;
+    token.since = now;
+  }
   token.tenant = &tenant;
 
   Work& work = token.works[demand.job.id];

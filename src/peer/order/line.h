@@ -91,6 +91,7 @@ class Line {
 
   struct Token : Share {
     Tenant* tenant = nullptr;
+    Instant since;  // When it last joined the line.
     uint64_t backlog = 0;
     std::map<uint64_t, Work> works;
     absl::btree_map<Rank, const Work*> by_rank;
