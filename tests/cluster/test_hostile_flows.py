@@ -18,6 +18,7 @@ from harness.wire import (
     Message,
     NodeLine,
     NodeMessage,
+    field,
     framed,
     key_of,
     payload_sum,
@@ -251,3 +252,19 @@ def test_a_caller_that_never_takes_its_answers(attacker: Attacker, flood: str) -
             else:
                 reads = [line.numbered(**attacker.own | {"replica": 1}) for _ in range(200)]
                 line.tell(reads=reads, pulls=[{"flow": read["flow"], "until": 1} for read in reads])
+
+
+@pytest.mark.parametrize("entries", ["reads", "writes"])
+def test_requests_that_are_padded_with_unknown_fields(attacker: Attacker, entries: str) -> None:
+    line = attacker.connect()
+    for number in range(200):
+        if entries == "reads":
+            request = attacker.own | {"replica": 1, "relay": True}
+        else:
+            request = attacker.ticket(f"padded {number}", 512 * KIB)
+        padded = NodeMessage(**{entries: [line.numbered(**request)]})
+        getattr(padded, entries)[0].job.MergeFromString(field(15, b"") * 30_000)
+        line.put(padded)
+    line.tell(ping=7)
+    while line.hear().pong != 7:
+        pass

@@ -18,7 +18,7 @@ class FrameReader {
     virtual ~Listener() = default;
 
     // Sets `intake` if the frame has payload.
-    virtual bool Receive(const wire::NodeMessage& frame, std::unique_ptr<Intake>& intake) = 0;
+    virtual bool Receive(wire::NodeMessage& frame, std::unique_ptr<Intake>& intake) = 0;
     virtual bool Landed(std::unique_ptr<Intake> intake) = 0;
   };
 

@@ -69,13 +69,15 @@ class SocketCarrier::Visit final : private FrameReader::Listener {
   }
 
   // The endpoint is polled once for all the frames of one read.
-  bool Receive(const wire::NodeMessage& frame, std::unique_ptr<Intake>& intake) override {
+  bool Receive(wire::NodeMessage& frame, std::unique_ptr<Intake>& intake) override {
     const auto tokens = [this] { return carrier_.identity_.Tokens(); };
     if (channel_.rights && !channel_.rights->Allows(frame, channel_.visited, tokens)) {
       KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
       ++net::rejections.requests;
       return false;
     }
+    // Flows keep their requests, and in memory an unknown field takes thirty times its size in the frame.
+    if (channel_.rights && !channel_.rights->unlimited()) frame.DiscardUnknownFields();
     work_bytes_ += kFrameBytes;
     has_news_ = true;
     const std::lock_guard lock(carrier_.mutex_);
