@@ -11,6 +11,8 @@ namespace {
 // A connection lets the others run after this much work. A frame counts as some bytes.
 constexpr uint64_t kVisitBytes = 8 << 20;
 constexpr uint64_t kFrameBytes = 64 << 10;
+// A narrow token may fill its frames with entries, which take far longer than payload does.
+constexpr uint64_t kBytesPerHeaderByte = 512;
 
 }  // namespace
 
@@ -76,8 +78,11 @@ class SocketCarrier::Visit final : private FrameReader::Listener {
       ++net::rejections.requests;
       return false;
     }
-    // Flows keep their requests, and in memory an unknown field takes thirty times its size in the frame.
-    if (channel_.rights && !channel_.rights->unlimited()) frame.DiscardUnknownFields();
+    if (channel_.rights && !channel_.rights->unlimited()) {
+      work_bytes_ += kBytesPerHeaderByte * frame.ByteSizeLong();
+      // Flows keep their requests, and in memory an unknown field takes thirty times its size in the frame.
+      frame.DiscardUnknownFields();
+    }
     work_bytes_ += kFrameBytes;
     has_news_ = true;
     const std::lock_guard lock(carrier_.mutex_);
