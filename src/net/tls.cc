@@ -83,6 +83,7 @@ absl::StatusOr<TlsContext> LoadTls(const std::string& dir, TlsSide side) {
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context,
                            "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE);  // The first costs a server the least.
   // The caller picks among these, and others that OpenSSL knows cost the server far more.
   KVTARN_CHECK(WithMemory([&] { return SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1; }));
   SSL_CTX_set_num_tickets(context, 0);

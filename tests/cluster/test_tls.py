@@ -12,7 +12,7 @@ from pathlib import Path
 import kvtarn
 import pytest
 from harness import KIB, MIB, Pool, Valve, missing, payload, run, save, wait_until
-from harness.wire import BUSY, NodeLine, connect
+from harness.wire import BUSY, OK, PROTOCOL, Hello, Line, NodeLine, NodeMessage, connect, framed, key_of
 
 TOKEN = "the-pool-token-of-these-tests"
 
@@ -72,6 +72,24 @@ def test_the_main_job_survives_deaths_and_shows_nothing_on_the_wire(make_pool):
     assert not any(data[:64] in wire for data in objects.values() if len(data) >= 64)
 
 
+def test_stock_openssl_writes_and_reads_and_a_closed_write_is_skipped(make_pool):
+    pool = make_pool(meta=1, nodes=1, tls=True)
+    tls, data, key = trusting(pool.dir / "tls"), payload("any", 3 * MIB + 7), key_of("kept", "default")
+    with Line(pool.address, namespace="default", tls=tls) as meta, NodeLine(pool["store-a"].listen, tls=tls) as line:
+
+        def ticket(name: str) -> dict:
+            claim = {"key": key_of(name, "default"), "attempt": 1, "size_bytes": len(data), "replicas": 1}
+            meta.put(meta.kind(claims=[claim]))
+            (answer,) = meta.until("claim_answers")
+            return {"object": answer.object, "target": answer.targets[0]}
+
+        flow = line.offer(**ticket("closed"))
+        pulled = line.wait_for(flow, lambda heard: heard.pulled).pulled
+        line.tell(data[:pulled], closes=[flow], data=[{"flow": flow, "length": pulled}])
+        assert line.write(data, **(kept := ticket("kept"))).status == OK
+        assert line.read(key=key, replica=kept["target"].replica, length=len(data)) == (OK, data)
+
+
 def test_a_refused_write_leaves_the_connection_in_step(make_pool):
     pool = make_pool(meta=1, nodes=1, memory="8MiB", tls=True)
     with NodeLine(pool["store-a"].listen, tls=trusting(pool.dir / "tls")) as line:
@@ -88,6 +106,41 @@ def test_a_refused_write_leaves_the_connection_in_step(make_pool):
     client.publish(keys, [payload(key, MIB) for key in keys], timeout=3)
     assert all(client.get(key) in (None, payload(key, MIB)) for key in keys)
     wait_until(lambda: client.put("last", payload("last", MIB)).cached, "a Put after the refusals")
+
+
+@pytest.mark.parametrize("change", ["none", "header", "text", "tag", "repeat", "swap"])
+def test_a_record_that_was_tampered_with_ends_the_connection(make_pool, change):
+    pool = make_pool(meta=1, nodes=1, memory="8MiB", tls=True)
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    session = trusting(pool.dir / "tls").wrap_bio(incoming, outgoing, server_hostname="127.0.0.1")
+
+    def sealed(message) -> bytearray:
+        session.write(framed(message))
+        return bytearray(outgoing.read())
+
+    def awaited(step):
+        while True:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                return step()
+            connection.sendall(outgoing.read())
+            incoming.write(more) if (more := connection.recv(64 * KIB)) else incoming.write_eof()
+
+    with connect(pool["store-a"].listen) as connection:
+        awaited(session.do_handshake)
+        assert session.cipher()[0] == "TLS_AES_128_GCM_SHA256"
+        connection.sendall(sealed(Hello(version=PROTOCOL)))
+        awaited(session.read)
+        first, second, third = (sealed(NodeMessage(ping=number)) for number in (1, 2, 3))
+        connection.sendall(first)
+        assert awaited(session.read) == framed(NodeMessage(pong=1))
+
+        if at := {"header": 2, "text": 10, "tag": -1}.get(change):
+            second[at] ^= 1
+        connection.sendall({"repeat": first, "swap": third}.get(change, second))
+        answer = b""
+        with contextlib.suppress(ssl.SSLError, ConnectionError):
+            answer = awaited(session.read)
+        assert answer == (framed(NodeMessage(pong=2)) if change == "none" else b"")
 
 
 def test_a_mismatch_is_named(make_pool, foreign_tls, tmp_path):
