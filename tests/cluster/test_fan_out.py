@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import MIB, Pool, missing, payload, save, wait_until
 from harness.web import scrape
+from harness.wire import BUSY, NO_REPLICA, OK, Line, Message, NodeLine, key_of, message_type, namespace_id
 
 # So that the crowd outruns the replicas on any machine.
 SLOW_LINKS = ["--max-rate=8MiB", "--threads=1"]
@@ -52,6 +53,39 @@ def test_readers_with_a_narrow_token_carry_their_plans_up_the_tree(make_pool: Ca
     assert all(call.result() == data for call in calls)
     assert sum(reader.counters()["relays_failed"] for reader in readers) == 0
     assert sum(scrape(node.http)["kvtarn_node_relayed_reads_total"] for node in pool.servers("node")) > 0
+
+
+def test_a_plan_serves_only_its_own_namespace_copy_and_node(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=1, nodes=3, replicas=1, token="a-token-for-the-plan-test")
+    owner, token = pool.client(), pool.token("--read=default")
+    data, key = save(owner, "hot", 1, MIB)["hot-0"], key_of("hot-0", "default")
+    relay, bystander = (pool[name] for name in set(pool.names("node")) - pool.holders_of("hot-0"))
+    with Line.logged_in(pool.address, token, "default") as meta:
+        meta.put(Message(lookups=[{"key": key, "will_read": True, "local_node": relay.name}] * 2))
+        answer = meta.until("lookup_answers", 2)[1]
+    read = {"key": key, "replica": answer.locations[0].replica, "length": MIB, "relay": True, "plan": answer.plan}
+    stranger = pool.token("--read=other"), "other"
+
+    def outcome(node: str, who: tuple[str, str] = (token, "default"), **changes: object) -> tuple[int, bytes]:
+        with NodeLine(node, *who) as line:
+            return line.read(**read | changes)
+
+    plan = message_type("wire.Plan").FromString(answer.plan.plan)
+    plan.holders[0].node = bystander.listen
+    for forged in ({"plan": answer.plan.plan}, {"plan": plan.SerializeToString(), "proof": answer.plan.proof}):
+        with pytest.raises(ConnectionError):
+            outcome(relay.listen, plan=forged)
+    with pytest.raises(ConnectionError):
+        outcome(relay.listen, stranger)
+    assert outcome(bystander.listen) == (BUSY, b"")
+    disguised = {"name_space": namespace_id("other"), "high": key.high, "low": key.low}
+    for _ in ("before the copy is made", "and after"):
+        assert outcome(relay.listen, stranger, key=disguised) == (BUSY, b"")
+        assert outcome(relay.listen) == (OK, data)
+
+    assert owner.remove("hot-0")
+    wait_until(lambda: pool.total("memory_used_bytes") == 0, "the object and its copy to go")
+    assert outcome(relay.listen) == (NO_REPLICA, b"")
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

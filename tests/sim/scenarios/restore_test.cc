@@ -75,9 +75,11 @@ class Restore : public Scenario {
     ASSERT_TRUE(AwaitReady() && world().ConfirmsRemove(client(), item));
     ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
   }
-  // etcd loses a Remove and the one swap that marked it. Another swap, from the same record, is still on its
-  // way.
   void LoseARemoveWhileASwapIsDelayed(const Item& item, bool swap_arrives) {
+    LoseWhileASwapIsDelayed([&] { return world().ConfirmsRemove(client(), item); }, 1, swap_arrives);
+  }
+  // etcd loses a call and its swaps. Another swap, from the same record, is still on its way.
+  void LoseWhileASwapIsDelayed(const std::function<bool()>& call, uint64_t swaps, bool swap_arrives) {
     RunFor(3s);
     const EtcdCluster::Backup before = world().etcd.BackUp();
     EtcdCluster::Landing delayed;
@@ -89,9 +91,9 @@ class Restore : public Scenario {
     world().SetQuota(backup(0), 1 << 30);
     ASSERT_TRUE(RunUntil([&] { return delayed != nullptr; }));
     world().etcd.intercept = nullptr;
-    ASSERT_TRUE(world().ConfirmsRemove(client(), item));
+    ASSERT_TRUE(call());
     RunFor(1s);
-    ASSERT_EQ(record().version, before.record.version + 1);
+    ASSERT_EQ(record().version, before.record.version + swaps);
     PutBack(before, /*recover=*/false);
     if (swap_arrives) delayed();
     world().Heal();
@@ -226,6 +228,17 @@ TEST_F(Restore, ASwapThatOutlivesTheRestoreHidesNoLoss) {
   ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
   RunFor(3s);
   EXPECT_FALSE(record().holding);
+}
+
+TEST_F(Restore, AClearWhoseNumberALateSwapHasTakenIsGivenBack) {
+  BootForHolds({});
+  const Item item = Saved();
+  LoseWhileASwapIsDelayed([&] { return Cleared(item); }, 2, /*swap_arrives=*/true);
+  ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
+  RunFor(3s);
+  EXPECT_FALSE(record().holding);
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+  EXPECT_EQ(Get(Saved()), StopReason::kNone);
 }
 
 }  // namespace
