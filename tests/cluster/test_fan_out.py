@@ -51,7 +51,7 @@ def test_readers_with_a_narrow_token_carry_their_plans_up_the_tree(make_pool: Ca
     calls = [reader.start_get("hot") for reader in readers * 3]
     assert all(call.result() == data for call in calls)
     assert sum(reader.counters()["relays_failed"] for reader in readers) == 0
-    assert sum(scrape(node.http)["kvtarn_node_relayed_reads_total"] for node in pool.servers("node")) > 0
+    assert pool.total("relayed_reads") > 0
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
