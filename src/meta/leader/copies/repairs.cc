@@ -6,18 +6,12 @@
 namespace kvtarn::meta {
 namespace {
 
+constexpr uint32_t kMaxRepairsPerServer = 256;
 constexpr uint32_t kMaxRepairsPerNode = 2 * Node::kWholeRepair;
+// Several times a shard's share of one node at the target's size, so that one search can put it all in order.
+constexpr size_t kMaxQueued = 4'096;
 constexpr uint32_t kRowsPerStep = 512;
-constexpr size_t kJobsPerStep = 64;
-
-// A larger pool has more links to repair with.
-bool MayRepairMore(const SharedState& shared_state) {
-  return shared_state.repairs < std::max(256U, shared_state.fleet.heard());
-}
-
-// One search lists all that one rack in twenty has held, so that none of it waits for another search. A full
-// queue takes a fifth as much memory as the shard's records.
-size_t MostQueued(const Index& index) { return std::max<size_t>(4'096, index.records().size() / 4); }
+constexpr size_t kJobsPerStep = 16;
 
 bool HasRoom(const Node& node, const Object& object) {
   return !node.lacked_room && HasRoomFor(node.stats, object.piece_bytes());
@@ -29,7 +23,7 @@ void Repairs::MakeWayFor(const Record& record, ReplicaId leaving) { Enqueue(reco
 
 void Repairs::TryToBypass(const Key& key, ReplicaId slow) {
   if (leadership_.rebuilding() || !leadership_.Admits(Leadership::Priority::kBackground)) return;
-  if (MayRepairMore(leadership_.shared_state())) Start(key, slow);
+  if (leadership_.shared_state().repairs < kMaxRepairsPerServer) Start(key, slow);
 }
 
 Replicas Repairs::SuccessorsOf(const Record& record, const Replica& replica) const {
@@ -80,7 +74,8 @@ void Repairs::Step() {
   if (SearchDue() <= leadership_.now()) Search();
   bool moved = false;
   auto job = queue_.begin();
-  for (size_t i = 0; i < kJobsPerStep && job != queue_.end() && MayRepairMore(leadership_.shared_state());
+  for (size_t i = 0;
+       i < kJobsPerStep && job != queue_.end() && leadership_.shared_state().repairs < kMaxRepairsPerServer;
        ++i) {
     if (!Start(job->key, job->leaving)) {
       ++job;
@@ -124,7 +119,7 @@ void Repairs::Enqueue(const Record& record, ReplicaId leaving, bool only_surplus
                  .staleness = Instant{} - record.used_at,
                  .key = record.object.key,
                  .leaving = leaving});
-  if (queue_.size() <= MostQueued(leadership_.index())) return;
+  if (queue_.size() <= kMaxQueued) return;
   queued_.erase(queue_.rbegin()->key);
   queue_.erase(std::prev(queue_.end()));
 }
