@@ -394,6 +394,7 @@ class StandInNodes : public Actor {
   void Free(Instant now, Node& node, ObjectNumber object, Replica& replica) {
     Ledger::Row& row = ledger_[object];
     const uint64_t id = replica.id;
+    declined_until_.erase(id);
     const uint8_t tier = replica.tier;
     const bool was_published = replica.state.exchange(State::kFreed) == State::kPublished;
     if (ledger_.ToMillis(now) < replica.leased_until) part_.gauges.Add(kLeaseViolations);
@@ -425,7 +426,10 @@ class StandInNodes : public Actor {
     Proposal& proposal = found->second;
     const Instant sent_at = proposal.since;
     Answered(now, proposal);
-    if (proposal.motive == Motive::kMakeRoom) part_.gauges.Add(kEvictionsDeclined);
+    if (proposal.motive == Motive::kMakeRoom) {
+      part_.gauges.Add(kEvictionsDeclined);
+      declined_until_[id] = now + retry_after;
+    }
     if (proposal.motive == Motive::kDrain)
       return ResendAt(now + std::max(retry_after, timing_.resend / 2), id, proposal);
     // More than the lease that is being timed: another reader has come, or the shard is being rebuilt.
@@ -533,6 +537,9 @@ class StandInNodes : public Actor {
     Node& node = *proposal.node;
     const Replica* replica = PublishedAt(node, proposal.object, proposal.tier);
     if (replica == nullptr || proposals_.contains(replica->id)) return false;
+    const auto declined = declined_until_.find(replica->id);
+    if (proposal.motive == Motive::kMakeRoom && declined != declined_until_.end() && now < declined->second)
+      return false;
     if (proposal.motive == Motive::kMakeRoom && proposal.tier == wire::MEMORY) {
       const bool admitted = node.writes_saved > 0 || part_.options.drive_writes_per_day == 0;
       proposal.demotion = admitted ? wire::Eviction::WANTED : wire::Eviction::TO_MATCH;
@@ -628,6 +635,7 @@ class StandInNodes : public Actor {
   Leaders leaders_{part_.seeds, timing_, random_};
   std::vector<Node> nodes_;
   absl::flat_hash_map<uint64_t, Proposal> proposals_;  // By replica.
+  absl::flat_hash_map<uint64_t, Instant> declined_until_;
   absl::btree_set<std::pair<Instant, uint64_t>> resends_;
   absl::btree_multimap<Instant, Copy> copies_;  // By when each is next reported.
   Instant next_beat_{};
