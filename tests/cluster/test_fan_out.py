@@ -68,8 +68,8 @@ def test_losing_a_node_in_the_middle_of_the_tree_costs_only_time(make_pool, faul
         return scrape(pages[name])[f"kvtarn_node_{counter}_total"]
 
     def busiest_relay() -> str | None:
-        sent, name = max((count(name, "sent_bytes"), name) for name in others)
-        return name if sent > 2 * MIB else None
+        reads, name = max((count(name, "relayed_reads"), name) for name in others)
+        return name if reads > 0 and count(name, "sent_bytes") > 2 * MIB else None
 
     with ThreadPoolExecutor(len(readers)) as threads:
         results = [threads.submit(reader.get, "hot") for reader in readers]
