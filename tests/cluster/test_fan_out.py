@@ -43,7 +43,9 @@ def test_without_fan_out_the_replicas_send_it_all(make_pool, fan_out):
 
 
 def test_readers_with_a_narrow_token_carry_their_plans_up_the_tree(make_pool: Callable[..., Pool]) -> None:
-    pool = make_pool(meta=1, nodes=16, memory="64MiB", node_flag=SLOW_LINKS, token="a-token-for-the-crowd-test")
+    pool = make_pool(
+        meta=1, nodes=16, memory="64MiB", node_flag=SLOW_LINKS, token="a-token-for-the-crowd-test"
+    )
     data = payload("hot", 2 * MIB)
     assert pool.client().put("hot", data).value == "stored"
     options = {"token": pool.token("--read=default"), "timeout": 120, "threads": 1}
