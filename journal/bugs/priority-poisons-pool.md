@@ -11,3 +11,6 @@ told which blocks they are, and one that we missed would be wrong for the whole 
 **Test.** `test_an_unsafe_option_is_refused`, in `test_vllm_refusals.py`, and the table in `test_lmcache.py`.
 
 **Cost.** A fleet in which every server has priorities saves nothing. What 0.2.0 saved has ordinary keys, so only a new `revision` leaves it behind.
+
+**Later.** vLLM's connector now [takes those blocks out of the cache](../engines-named-weights.md#priorities), and refuses only models with recurrent layers. The test is
+`test_a_request_that_is_taken_out_of_a_step_saves_nothing_uncomputed`, in `test_vllm_fleet.py`.

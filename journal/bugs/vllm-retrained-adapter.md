@@ -8,8 +8,6 @@ computed.
 **Cause.** The namespace covered a server's settings, and the connector took vLLM's hashes to cover the rest. Nothing in those hashes stands
 for an adapter's weights.
 
-**Fix.** Requests with an adapter neither load nor save.
+**Fix.** At first, requests with an adapter neither loaded nor saved. An adapter is now [named by its contents](../engines-named-weights.md).
 
-**Test.** `tests/engines/test_vllm_reuse.py`, `test_an_adapter_that_is_retrained_and_reloaded_in_place_gets_no_old_state`.
-
-**Cost.** Requests with an adapter get no hits.
+**Test.** `tests/engines/test_vllm_weights.py`, `test_an_adapter_that_is_reloaded_gets_no_old_state`.

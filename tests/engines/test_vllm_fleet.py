@@ -1,5 +1,6 @@
 """A fleet computes little twice. Answers are compared with those of a server that has no connector."""
 
+import itertools
 import json
 import random
 import shutil
@@ -185,5 +186,6 @@ def test_a_pretrained_model_chats_through_a_fleet_as_on_one_server(tmp_path: Pat
     with conversations.sticky_and_fleet(tmp_path, shared_pool.address, chunk) as servers:
         sticky, fleet = (conversations.converse(chat, some) for some in (servers[:1], servers[1:]))
     assert [turn.answer for turn in fleet] == [turn.answer for turn in sticky]
-    for earlier, turn in zip(fleet, fleet[1:], strict=False):
-        assert turn.cached_tokens > earlier.prompt_tokens, "some of the answer is restored"
+    # An answer's text may come back as other tokens than were generated, and then no cache has it.
+    assert [turn.cached_tokens for turn in fleet] == [turn.cached_tokens // chunk * chunk for turn in sticky]
+    assert any(turn.cached_tokens > earlier.prompt_tokens for earlier, turn in itertools.pairwise(fleet))

@@ -56,7 +56,7 @@ class Prompt:
 
 def hit_of(search: Search, local_chunks: int = 0) -> int:
     wait_until(lambda: search.is_answered(local_chunks * CHUNK, time.monotonic() + 1), "the pool answers")
-    return search.hit_chunks(local_chunks * CHUNK)
+    return search.reach(local_chunks * CHUNK).hit
 
 
 def grow_stale(search: Search) -> None:
@@ -98,7 +98,7 @@ def test_a_next_turn_hits_where_the_last_one_ended(prompt: Prompt) -> None:
 def test_a_hit_falls_back_to_an_earlier_checkpoint(cache: Cache) -> None:
     prompt = Prompt(cache, MODELS["windows beside it"])
     prompt.save({*prompt.keys_for(5), *prompt.keys_for(14)})
-    assert hit_of(search := prompt.search(12)) == 5 and search.shared_chunks(0) == 12
+    assert hit_of(search := prompt.search(12)) == 5 and search.reach(0).shared == 12
 
 
 def test_a_request_that_has_waited_sees_what_was_saved_meanwhile(prompt: Prompt) -> None:

@@ -10,6 +10,7 @@ import itertools
 import random
 import time
 from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
 
 from kvtarn import MAX_KEYS_PER_CALL
 from kvtarn.engines._cache import Cache, Transfer
@@ -20,6 +21,13 @@ from kvtarn.engines._parts import Keeps, Layout, Part
 GRACE_S = 0.003
 # A miss that is older than this is checked again, since another server may have saved the chunk meanwhile.
 FRESH_S = 0.1
+
+
+class Reach(NamedTuple):
+    """How far the engine and the pool get between them, in chunks."""
+
+    hit: int  # Every group can go on from there.
+    shared: int  # Where the hit would end if it needed no checkpoint.
 
 
 class Search:
@@ -37,6 +45,7 @@ class Search:
         self.trouble: str | None = None  # Why the pool gave no answer for some key.
         self._asked: set[Part] = set()
         self._rechecks = 0
+        self._reaches: dict[int, Reach] = {}
 
         # A chunk of which the pool has the window or the state was saved whole.
         checkpoint = self._checkpoint(last, 0)
@@ -60,19 +69,17 @@ class Search:
             else:
                 return True
 
-    def shared_chunks(self, local_tokens: int) -> int:
-        """Where a hit would end if it needed no checkpoint."""
-        end = local_tokens // self._layout.chunk_tokens
-        while end < self._longest and self.found.issuperset(self._wholes([end])):
-            end += 1
-        return min(end, self._longest)
-
-    def hit_chunks(self, local_tokens: int) -> int:
-        """The last chunk after which every group could go on, with what the engine and the pool have."""
-        end, local = self.shared_chunks(local_tokens), local_tokens // self._layout.chunk_tokens
-        while end > local and not self.found.issuperset(self._checkpoint(end, local_tokens)):
-            end -= 1
-        return end
+    def reach(self, local_tokens: int) -> Reach:
+        """The scheduler asks this in every step for a request that finds no room, so the answer is kept."""
+        if local_tokens not in self._reaches:
+            shared = local = min(local_tokens // self._layout.chunk_tokens, self._longest)
+            while shared < self._longest and self.found.issuperset(self._wholes([shared])):
+                shared += 1
+            hit = shared
+            while hit > local and not self.found.issuperset(self._checkpoint(hit, local_tokens)):
+                hit -= 1
+            self._reaches[local_tokens] = Reach(hit, shared)
+        return self._reaches[local_tokens]
 
     def _wholes(self, chunks: Iterable[int]) -> list[Part]:
         return [self._layout.whole(group, chunk) for group in self._full[:1] for chunk in chunks]
@@ -82,16 +89,17 @@ class Search:
 
     def _unknown(self, local_tokens: int) -> list[Part]:
         """What has not been asked for, and could make the hit longer."""
-        shared, hit = self.shared_chunks(local_tokens), self.hit_chunks(local_tokens)
-        parts = self._wholes(range(shared, self._longest))
-        if not parts or parts[0] in self._asked:
-            ends = range(hit + 1, shared + 1)
-            parts = [part for end in ends for part in self._checkpoint(end, local_tokens)]
+        hit, shared = self.reach(local_tokens)
+        rest = range(shared, self._longest)
+        if self._asked.issuperset(self._wholes(rest[:1])):
+            parts = [part for end in range(hit, shared) for part in self._checkpoint(end + 1, local_tokens)]
+        else:
+            parts = self._wholes(rest)
         return sorted(set(parts) - self._asked - self.found)
 
     def _next_missing(self, local_tokens: int) -> list[Part]:
         """The chunk that ends the hit, and one part of the checkpoint before it if that is missing too."""
-        shared = self.shared_chunks(local_tokens)
+        shared = self.reach(local_tokens).shared
         lacking = [part for part in self._checkpoint(shared, local_tokens) if part not in self.found]
         return self._wholes(range(shared, self._longest)[:1]) + lacking[:1]
 
@@ -122,6 +130,7 @@ class Search:
         outcomes = [outcome for lookup in self._lookups for outcome in lookup.outcomes()]
         for part in itertools.compress(self._asking, (outcome == "found" for outcome in outcomes)):
             self.found.update(self._like(part), *map(self._like, self._wholes([part.chunk])))
+            self._reaches.clear()
         if self._is_recheck and "found" in outcomes:
             self._asked = set(self._asking)  # The older misses may have been saved with it.
         self.trouble = min(set(outcomes) - {"found", "miss"}, default=self.trouble)

@@ -157,7 +157,7 @@ class Planner:
     def _find_hit(self, visit: Visit) -> int:
         """The last token from which every group could go on, with what the engine and the pool have."""
         search, request, chunk_tokens = visit.search, visit.request, self._layout.chunk_tokens
-        shared, end = search.shared_chunks(visit.local_tokens), search.hit_chunks(visit.local_tokens)
+        end, shared = search.reach(visit.local_tokens)
         visit.outcome, limit = search.trouble or "miss", self._longest_hit(request)
         if shared > end and self._layout.keeping(Keeps.ALL):
             visit.junction, visit.outcome = shared, "no_checkpoint"
