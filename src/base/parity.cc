@@ -12,20 +12,26 @@ Checksum SumOfSums(std::span<const Checksum> piece_sums) { return PayloadSum({st
 
 // All inputs are XORed in one loop, which keeps many reads from memory in flight. They are then summed, so a
 // tile of each must still be in the cache.
-constexpr size_t kTileBytes = 64 << 10;
+constexpr size_t kTileBytes = 4 << 10;
+using Tile = std::array<std::byte, kTileBytes>;
 
+// Each input is read once, and `seen` gets what was read. A writer's caller may be changing its buffer, and
+// sums from a second reading would vouch for a parity of other bytes.
+//
 // A line at a time, spelled out: at -O2 the compiler leaves a plain loop to go byte by byte.
-void Xor(std::span<const std::byte* const> inputs, std::span<std::byte> result) {
+void Xor(std::span<const std::byte* const> inputs, std::span<Tile> seen, std::span<std::byte> result) {
   using Lane __attribute__((vector_size(16))) = uint64_t;
   constexpr size_t kLanes = 4;
   size_t at = 0;
   for (; at + kLanes * sizeof(Lane) <= result.size(); at += kLanes * sizeof(Lane)) {
     std::array<Lane, kLanes> line{};
-    for (const std::byte* input : inputs) {
+    for (size_t input = 0; input < inputs.size(); ++input) {
+      const std::byte* from = inputs[input] + at;
 #pragma GCC unroll 4
       for (size_t i = 0; i < kLanes; ++i) {
         Lane lane{};
-        std::memcpy(&lane, input + at + i * sizeof lane, sizeof lane);
+        std::memcpy(&lane, from + i * sizeof lane, sizeof lane);
+        std::memcpy(&seen[input][at + i * sizeof lane], &lane, sizeof lane);
         line[i] ^= lane;
       }
     }
@@ -34,7 +40,7 @@ void Xor(std::span<const std::byte* const> inputs, std::span<std::byte> result) 
   }
   for (; at < result.size(); ++at) {
     result[at] = {};
-    for (const std::byte* input : inputs) result[at] ^= input[at];
+    for (size_t input = 0; input < inputs.size(); ++input) result[at] ^= seen[input][at] = inputs[input][at];
   }
 }
 
@@ -67,6 +73,7 @@ std::span<const std::byte> XorFilter::Apply(const ConstPieces& bytes) {
 
   std::array<const std::byte*, kMaxDataPieces + 1> all_inputs{};
   const auto inputs = std::span(all_inputs).first(1 + rest_.size());
+  alignas(64) std::array<Tile, kMaxDataPieces + 1> seen;
   std::span<std::byte> unmade = result;
   for (auto part : bytes) {
     while (!part.empty()) {
@@ -77,8 +84,8 @@ std::span<const std::byte> XorFilter::Apply(const ConstPieces& bytes) {
         tile = std::min(tile, rest_[i].front().size());
         inputs[i + 1] = rest_[i].front().data();
       }
-      Xor(inputs, unmade.first(tile));
-      for (size_t i = 0; i < input_summers_.size(); ++i) input_summers_[i].Add({inputs[i], tile});
+      Xor(inputs, seen, unmade.first(tile));
+      for (size_t i = 0; i < input_summers_.size(); ++i) input_summers_[i].Add({seen[i].data(), tile});
       summer_.Add(unmade.first(tile));
       for (auto& rest : rest_) rest = Advance(rest, tile);
       part = part.subspan(tile);

@@ -1,6 +1,9 @@
 #include "base/parity.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include <thread>
 
 #include "base/random.h"
 
@@ -67,6 +70,30 @@ TEST(Parity, AnyPieceIsRebuiltFromTheOthersWhateverTheSize) {
       }
     }
   }
+}
+
+// The page is changed through a second mapping, so that ThreadSanitizer allows the race.
+TEST(Parity, TheSumsAreOfTheBytesInTheParityThoughAPieceIsBeingChanged) {
+  constexpr size_t kBytes = 4096;
+  void* page = mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  void* alias = mremap(page, 0, kBytes, MREMAP_MAYMOVE);
+  ASSERT_NE(alias, MAP_FAILED);
+  std::jthread changer([byte = static_cast<volatile uint8_t*>(alias)](const std::stop_token& stop) {
+    while (!stop.stop_requested()) *byte = *byte + 1;
+  });
+
+  const Bytes zeros(kBytes);
+  const ConstPieces piece{{static_cast<const std::byte*>(page), kBytes}};
+  Checksum last;
+  for (int changes = 0; changes < 200 && !HasFailure();) {
+    XorFilter writer({piece}, 0, /*sum_inputs=*/true);
+    writer.Apply({zeros});
+    EXPECT_EQ(writer.input_sums().back(), writer.sum());
+    if (std::exchange(last, writer.sum()) != writer.sum()) ++changes;
+  }
+  changer = {};
+  munmap(page, kBytes);
+  munmap(alias, kBytes);
 }
 
 TEST(Parity, AChecksumTellsPiecesThatHaveChangedPlacesAndAnotherKey) {
