@@ -43,6 +43,9 @@ If you read only three, read the first of each of the first three tables.
 | [waiting-for-puts](waiting-for-puts.md) | Where do agents lose their hits? |
 | [plans-in-answers](plans-in-answers.md) | How is fan-out kept from swamping the metadata servers? |
 | [grouped-keys](grouped-keys.md) | How does a prompt come to cost few frames? |
+| [whole-lookups](whole-lookups.md) | Why did an overloaded server finish no long lookup? |
+| [repair-pace](repair-pace.md) | What limits the repair of a rack? |
+| [engines-answers](engines-answers.md), [lookups](engines-lookups.md), [named-weights](engines-named-weights.md) | How does a fleet of vLLM servers come to compute little more than one sticky server? |
 | [one-order](one-order.md) | How did transfers share a link by turns, until release 0.4? |
 | [moving-bytes](moving-bytes.md) | What does a byte cost on ordinary sockets, and what halved it? |
 | [right-of-way](right-of-way.md) | What else was running when the slowest restores were slow, and how is it kept out of their way? |
