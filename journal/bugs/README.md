@@ -96,6 +96,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Most of 900 readers of one prompt failed](hot-prompt.md)
 - [A node with a hung SSD lost its memory at a restart](hung-ssd-never-stops.md)
 - [An idle client lost the pool when its metadata servers were replaced](idle-client-stranded.md)
+- [An idle drive was called full for a minute after it had room again](idle-drive-stays-full.md)
 - [After an upgrade, a stopped node's memory was never given back](image-outlives-upgrade.md)
 - [An image's `uuid` was trusted across the fleet](image-uuid.md)
 - [A drive's read error was reported as "corrupt"](io-error-called-corrupt.md)
@@ -140,6 +141,8 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A node's overhead at times passes its bound (open)](overhead-at-its-limit.md)
 - [After a pause, a client said "overloaded" in an idle pool](overloaded-after-pause.md)
 - [An id below a leader's own was first taken for lost history, and then overlooked](own-epoch-low-id.md)
+- [A padded request took 1.9 MB of a node's memory](padded-requests.md)
+- [A Put whose buffer was changing could be stored with a parity of other bytes](parity-of-other-bytes.md)
 - [A pause failed while a loaded request waited for room in a step](pause-after-load.md)
 - [vLLM could not pause while a hit was being loaded](pause-during-load.md)
 - [`kvtarn up` trusted a pool.json that another user had planted](planted-pool-file.md)
@@ -210,6 +213,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A drain or a repair evicted from an idle pool whose drives lagged](slow-flush-drain-evicts.md)
 - [On a slow link, one read could get a twentieth of an even share, and time out](slow-link-starves.md)
 - [Readers time out on their own node's copy of a hot chunk, if that node is slow (open)](slow-own-relay.md)
+- [One slow reader had every other tenant's restores turned away](slow-peer-sets-rate.md)
 - [A slow rolling restart cost a full pool nearly half of its objects](slow-roll.md)
 - [A wrong exit status, and a URL taken for an address](small-refusals.md)
 - [A pool with one metadata server stops when etcd loses its quorum (open)](sole-server-needs-etcd.md)

@@ -18,7 +18,8 @@ class SimDisk final : public node::Disk {
   void Load(node::CatalogueEntry entry, Pieces into, Done done) override;
   void Erase(ReplicaId replica, Done done) override;
   void Rewrite(uint64_t, bool, Done done) override {
-    Step([done](Instant now, bool fails) {
+    Step([this, done](Instant now, bool fails) {
+      if (full_ && !fails) return done(now, absl::ResourceExhaustedError("no space left on device"));
       done(now, fails ? absl::UnavailableError("I/O error") : absl::OkStatus());
     });
   }

@@ -111,6 +111,7 @@ class Disk {
   // Reads the sector at `offset`, writes the same bytes back and makes them durable. Nobody else may write it
   // meanwhile.
   // One that is free is not read, and gets zeros: a drive mends a bad sector only when it is written.
+  // It ends as ResourceExhausted while the file system is full, although the sector may have needed no room.
   virtual void Rewrite(uint64_t offset, bool is_free, Done done) = 0;
 
   // Reads one whole stretch, unverified. Reads of the same one may share their work and their buffer. A

@@ -12,6 +12,7 @@ constexpr int kFatalErrors = 8;
 constexpr int kLagTerms = 3;
 constexpr int kWaryTerms = 60;
 constexpr int kHungTerms = 30;
+constexpr int kTermsPerCheckOfRoom = 10;
 
 }  // namespace
 
@@ -25,7 +26,7 @@ void DiskHealth::End(Operation operation, Kind kind, const absl::Status& status)
   // Wrong bytes say nothing of the device: a disk that was rolled back is full of them.
   if (status.ok() || absl::IsDataLoss(status)) {
     errors = 0;
-    if (status.ok() && kind == Kind::kWrite && awake_ >= rest_until_) full_until_ = {};
+    if (status.ok() && kind == Kind::kWrite) NoteRoom();
     return;
   }
   const bool full = absl::IsResourceExhausted(status);
@@ -35,11 +36,18 @@ void DiskHealth::End(Operation operation, Kind kind, const absl::Status& status)
   if (kind != Kind::kRead) {
     rest_until_ = awake_ + timing_.claim_term;
     full_ = full;
+    room_tried_at_ = awake_;
     if (full) full_until_ = awake_ + kWaryTerms * timing_.claim_term;
     // The writes that were in flight together count as one.
     if (full || resting) return;
   }
   if (++errors >= kFatalErrors) failure_.Update(status);
+}
+
+bool DiskHealth::TakeCheckOfRoom() {
+  if (!full() || awake_ < room_tried_at_ + kTermsPerCheckOfRoom * timing_.claim_term) return false;
+  room_tried_at_ = awake_;
+  return true;
 }
 
 void DiskHealth::Tick(Instant now) {

@@ -35,6 +35,11 @@ class DiskHealth {
   bool ailing() const { return !takes_writes() && (lagging_ || !full_); }
   // Whether it has lately been short of room, and has taken no write since.
   bool full() const { return awake_ < full_until_; }
+  // Whether it counts as full only because nothing has been written for a while. Asking counts as a check.
+  bool TakeCheckOfRoom();
+  void NoteRoom() {
+    if (awake_ >= rest_until_) full_until_ = {};
+  }
   // How long the oldest operation has been going.
   Duration longest_wait() const {
     return began_.empty() ? Duration::zero() : awake_ - began_.begin()->second;
@@ -53,6 +58,7 @@ class DiskHealth {
   Duration wary_until_{};
   Duration rest_until_{};
   Duration full_until_{};
+  Duration room_tried_at_{};
   bool full_ = false;            // Why it last rested.
   std::array<int, 3> errors_{};  // In a row, for each kind.
   absl::Status failure_;

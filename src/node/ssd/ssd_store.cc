@@ -152,6 +152,16 @@ void SsdStore::ProbeWrite(Replica* replica) {
                 });
 }
 
+// In an idle pool, no write would show that somebody has freed some space.
+void SsdStore::CheckRoom() {
+  const std::optional<Extents> lent = table_.LendGranule(drive_);
+  if (!lent) return;
+  disk_.Rewrite(lent->front().offset, /*is_free=*/true, [this, lent](Instant, const absl::Status& status) {
+    table_.TakeBack(drive_, *lent);
+    if (status.ok()) health_.NoteRoom();
+  });
+}
+
 Disk::Done SsdStore::Begin(Work work) {
   const DiskHealth::Operation operation = health_.Begin();
   work_.emplace(operation, std::move(work));
@@ -261,6 +271,7 @@ void SsdStore::Tick(Instant now) {
   if (takes_writes()) {
     for (const ReplicaId id : std::exchange(erase_again_, {})) Erase(id);
     if (storing_horizons_ == Storing::kWantedAtTick) storing_horizons_ = Storing::kWanted;
+    if (health_.TakeCheckOfRoom()) CheckRoom();
   }
 }
 

@@ -114,6 +114,7 @@ class SsdStore {
   Disk::Done Begin(Work work);
   void Finish(Instant now, DiskHealth::Operation operation, const absl::Status& status);
   void Check(Replica& replica, bool scrubs);
+  void CheckRoom();
   void ProbeWrite(Replica* replica);
   void Verified(Replica& replica, bool sound);
   void Erase(ReplicaId id);

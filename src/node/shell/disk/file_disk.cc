@@ -8,6 +8,8 @@
 namespace kvtarn::node {
 namespace {
 
+// Half of the least that the segments leave for the catalogue.
+constexpr uint64_t kLeastRoomBytes = 8 << 20;
 // 56 MiB of buffers in all. Those that serve clients hold a 40 MB chunk, for its next reader.
 constexpr size_t kServingBuffers = 96;
 constexpr int kThreads = 4;
@@ -159,7 +161,12 @@ void FileDisk::Rewrite(uint64_t offset, bool is_free, Done done) {
     const uint64_t failed_flushes = committer_->failed_flushes();
     absl::Status status = is_free ? absl::OkStatus() : move(IoDirection::kRead);
     if (status.ok()) status = move(IoDirection::kWrite);
-    status.ok() ? committer_->Add(std::nullopt, failed_flushes, done) : done(status);
+    if (!status.ok()) return done(status);
+    std::error_code ignored;
+    const bool full = std::filesystem::space(folder_.path(), ignored).available < kLeastRoomBytes;
+    committer_->Add(std::nullopt, failed_flushes, [full, done](const absl::Status& committed) {
+      done(committed.ok() && full ? absl::ResourceExhaustedError("its file system is full") : committed);
+    });
   });
 }
 

@@ -740,6 +740,20 @@ TEST_F(SsdTest, AFullDiskIsReportedUntilItTakesAWrite) {
   }
 }
 
+TEST_F(SsdTest, AnIdleDiskIsReportedFullOnlyWhileItIs) {
+  Put(1);
+  disk_.error = absl::ResourceExhaustedError("full");
+  OrderCopyOf(1, wire::SSD);
+  for (const bool full : {true, false}) {
+    if (!full) disk_.error = absl::OkStatus();
+    for (int term = 0; term < 15; ++term) {
+      Crank();
+      Pass(timing_.claim_term);
+    }
+    EXPECT_EQ(Stats().ssd_drives_full(), full);
+  }
+}
+
 TEST_F(SsdTest, AFullDiskIsRestedButAFailingOneIsGivenUp) {
   Put(1);
   for (const bool full : {true, false}) {
