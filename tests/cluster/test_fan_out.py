@@ -65,7 +65,13 @@ def test_a_plan_serves_only_its_own_namespace_copy_and_node(make_pool: Callable[
     with Line.logged_in(pool.address, token, "default") as meta:
         meta.put(Message(lookups=[{"key": key, "will_read": True, "local_node": relay.name}] * 2))
         answer = meta.until("lookup_answers", 2)[1]
-    read = {"key": key, "replica": answer.locations[0].replica, "length": MIB, "relay": True, "plan": answer.plan}
+    read = {
+        "key": key,
+        "replica": answer.locations[0].replica,
+        "length": MIB,
+        "relay": True,
+        "plan": answer.plan,
+    }
     stranger = pool.token("--read=other"), "other"
 
     def outcome(node: str, who: tuple[str, str] = (token, "default"), **changes: object) -> tuple[int, bytes]:
@@ -74,7 +80,10 @@ def test_a_plan_serves_only_its_own_namespace_copy_and_node(make_pool: Callable[
 
     plan = message_type("wire.Plan").FromString(answer.plan.plan)
     plan.holders[0].node = bystander.listen
-    for forged in ({"plan": answer.plan.plan}, {"plan": plan.SerializeToString(), "proof": answer.plan.proof}):
+    for forged in (
+        {"plan": answer.plan.plan},
+        {"plan": plan.SerializeToString(), "proof": answer.plan.proof},
+    ):
         with pytest.raises(ConnectionError):
             outcome(relay.listen, plan=forged)
     with pytest.raises(ConnectionError):

@@ -75,7 +75,10 @@ def test_the_main_job_survives_deaths_and_shows_nothing_on_the_wire(make_pool):
 def test_stock_openssl_writes_and_reads_and_a_closed_write_is_skipped(make_pool):
     pool = make_pool(meta=1, nodes=1, tls=True)
     tls, data, key = trusting(pool.dir / "tls"), payload("any", 3 * MIB + 7), key_of("kept", "default")
-    with Line(pool.address, namespace="default", tls=tls) as meta, NodeLine(pool["store-a"].listen, tls=tls) as line:
+    with (
+        Line(pool.address, namespace="default", tls=tls) as meta,
+        NodeLine(pool["store-a"].listen, tls=tls) as line,
+    ):
 
         def ticket(name: str) -> dict:
             claim = {"key": key_of(name, "default"), "attempt": 1, "size_bytes": len(data), "replicas": 1}
