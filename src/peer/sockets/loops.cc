@@ -8,6 +8,7 @@
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 
+#include "base/check.h"
 #include "base/openssl_use.h"
 #include "net/clock.h"
 #include "net/thread.h"
@@ -84,6 +85,7 @@ void Loops::Arm(const net::Fd& socket, ConnectionId connection, uint32_t events)
 void Loops::SetAlarm(Instant time) {
   const Duration since_boot = std::max<Duration>(time.time_since_epoch(), 1ns);  // Zero would clear it.
   const itimerspec setting{.it_value = {.tv_sec = since_boot / 1s, .tv_nsec = since_boot % 1s / 1ns}};
+  alarm_was_set_ = true;
   timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 
@@ -134,6 +136,7 @@ void Loops::Run() {
     const uint64_t tag = event.data.u64;
     if (tag == kStopTag) return;
     if (tag == kAlarmTag) {
+      KVTARN_CHECK(alarm_was_set_);
       const Instant began = Now();
       handlers_.alarm();
       alarms_busy_ += (Now() - began).count();

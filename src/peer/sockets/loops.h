@@ -60,6 +60,8 @@ class Loops {
   const net::Fd epoll_;
   const net::Fd alarm_;
   const net::Fd stop_;
+  // Orders the handler after whoever set the alarm. ThreadSanitizer cannot see that the timer does.
+  std::atomic<bool> alarm_was_set_ = false;
 
   Instant sample_began_{};
   uint64_t sample_bytes_ = 0;
