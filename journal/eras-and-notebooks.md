@@ -63,3 +63,4 @@ Such servers cannot have heard the witnesses either. So a peer's word now counts
 Marks that count by two fail when the late swap is another server's mark. A second swap after each one doubles etcd's work, and still leaves a moment. So notebooks show a digest of their version, its *stamp*.
 Remembering every stamp seemed necessary at first, but a late swap is the last of its era: a server that reads it from etcd also sees that etcd has restarted. One that had it from a peer did not, so it now asks etcd before its next swap.
 A version with a strange stamp counts as the next number, which the history lacks, and the rest of the mechanism is unchanged.
+With stamps, no seed of 5,000 catches `swap_follows_pause` any more. The glance after a pause stays, since an object alone carries no stamp, and a scenario now checks it directly.

@@ -213,6 +213,29 @@ TEST_F(Restore, TwoServersThatWereCutOffThroughTheLossHearTheNodesFirst) {
   LoseARemoveBehindTwoServers(/*asleep=*/false);
 }
 
+// Notebooks would show a version that it issued again, but an object alone has no stamp.
+TEST_F(Restore, AServerThatWasPausedBeginsAnEraWithItsFirstSwap) {
+  BootForHolds({.metas = 1});
+  RunFor(3s);
+  auto& server = world().metas[0];
+  // Half of the time its timers fire before it reads the request, and it would then glance at etcd anyway.
+  for (uint64_t round = 1; round <= 16; ++round) {
+    const uint64_t era = meta::Eras::BaseOf(record().version);
+    server.Pause();
+    world().SetQuota(server, round << 30);
+    RunFor(3s);
+    std::optional<uint64_t> proposed;
+    world().etcd.intercept = [&](Process&, const meta::PoolRecord& desired, const EtcdCluster::Landing&) {
+      proposed = proposed.value_or(desired.version);
+      return false;
+    };
+    server.Resume();
+    RunFor(1s);
+    world().etcd.intercept = nullptr;
+    EXPECT_GT(meta::Eras::BaseOf(proposed.value_or(0)), era);
+  }
+}
+
 TEST_F(Restore, TheLossOfOneVersionIsHeld) {
   BootForHolds({});
   LoseARemoveWhileASwapIsDelayed(Saved(), /*swap_arrives=*/false);
