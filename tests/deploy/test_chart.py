@@ -151,7 +151,7 @@ def test_the_example_engine_has_no_way_to_a_nodes_memory_or_ssd():
 
     objects = render(EVERYTHING)
     engine = pod_of(objects, "Deployment", "pool-engine")["spec"]
-    links = re.search(r'kOwnFolder\[\] = "(.+)"', (TREE / "src/peer/order/ledger_file.cc").read_text())[1]
+    links = re.search(r'kOwnFolder = "(.+)"', (TREE / "src/peer/order/ledger_file.cc").read_text())[1]
     assert host_paths(engine) == {links: links}
     node = pod_of(objects, "DaemonSet", "pool-node")
     assert host_paths(node["spec"])[links] == links
