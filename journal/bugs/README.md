@@ -68,6 +68,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A file that hung could hold up a fork, or a child's first call](fork-waits-for-hung-file.md)
 - [A child that was forked while its parent's client logged hung for ever](fork-while-client-logs.md)
 - [An object was lost although every node returned intact](fragments-evicted.md)
+- [A flood of requests slows other tenants, though it moves no bytes](frame-flood.md)
 - [A repeated FREE could leave a node with only an unconfirmed copy](free-overtakes-publish.md)
 - [One full file system stopped every Remove of a shard](full-drive-blocks-removes.md)
 - [One node's full file system had objects evicted from a nearly empty pool](full-drive-empties-pool.md)
@@ -127,6 +128,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Behind LMCache, a sliding window's empty blocks were saved as a prompt's head](lmcache-stores-null-block.md)
 - [Behind LMCache, a half-computed chunk was saved for the whole fleet](lmcache-stores-too-soon.md)
 - [A stalled reader of the log hung every server and client](log-reader-stalls.md)
+- [A waiting restore missed a Put that its own client had just begun](lookup-passes-own-claim.md)
 - [A lost order for a fan-out copy made restores time out](lost-plan.md)
 - [A local pool whose token file had gone was started open](lost-token-file-opens-pool.md)
 - [The audit of `kvtarn bench meta` could hide a loss, or report a false one](meta-audit.md)

@@ -24,7 +24,8 @@ struct Context {
   Counters& counters;
   PendingRequests pending_requests;
   KnownNodes nodes;
-  bool woken = false;  // Some call has been, since the actor last looked.
+  absl::flat_hash_map<Key, size_t> open_puts = {};  // How many each key has.
+  bool woken = false;                               // Some call has been, since the actor last looked.
 };
 
 // A call's events (answers, finished transfers) only record what happened and Wake it. Advance then decides.

@@ -31,7 +31,9 @@ Put::Put(Context& context, const HashedKey& key, uint32_t depth, const std::opti
       group_(group),
       bytes_(std::move(bytes)),
       size_bytes_(SizeOf(bytes_)),
-      wake_(std::move(wake)) {}
+      wake_(std::move(wake)) {
+  ++context_.open_puts[key_.key];
+}
 
 Instant Put::Poll(Instant now, bool advancing, Instant publish_by) {
   if (phase_ == Phase::kResting) {
@@ -241,6 +243,7 @@ void Put::DropAttempt() {
 }
 
 void Put::End(PutResult result) {
+  if (!result_ && --context_.open_puts[key_.key] == 0) context_.open_puts.erase(key_.key);
   context_.pending_requests.Withdraw(pending_request_);
   targets_.clear();
   phase_ = Phase::kEnded;

@@ -132,11 +132,13 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     lookup.set_local_node(context_.settings.local_node);
     lookup.set_waiting(lookups_[chunk].again_at != kNever);
   };
+  // A lookup can reach the leader before the claim of a Put that this client began earlier.
+  const bool own_put = context_.open_puts.contains(read.key());
   // The lease counts from before we asked (R5).
-  const auto listen = [this, &read, chunk, failed_relay, lease_until = now + term](Instant then,
-                                                                                   Answer answer) {
+  const auto listen = [this, &read, chunk, own_put, failed_relay, lease_until = now + term](Instant then,
+                                                                                            Answer answer) {
     context_.pending_requests.Withdraw(lookups_[chunk].unanswered);
-    if (WaitsForWriter(then, chunk, answer)) return Wake();
+    if (WaitsForWriter(then, chunk, answer, own_put)) return Wake();
     const StopReason outcome = OutcomeOf(read.key(), answer);
     const auto* hit = outcome == StopReason::kNone ? std::get<const wire::LookupAnswer*>(answer) : nullptr;
     if (hit != nullptr) {
@@ -153,11 +155,13 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
 }
 
 // It asks again ever less often. The chunks that one frame has answered for are asked for again in one.
-bool RestoreCall::WaitsForWriter(Instant now, size_t chunk, const Answer& answer) {
+bool RestoreCall::WaitsForWriter(Instant now, size_t chunk, const Answer& answer, bool own_put) {
   const auto* found = std::get_if<const wire::LookupAnswer*>(&answer);
   Instant& again_at = lookups_[chunk].again_at = kNever;
-  if (found == nullptr || !(*found)->being_written() || chunks_[chunk].found() || now >= wait_until_)
-    return false;
+  const bool being_written =
+      found != nullptr && ((*found)->being_written() ||
+                           (own_put && OutcomeOf(chunks_[chunk].key(), answer) == StopReason::kMiss));
+  if (!being_written || chunks_[chunk].found() || now >= wait_until_) return false;
   KVTARN_REACHED("restore_waits_for_a_put");
   const Duration pause = std::clamp((now - started_at_) / 4, timing().resend / 20, timing().resend);
   again_at = std::min(now + pause, wait_until_);

@@ -36,7 +36,7 @@ class RestoreCall final : public Call {
   void RenewLeases(Instant now);
   Duration LeaseTerm(Instant now) const;
   void LookUp(Instant now, size_t chunk, Duration term);
-  bool WaitsForWriter(Instant now, size_t chunk, const Answer& answer);
+  bool WaitsForWriter(Instant now, size_t chunk, const Answer& answer, bool own_put);
   void Report(Instant now);
 
   const Instant started_at_;
