@@ -13,6 +13,9 @@ namespace {
 
 // Copying this much costs less than waking a loop to do it.
 constexpr uint64_t kSmallBytes = 32 << 10;
+// Each round of such writes brings a poll, which may make more. A thread that went on for ever would never
+// return to its own work, be that payload or a node's heartbeats.
+constexpr int kMostRoundsOfWrites = 2;
 
 EndpointSettings WithLedger(EndpointSettings settings, LinkLedger* ledger) {
   settings.link.ledger = ledger;
@@ -27,6 +30,7 @@ struct SocketCarrier::Chores {
   absl::InlinedVector<ChannelPtr, 8> to_arm;
   std::vector<ChannelPtr> closed;
   bool wake_actor = false;
+  bool may_write = false;
 };
 
 SocketCarrier::SocketCarrier(const EndpointSettings& settings, net::Identity identity, int threads,
@@ -190,8 +194,8 @@ void SocketCarrier::Poll() {
 
 // Gives up the lock.
 void SocketCarrier::EndTurn() {
-  while (!stopped_) {
-    Chores chores;
+  for (int round = 0; !stopped_; ++round) {
+    Chores chores{.may_write = round < kMostRoundsOfWrites};
     while (endpoint_.needs_poll() || !changed_.empty()) {
       if (endpoint_.needs_poll()) Poll();
       // By index, since closing one connection may change others.
@@ -218,7 +222,7 @@ void SocketCarrier::Plan(const ChannelPtr& channel, Chores& chores) {
   }
   const ParcelWriter& writer = channel->writer;
   const uint64_t unwritten = writer.unwritten_bytes();
-  if (unwritten > 0 && unwritten <= kSmallBytes && writer.stalled_since() == kNever) {
+  if (chores.may_write && unwritten > 0 && unwritten <= kSmallBytes && writer.stalled_since() == kNever) {
     channel->taken = true;
     return chores.to_write.push_back(channel);
   }
