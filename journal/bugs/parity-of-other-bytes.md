@@ -9,6 +9,7 @@ No wrong byte was returned. Callers are told not to change a buffer during a cal
 Earlier releases read all pieces but the first twice in the same way.
 
 **Fix.** The loop keeps what it reads, in tiles of 4 KiB, and the sums are made of those. A data piece that differs from what is in the parity is then not sealed.
+The same run then stored 281, and all were read with each node paused in turn.
 
 **Cost.** None that shows on a busy machine. These are CPU seconds for each GB, in four alternate runs; a quiet machine takes a third as long.
 
