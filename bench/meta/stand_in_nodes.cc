@@ -218,6 +218,7 @@ class StandInNodes : public Actor {
     wire::Heartbeat heartbeat;
     heartbeat.set_name(node.name);
     heartbeat.set_incarnation(1);
+    heartbeat.set_stamp(ToMicros(now - Instant{}));
     heartbeat.set_address(Ledger::AddressOf(node.number));
     heartbeat.set_rack(absl::StrCat("rack-", node.number % Ledger::kRacks));
     heartbeat.set_pool(leaders_.map().pool());
@@ -580,8 +581,8 @@ class StandInNodes : public Actor {
   }
 
   void BeginCopy(Instant now, Node& node, const wire::CopyOrder& order) {
+    part_.gauges.Add(kOrders);
     if (!Accepts(node, order.scope())) return;
-    if (order.purpose() == wire::CopyOrder::FAN_OUT) return part_.gauges.Add(kFanOutCopies);
     const ObjectNumber object = Ledger::NumberOf(order.object().key());
     Ledger::Row& row = ledger_[object];
     if (const auto found = proposals_.find(order.source().replica());

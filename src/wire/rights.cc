@@ -19,7 +19,11 @@ std::string ProofOf(const std::string& pool_token, const wire::Object& object, c
       key.name_space(), " ", key.high(), " ", key.low(), " ", object.generation(), " ", object.epoch(), " ",
       object.id(), " ", object.size_bytes(), " ", object.wanted_replicas(), " ", object.data_pieces(), " ",
       object.group(), " ", target.replica(), " ", target.stamp());
-  return Mac(pool_token, {"ticket", numbers, target.node()});
+  return RepeatedMac(pool_token, {"ticket", numbers, target.node()});
+}
+
+std::string ProofOf(const std::string& pool_token, const wire::SignedPlan& plan) {
+  return RepeatedMac(pool_token, {"plan", plan.plan()});
 }
 
 }  // namespace
@@ -42,6 +46,15 @@ bool Rights::RevokedBy(const std::vector<std::string>& pool_tokens) const {
 
 bool Rights::MayUse(const wire::Key& key, Level needed) const {
   return scope_.level >= needed && !name_.empty() && NamespaceId{key.name_space()} == name_space_;
+}
+
+bool Rights::MayRead(const wire::Read& read,
+                     absl::FunctionRef<std::vector<std::string>()> pool_tokens) const {
+  const auto signed_with = [&](const std::string& token) {
+    return SameSecret(read.plan().proof(), ProofOf(token, read.plan()));
+  };
+  return MayUse(read.key(), Level::kRead) &&
+         (!read.has_plan() || signed_with(pool_token_) || std::ranges::any_of(pool_tokens(), signed_with));
 }
 
 bool Rights::MayClear(const wire::ClearNamespace& clear) const {
@@ -87,6 +100,7 @@ bool Rights::Screen(wire::Message& batch) const {
   const auto allowed = [&](const google::protobuf::FieldDescriptor* field) {
     switch (field->number()) {
       case wire::Message::kMapRequestFieldNumber:
+      case wire::Message::kLookupsUnderWayFieldNumber:
       case wire::Message::kPingFieldNumber:
       case wire::Message::kDetouredFieldNumber:
       case wire::Message::kPoolFieldNumber:
@@ -131,9 +145,7 @@ bool Rights::Screen(wire::Message& batch) const {
 bool Rights::Allows(const wire::NodeMessage& request, std::string_view node,
                     absl::FunctionRef<std::vector<std::string>()> pool_tokens) const {
   if (unlimited()) return true;
-  const auto may_read = [&](const wire::Read& read) {
-    return !read.trial() && MayUse(read.key(), Level::kRead);
-  };
+  const auto may_read = [&](const wire::Read& read) { return !read.trial() && MayRead(read, pool_tokens); };
   const auto may_write = [&](const wire::Write& write) {
     const auto signed_with = [&](const std::string& token) {
       return SameSecret(write.target().proof(), ProofOf(token, write.object(), write.target()));
@@ -148,8 +160,11 @@ bool Rights::Allows(const wire::NodeMessage& request, std::string_view node,
   return std::ranges::all_of(request.reads(), may_read) && std::ranges::all_of(request.writes(), may_write);
 }
 
-void Rights::SignTickets(wire::Message& batch) const {
+void Rights::Sign(wire::Message& batch) const {
   if (unlimited()) return;
+  for (wire::LookupAnswer& answer : *batch.mutable_lookup_answers()) {
+    if (answer.has_plan()) answer.mutable_plan()->set_proof(ProofOf(pool_token_, answer.plan()));
+  }
   for (wire::ClaimAnswer& answer : *batch.mutable_claim_answers()) {
     for (wire::Target& target : *answer.mutable_targets())
       target.set_proof(ProofOf(pool_token_, answer.object(), target));

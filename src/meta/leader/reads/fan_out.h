@@ -1,14 +1,14 @@
 // Spreads the readers of an object that is wanted faster than its replicas can send it (docs/fan-out.md).
 //
 // While there is too much demand, a reader is sent through relays: through its own server's node if it has
-// one. Each relay is told where its copy can be had, by the plan in tree_plan.h, and fetches it when it is
-// read.
+// one. Its answer carries a wire::Plan, which tells each relay on its way (tree_plan.h) where its copy can be
+// had. The leader sends the relays nothing.
 //
 // The copies are not replicas. They are in no log, under no lease, and count for nothing but speed: a new
 // leader knows none of them, and their nodes drop them when the reading stops.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <array>
@@ -34,19 +34,17 @@ class FanOut {
   Instant Poll();
 
  private:
-  struct Relay {
-    NodeId node;
-    Replica copy;
-    SessionId session;
-  };
+  // A node that has a copy. None stands for the replicas.
+  using Relay = std::optional<NodeId>;
+  // It is made after its parent, and never used later than that. So no line has a loop or a gap.
   struct Member {
-    absl::InlinedVector<Relay, 6> line;  // Itself, its parent, and so on up.
-    Instant used = {};
-    Instant ordered_at = Instant::min();
+    ReplicaId copy;
+    Relay parent;
+    Instant used;
   };
   // The part of a TreePlan that is in use, for one piece.
   struct Tree {
-    absl::node_hash_map<NodeId, Member> members;
+    absl::flat_hash_map<NodeId, Member> members;
     uint32_t leaves = 0;
     std::deque<std::pair<Instant, uint32_t>> leaves_taken;  // Until when. The earliest first.
   };
@@ -62,7 +60,8 @@ class FanOut {
     uint32_t piece;
     Tree& tree;
     TreePlan plan;
-    absl::InlinedVector<const wire::Location*, 3> replicas;  // The best first.
+    wire::Plan& readers_plan;
+    NodeList holders = {};
   };
 
   void Alternate(Demand& demand, const Record& record, wire::LookupAnswer& answer) const;
@@ -70,23 +69,22 @@ class FanOut {
   void Send(const Way& way, std::optional<NodeId> readers_node, wire::LookupAnswer& answer);
   TreePlan::Place ParentOfNewLeaf(const Way& way) const;
 
-  // Each gives null if the reader, or the copy, must do with the replicas.
-  const Member* Find(Tree& tree, NodeId node) const;
-  const Member* AtOrAbove(const Way& way, TreePlan::Place place);
-  const Member* Add(const Way& way, NodeId node, const Member* parent);
+  Relay AtOrAbove(const Way& way, TreePlan::Place place);
+  // Returns `parent` if there is to be no copy.
+  Relay Add(const Way& way, NodeId node, Relay parent);
 
-  bool IsUsable(const Relay& relay) const;
   bool IsHolder(const Way& way, NodeId node) const;
   bool CanCopyTo(const Way& way, NodeId node) const;
   bool QuotaAllowsCopy(const Object& object) const;
-  void KeepInUse(const Way& way, const Member& member);
-  void Order(const Way& way, const Member& member, Duration term);
-  void Describe(const Relay& relay, wire::Location* out) const;
+  void ChargeFor(const Way& way, ReplicaId copy) const;
+  void BeginPlan(const Object& object, const wire::Lookup& request, const wire::LookupAnswer& answer,
+                 wire::Plan& plan) const;
+  void AddToPlan(const Way& way, NodeId first);
 
   Leadership& leadership_;
   Sessions& sessions_;
   Advice<Key, Demand> demands_;  // Of the objects without a tree.
-  absl::btree_map<ObjectId, HotObject> hot_;
+  absl::node_hash_map<ObjectId, HotObject> hot_;
   Shares hot_shares_{4096, 128};
   Instant next_sweep_{};
 };
