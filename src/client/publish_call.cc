@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "peer/order/trial.h"
+
 namespace kvtarn::client {
 namespace {
 
@@ -130,7 +132,7 @@ void PublishCall::Watch(Instant now) {
 
 void PublishCall::MakeOffers(Instant now) {
   const double pace = static_cast<double>(written_bytes_) / ToSeconds(now - job_.began_at + 1us);
-  const auto enough_bytes = static_cast<uint64_t>(pace * ToSeconds(kOfferedAhead));
+  const auto enough_bytes = static_cast<uint64_t>(pace * ToSeconds(kOfferedAhead) + KVTARN_TRIAL("offer", 0) * 1e6);
   if (!backlog_.IsLow(enough_bytes)) return;
   Draft draft;
   for (auto it = offering_.begin(); it != offering_.end() && backlog_.HasRoom(enough_bytes);
