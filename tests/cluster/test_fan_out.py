@@ -43,7 +43,9 @@ def test_without_fan_out_the_replicas_send_it_all(make_pool, fan_out):
 
 
 def test_readers_with_a_narrow_token_carry_their_plans_up_the_tree(make_pool: Callable[..., Pool]) -> None:
-    pool = make_pool(meta=1, nodes=16, memory="64MiB", node_flag=SLOW_LINKS, token="a-token-for-the-crowd-test")
+    pool = make_pool(
+        meta=1, nodes=16, memory="64MiB", node_flag=SLOW_LINKS, token="a-token-for-the-crowd-test"
+    )
     data = payload("hot", 2 * MIB)
     assert pool.client().put("hot", data).value == "stored"
     options = {"token": pool.token("--read=default"), "timeout": 120, "threads": 1}
@@ -51,7 +53,7 @@ def test_readers_with_a_narrow_token_carry_their_plans_up_the_tree(make_pool: Ca
     calls = [reader.start_get("hot") for reader in readers * 3]
     assert all(call.result() == data for call in calls)
     assert sum(reader.counters()["relays_failed"] for reader in readers) == 0
-    assert sum(scrape(node.http)["kvtarn_node_relayed_reads_total"] for node in pool.servers("node")) > 0
+    assert pool.total("relayed_reads") > 0
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
