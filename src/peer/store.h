@@ -15,7 +15,6 @@ struct Visitor {
 
   Party party = {};
   std::string name_space = {};
-  uint64_t host = 0;  // The same for all visitors from one machine. Zero on loopback.
   bool same_host = false;
   bool encrypted = false;  // Nothing can be lent to it. Nor may anything be lent to a narrow token.
 };

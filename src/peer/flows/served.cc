@@ -2,7 +2,6 @@
 
 #include "base/probe.h"
 #include "peer/limits.h"
-#include "peer/order/trial.h"
 #include "wire/convert.h"
 
 namespace kvtarn::flows {
@@ -110,14 +109,11 @@ void ServedRead::Release() {
 
 void ServedWrite::Resume(Instant now) {
   if (SpaceIs(SpaceState::kEnded)) return Stop(now, wire::BUSY);
-  if (KVTARN_TRIAL("keep", 1) == 0) return Ready(SpaceIs(SpaceState::kWaiting) ? 0 : size());
-  Ready(size());
-  if (SpaceIs(SpaceState::kOpen)) OnGrant(now, granted_);
+  Ready(SpaceIs(SpaceState::kWaiting) ? 0 : size());
 }
 
 // Space that is reserved is lost to the cache, so the wait for the link comes first.
 void ServedWrite::OnGrant(Instant now, uint64_t until) {
-  granted_ = until;
   if (!space_) space_ = visit_.store().BeginWrite(now, request_, visit_.visitor(), WakeFor(hub(), id()));
   if (!space_) return Stop(now, wire::BUSY);
   if (!SpaceIs(SpaceState::kOpen)) return Resume(now);

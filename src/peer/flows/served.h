@@ -66,7 +66,6 @@ class ServedWrite final : public Inflow {
   const Instant began_at_;
   const wire::Write request_;
   std::unique_ptr<Store::Space> space_;  // From its first grant on.
-  uint64_t granted_ = 0;
   std::optional<Checksum> writers_sum_;
   Headway headway_{began_at_};
 };

@@ -2,7 +2,6 @@
 
 #include "peer/flows/served.h"
 #include "peer/limits.h"
-#include "peer/order/trial.h"
 #include "wire/convert.h"
 
 namespace kvtarn::flows {
@@ -99,8 +98,7 @@ bool Visit::OpenWrite(Instant now, const wire::Write& request) {
 
 void Visit::Admit(Instant now, Flow& flow, uint64_t number, LinkSchedule::Demand demand) {
   demand.party = visitor_.party;
-  // One machine's writes all wait for its one link, however many connections they use.
-  demand.peer = KVTARN_TRIAL("host", 1) != 0 && flow.inbound() && visitor_.host != 0 ? visitor_.host : Raw(id());
+  demand.peer = Raw(id());
   demand.bytes = flow.size();
   demand.crosses_link = !same_host();
   flow.schedule().Add(now, flow.id(), demand);

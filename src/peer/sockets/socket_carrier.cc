@@ -58,7 +58,6 @@ void SocketCarrier::Accept(net::Caller caller, Store& store, const Address& addr
   const Rights& rights = channel->rights.emplace(std::move(caller.rights));
   Visitor visitor{.party = {rights.tenant_id(), rights.token_id()},
                   .name_space = rights.name(),
-                  .host = net::DigestOfPeerHost(channel->stream->socket()),
                   .same_host = net::PeerIsThisHost(channel->stream->socket()),
                   .encrypted = channel->stream->tls() != nullptr};
   const Turn turn(*this);
