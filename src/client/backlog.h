@@ -20,8 +20,6 @@ class Backlog {
   bool IsLow(uint64_t enough_bytes) const { return IsUnder(1, enough_bytes); }
   bool HasRoom(uint64_t enough_bytes) const { return IsUnder(2, enough_bytes); }
   uint64_t bytes() const { return bytes_; }
-  uint64_t others_bytes = 0;
-  size_t least_parts = 16;
 
  private:
   static constexpr uint64_t kLeastBytes = 32 << 20;  // For a link whose rate is not known yet.
@@ -32,7 +30,7 @@ class Backlog {
 
   bool IsUnder(size_t times, uint64_t enough_bytes) const {
     if (parts_ >= times * kMostParts || relayed_parts_ >= times * kMostRelayedParts) return false;
-    return parts_ < times * least_parts || bytes_ + others_bytes < times * kLeastBytes || bytes_ < times * enough_bytes;
+    return parts_ < times * kLeastParts || bytes_ < times * kLeastBytes || bytes_ < times * enough_bytes;
   }
 
   uint64_t bytes_ = 0;

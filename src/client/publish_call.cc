@@ -2,8 +2,6 @@
 
 #include <numeric>
 
-#include "peer/order/trial.h"
-
 namespace kvtarn::client {
 namespace {
 
@@ -16,8 +14,6 @@ constexpr Duration kOfferedAhead = 16ms;
 // Small replicas for one node share a transfer, up to these bounds.
 constexpr uint64_t kMostSharedBytes = 1 << 20;
 constexpr size_t kMostSharedParts = 128;
-
-uint64_t all_offered_bytes = 0;
 
 }  // namespace
 
@@ -134,9 +130,7 @@ void PublishCall::Watch(Instant now) {
 
 void PublishCall::MakeOffers(Instant now) {
   const double pace = static_cast<double>(written_bytes_) / ToSeconds(now - job_.began_at + 1us);
-  const auto enough_bytes = static_cast<uint64_t>(pace * ToSeconds(kOfferedAhead) + KVTARN_TRIAL("offer", 0) * 1e6);
-  backlog_.others_bytes = (KVTARN_TRIAL("share", 0) != 0 ? all_offered_bytes - backlog_.bytes() : 0) + (KVTARN_TRIAL("floor", 1) == 0 ? 1 << 30 : 0);
-  backlog_.least_parts = static_cast<size_t>(KVTARN_TRIAL("parts", 16));
+  const auto enough_bytes = static_cast<uint64_t>(pace * ToSeconds(kOfferedAhead));
   if (!backlog_.IsLow(enough_bytes)) return;
   Draft draft;
   for (auto it = offering_.begin(); it != offering_.end() && backlog_.HasRoom(enough_bytes);
@@ -171,7 +165,6 @@ void PublishCall::TakeCopies(size_t put, Draft& draft) {
     offer->unstarted.push_back(std::move(part));
     offer->transfer.history.bytes += bytes;
     backlog_.Add(bytes);
-    all_offered_bytes += bytes;
     accounts_[put].offers.push_back(offer);
     unoffered_bytes_ -= std::exchange(accounts_[put].unoffered_bytes, 0);
   }
@@ -185,7 +178,6 @@ void PublishCall::Finish(Instant now, Offers::iterator offer, const std::vector<
     context_.counters.bytes_written += results[i].bytes;
     written_bytes_ += results[i].bytes;
     backlog_.Remove(part.bytes);
-    all_offered_bytes -= part.bytes;
     std::erase(accounts_[part.put].offers, &*offer);
     agenda_.Add(part.put);
   }

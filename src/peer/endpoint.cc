@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "peer/flows/transfers.h"
 #include "peer/flows/visit.h"
-#include "peer/order/trial.h"
 
 namespace kvtarn {
 namespace {
@@ -75,7 +74,7 @@ class Endpoint::Parts {
   void NoteDepartures(Instant now) {
     payload_sent_ = false;
     const Duration horizon = hub_.sender->link().horizon;
-    look_at_ = now + horizon / static_cast<int>(KVTARN_TRIAL("looks", kLooksInAHorizon));
+    look_at_ = now + horizon / kLooksInAHorizon;
     std::erase_if(hub_.departing, [&](ConnectionId id) {
       flows::Connection* connection = Find(id);
       return connection == nullptr || !connection->NoteDepartures(now, kHorizonsOfLooking * horizon);
@@ -175,7 +174,7 @@ Instant Endpoint::Poll(Instant now) {
     while (parts_->undecided()) parts_->Decide(now);
     parts_->Flush(now);
   }
-  const bool looks = !parts_->hub_.departing.empty() && (parts_->hub_.sender->full() || KVTARN_TRIAL("look", 0) != 0);
+  const bool looks = !parts_->hub_.departing.empty() && parts_->hub_.sender->full();
   return std::min({looks ? parts_->look_at_ : kNever, parts_->fetcher_due_, parts_->sender_due_,
                    reviews.empty() ? kNever : reviews.begin()->first});
 }

@@ -2,10 +2,6 @@
 
 #include "base/check.h"
 #include "base/probe.h"
-#include "peer/order/trial.h"
-#include <unistd.h>
-#include <fcntl.h>
-#include <cstring>
 
 namespace kvtarn::order {
 namespace {
@@ -40,40 +36,8 @@ constexpr Duration kCapsBurst = 10ms;
 constexpr Duration kPingInterval = 20ms;
 
 Slack SlackOf(Direction direction) {
-  return direction == Direction::kInbound ? Slack{KVTARN_TRIAL_MS("fs", 6), KVTARN_TRIAL("fs", 6)}
-                                          : Slack{KVTARN_TRIAL_MS("ss", 2), KVTARN_TRIAL("ss", 2)};
+  return direction == Direction::kInbound ? kFetchersSlack : kSendersSlack;
 }
-
-// Where a line's time goes, and what the link carries meanwhile.
-struct Census {
-  Instant at, sampled_at, written_at;
-  int state = 0;
-  double gain = 1, in_state[5]{}, gains = 0, busy_s = 0, busy_bytes = 0, bytes = 0, counted = 0, counts = 0, others = 0, others_sum = 0;
-  bool gap = true;
-  void Note(Instant now, int which, int next, double next_gain, double own, double neighbours, double rate) {
-    const double passed = state ? ToSeconds(now - at) : 0;
-    in_state[state] += passed, gains += gain * passed, counts += counted * passed, others_sum += others * passed;
-    at = now, state = next, gain = next_gain, counted = own, others = neighbours;
-    gap |= state == 0;
-    if (state == 0 || now < sampled_at + 25ms) return;
-    char text[4096]{};
-    const int fd = open("/proc/thread-self/net/dev", O_RDONLY);
-    if (read(fd, text, sizeof text - 1) < 0) text[0] = 0;
-    close(fd);
-    double in = 0, out = 0;
-    if (const char* row = strstr(text, "eth0:")) sscanf(row + 5, "%lf %*f %*f %*f %*f %*f %*f %*f %lf", &in, &out);
-    const double total = which < 2 ? in : out;
-    if (!gap) busy_s += ToSeconds(now - sampled_at), busy_bytes += total - bytes;
-    bytes = total, sampled_at = now, gap = false;
-    if (now < written_at + 1s) return;
-    written_at = now;
-    snprintf(text, sizeof text, "%s/%d-%d", getenv("T_census"), which, getpid());
-    if (FILE* file = fopen(text, "w")) {
-      fprintf(file, "%f %f %f %f %f %f %f %f %f %f\n", in_state[1], in_state[2], in_state[3], in_state[4], gains, busy_s, busy_bytes, counts, others_sum, rate);
-      fclose(file);
-    }
-  }
-};
 
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
 int64_t Fine(uint64_t bytes) {
@@ -168,18 +132,16 @@ Channel::Sizes Channel::Measure() const {
     return static_cast<uint64_t>(std::max(rate * ToSeconds(time), static_cast<double>(least) * least_ranges));
   };
   Sizes sizes{};
-  sizes.range = std::min((bytes_in(KVTARN_TRIAL_MS("range", 1), 1) + least / 2) / least * least, kMostRangeBytes);
+  sizes.range = std::min((bytes_in(kRangeTime, 1) + least / 2) / least * least, kMostRangeBytes);
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
   const Duration round_trip = gauge_.round_trip();
   const std::array slacks = {
-      SlackOf(direction_).Times(std::min(gauge_.gain(), KVTARN_TRIAL("g", 8))),
-      (inbound() ? Slack{KVTARN_TRIAL_MS("fb", 4), KVTARN_TRIAL("fbr", kFetchersBackgroundSlack.least_ranges)}
-                 : Slack{KVTARN_TRIAL_MS("sb", 2), KVTARN_TRIAL("sb", 2)})
-          .Times(std::min(gauge_.background_gain(), inbound() ? KVTARN_TRIAL("fg", 8) : KVTARN_TRIAL("sg", 8)))};
+      SlackOf(direction_).Times(gauge_.gain()),
+      (inbound() ? kFetchersBackgroundSlack : kSendersSlack).Times(gauge_.background_gain())};
   for (const Priority priority : {kRestores, kBackground}) {
     const Slack slack = slacks[priority];
-    const Slack peers = slack.Times(inbound() ? (priority == kRestores ? KVTARN_TRIAL("pr", 0.5) : KVTARN_TRIAL("pb", 0.5)) : 1);
+    const Slack peers = slack.Times(inbound() ? 0.5 : 1);
     const uint64_t share = bytes_in(round_trip + peers.time, peers.least_ranges);
     sizes.window[priority] = bytes_in(round_trip + slack.time, slack.least_ranges);
     // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
@@ -202,27 +164,11 @@ Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
   if (full()) again_at = std::min(again_at, lapse());
   const Gauge::Pressure pressure = full() ? Gauge::Pressure::kBackground : Gauge::Pressure::kNone;
   gauge_.SetPressed(now, lines_[kRestores].waits() ? Gauge::Pressure::kRestores : pressure);
-  if (KVTARN_TRIAL("press", 0) != 0) {
-    const auto held = [&](Priority priority) { return lines_[priority].waits() && lines_[priority].counted() >= sizes.window[priority]; };
-    if (lines_[kRestores].waits() && !held(kRestores)) gauge_.SetPressed(now, pressure);
-  }
-  static const bool counts = getenv("T_census") != nullptr;
-  if (counts && settings_.ledger != nullptr) {
-    static Census census[4];
-    for (const Priority priority : {kRestores, kBackground}) {
-      Line& line = lines_[priority];
-      const LinkUse& others = neighbours_.use();
-      const int state = line.backlog() == 0 ? 0 : !line.waits() ? 1 : !line.First(sizes.peer[priority]) ? 2 : others.first_due[kRestores] != kNever ? 3 : 4;
-      const int which = (inbound() ? 0 : 2) + priority;
-      census[which].Note(now, which, state, priority == kRestores ? gauge_.gain() : gauge_.background_gain(), static_cast<double>(line.counted()),
-                         static_cast<double>(others.counted_bytes[kRestores]), WithinCap(gauge_.rate()));
-    }
-  }
   return std::min(again_at, TellNeighbours(now, sizes));
 }
 
 Instant Channel::Lapse(Instant now, Priority priority, const Sizes& sizes) {
-  const Duration patience = sizes.horizon[priority] * static_cast<int>(priority == kBackground && inbound() ? KVTARN_TRIAL("lapse", 12) : 12) / 6;
+  const Duration patience = kHorizonsToLapse * sizes.horizon[priority];
   for (std::deque<Granted>& granted = granted_[priority]; !granted.empty(); granted.pop_front()) {
     const Granted& oldest = granted.front();
     Flow* flow = Find(oldest.flow);
@@ -271,7 +217,6 @@ bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
   uint64_t counted = lines_[kRestores].counted() + others.counted_bytes[kRestores];
   if (priority == kBackground) {
     if (others.first_due[kRestores] != kNever) return false;
-    if ((inbound() ? KVTARN_TRIAL("fown", 0) : KVTARN_TRIAL("sown", 0)) != 0) counted = 0;
     counted += lines_[kBackground].counted() + others.counted_bytes[kBackground];
   }
   return counted < sizes.window[priority];

@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "base/probe.h"
-#include "peer/order/trial.h"
 
 namespace kvtarn::order {
 namespace {
@@ -119,7 +118,6 @@ void Line::Update(Flow& flow, const Progress& progress, int64_t charge) {
   work.left_bytes += progress.size - before.size - moved;
   Recount(work);
 
-  strand.ungranted += (progress.size - progress.granted) - (before.size - before.granted);
   strand.owed += progress.owed() - before.owed();
   strand.peer->owed += progress.owed() - before.owed();
   strand.peer->counted += progress.counted() - before.counted();
@@ -153,7 +151,7 @@ void Line::Seat(Strand& strand, int64_t charge) {
 void Line::Seat(Token& token, Peer& peer, bool has_room, int64_t charge) {
   std::optional<Peer::Key> key;
   if (const Strand* first = peer.waiting.first(); first != nullptr && has_room)
-    key.emplace(first->work->rank, KVTARN_TRIAL("even", 0) != 0 ? ((peer.owed + (256 << 10)) << 20) / (first->ungranted + 1) : peer.owed, first->waiting.first()->number);
+    key.emplace(first->work->rank, peer.owed, first->waiting.first()->number);
   token.waiting.Move(peer, key);
   Tenant& tenant = *token.tenant;
   tenant.waiting.Update(token, charge, token.waiting.first() != nullptr);

@@ -74,7 +74,6 @@ class Line {
     Work* work = nullptr;
     Peer* peer = nullptr;
     uint64_t owed = 0;
-    uint64_t ungranted = 0;
     absl::btree_map<uint64_t, FlowId> flows;
     Seats<Flow::Key, Flow> waiting;
     std::optional<Rank> seat;
