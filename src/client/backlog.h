@@ -4,8 +4,12 @@
 // fill the link, and enough parts to choose among nodes. More would cost memory, and fix each part's node too
 // early. A call waits until its backlog is low and then fills it to twice that, so that small parts can share
 // transfers.
+//
+// A client's publishes share the least backlog. A piece holds a node's memory until the rest of its object is
+// stored, so many calls that each offered that much would fill the nodes with parts of objects.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -13,28 +17,46 @@ namespace kvtarn::client {
 
 class Backlog {
  public:
-  void Add(uint64_t bytes, bool relayed = false) { bytes_ += bytes, ++parts_, relayed_parts_ += relayed; }
-  void Remove(uint64_t bytes, bool relayed = false) { bytes_ -= bytes, --parts_, relayed_parts_ -= relayed; }
+  struct Total {
+    uint64_t bytes = 0;
+    size_t parts = 0;
+  };
+
+  Backlog() = default;
+  // `shared` counts this backlog too, and must outlive it.
+  explicit Backlog(Total& shared) : shared_(&shared) {}
+
+  void Add(uint64_t bytes, bool relayed = false) {
+    own_.bytes += bytes, ++own_.parts, relayed_parts_ += relayed;
+    if (shared_ != nullptr) shared_->bytes += bytes, ++shared_->parts;
+  }
+  void Remove(uint64_t bytes, bool relayed = false) {
+    own_.bytes -= bytes, --own_.parts, relayed_parts_ -= relayed;
+    if (shared_ != nullptr) shared_->bytes -= bytes, --shared_->parts;
+  }
 
   // `enough_bytes` keep the link full until the call has been woken and has handed over more.
   bool IsLow(uint64_t enough_bytes) const { return IsUnder(1, enough_bytes); }
   bool HasRoom(uint64_t enough_bytes) const { return IsUnder(2, enough_bytes); }
-  uint64_t bytes() const { return bytes_; }
+  uint64_t bytes() const { return own_.bytes; }
 
  private:
   static constexpr uint64_t kLeastBytes = 32 << 20;  // For a link whose rate is not known yet.
   static constexpr size_t kLeastParts = 16;
+  static constexpr uint64_t kLeastOwnBytes = 2 << 20;  // Whatever the other calls have handed over.
   static constexpr size_t kMostParts = 512;
   // A relay fetches each as it is asked for, into the little room that it has for such copies.
   static constexpr size_t kMostRelayedParts = 16;
 
   bool IsUnder(size_t times, uint64_t enough_bytes) const {
-    if (parts_ >= times * kMostParts || relayed_parts_ >= times * kMostRelayedParts) return false;
-    return parts_ < times * kLeastParts || bytes_ < times * kLeastBytes || bytes_ < times * enough_bytes;
+    if (own_.parts >= times * kMostParts || relayed_parts_ >= times * kMostRelayedParts) return false;
+    const Total& all = shared_ != nullptr ? *shared_ : own_;
+    return all.parts < times * kLeastParts || all.bytes < times * kLeastBytes ||
+           own_.bytes < times * std::max(enough_bytes, kLeastOwnBytes);
   }
 
-  uint64_t bytes_ = 0;
-  size_t parts_ = 0;
+  Total own_;
+  Total* shared_ = nullptr;
   size_t relayed_parts_ = 0;
 };
 

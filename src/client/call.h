@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/probe.h"
+#include "client/backlog.h"
 #include "client/counters.h"
 #include "client/known_nodes.h"
 #include "client/pending_requests.h"
@@ -24,7 +25,8 @@ struct Context {
   Counters& counters;
   PendingRequests pending_requests;
   KnownNodes nodes;
-  bool woken = false;  // Some call has been, since the actor last looked.
+  Backlog::Total offered = {};  // By all publishes.
+  bool woken = false;           // Some call has been, since the actor last looked.
 };
 
 // A call's events (answers, finished transfers) only record what happened and Wake it. Advance then decides.

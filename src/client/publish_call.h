@@ -82,7 +82,7 @@ class PublishCall final : public Call {
   Offers offers_;
   size_t live_offers_ = 0;  // Those that have not been cancelled.
   bool advancing_ = false;  // There were some, when the Puts were last told.
-  Backlog backlog_;
+  Backlog backlog_{context_.offered};
   uint64_t unoffered_bytes_ = 0;
   uint64_t written_bytes_ = 0;
   Instant watch_at_ = kNever;

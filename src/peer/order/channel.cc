@@ -209,15 +209,16 @@ Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
   return first;
 }
 
-// Restores count only restores. The rest count everything.
+// Puts and repairs count the restores that have been pulled too, but not those that are being sent: a node
+// sends some nearly all the time, and they would take half of the sender's small window.
 bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
   const Priority priority = PriorityOf(flow.demand);
   const LinkUse& others = neighbours_.use();
   if (others.first_due[priority] < flow.strand->work->rank.first) return false;
-  uint64_t counted = lines_[kRestores].counted() + others.counted_bytes[kRestores];
+  uint64_t counted = lines_[priority].counted() + others.counted_bytes[priority];
   if (priority == kBackground) {
     if (others.first_due[kRestores] != kNever) return false;
-    counted += lines_[kBackground].counted() + others.counted_bytes[kBackground];
+    if (inbound()) counted += lines_[kRestores].counted() + others.counted_bytes[kRestores];
   }
   return counted < sizes.window[priority];
 }

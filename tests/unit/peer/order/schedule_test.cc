@@ -241,6 +241,17 @@ TEST_F(Fetcher, ProcessesShareOneWindowAndOneOrder) {
   EXPECT_LT(link_.Moved(put), 10 * kMB);
 }
 
+TEST_F(Sender, PutsGiveWayOnlyToRestoresThatWait) {
+  link_.ledger.push_back({link_.now, {.counted_bytes = {2 * kMB, 0}}});
+  const auto put = Start(Put(1000 * kMB));
+  link_.Run(20ms);
+  const double moved = link_.Moved(put);
+  EXPECT_GT(moved, 17 * kMB);
+  link_.ledger.back() = {link_.now, {.counted_bytes = {2 * kMB, 0}, .first_due = {link_.now, kNever}}};
+  link_.Run(20ms);
+  EXPECT_LT(link_.Moved(put) - moved, 5 * kMB);
+}
+
 TEST(Window, AFalseLowRateInTheLedgerTurnsNobodyAway) {
   ModelledLink link(kRate);
   LinkSchedule& process = link.NewProcess();

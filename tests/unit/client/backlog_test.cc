@@ -1,0 +1,27 @@
+#include "client/backlog.h"
+
+#include <gtest/gtest.h>
+
+namespace kvtarn::client {
+namespace {
+
+constexpr uint64_t kMiB = 1 << 20;
+
+uint64_t Fill(Backlog& backlog, uint64_t enough_bytes = 0) {
+  while (backlog.HasRoom(enough_bytes)) backlog.Add(kMiB);
+  return backlog.bytes();
+}
+
+TEST(Backlog, CallsShareTheLeastButEachKeepsItsOwnPace) {
+  Backlog::Total total;
+  Backlog first(total);
+  Backlog second(total);
+  EXPECT_EQ(Fill(first), 64 * kMiB);
+  EXPECT_EQ(Fill(second), 4 * kMiB);
+  EXPECT_EQ(Fill(second, 10 * kMiB), 20 * kMiB);
+  while (first.bytes() > 0) first.Remove(kMiB);
+  EXPECT_EQ(Fill(second), 64 * kMiB);
+}
+
+}  // namespace
+}  // namespace kvtarn::client
