@@ -25,8 +25,9 @@ struct Context {
   Counters& counters;
   PendingRequests pending_requests;
   KnownNodes nodes;
-  Backlog::Total offered = {};  // By all publishes.
-  bool woken = false;           // Some call has been, since the actor last looked.
+  absl::flat_hash_map<Key, size_t> open_puts = {};  // How many each key has.
+  Backlog::Total offered = {};                      // By all publishes.
+  bool woken = false;                               // Some call has been, since the actor last looked.
 };
 
 // A call's events (answers, finished transfers) only record what happened and Wake it. Advance then decides.

@@ -75,9 +75,11 @@ class Restore : public Scenario {
     ASSERT_TRUE(AwaitReady() && world().ConfirmsRemove(client(), item));
     ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
   }
-  // etcd loses a Remove and the one swap that marked it. Another swap, from the same record, is still on its
-  // way.
   void LoseARemoveWhileASwapIsDelayed(const Item& item, bool swap_arrives) {
+    LoseWhileASwapIsDelayed([&] { return world().ConfirmsRemove(client(), item); }, 1, swap_arrives);
+  }
+  // etcd loses a call and its swaps. Another swap, from the same record, is still on its way.
+  void LoseWhileASwapIsDelayed(const std::function<bool()>& call, uint64_t swaps, bool swap_arrives) {
     RunFor(3s);
     const EtcdCluster::Backup before = world().etcd.BackUp();
     EtcdCluster::Landing delayed;
@@ -89,9 +91,9 @@ class Restore : public Scenario {
     world().SetQuota(backup(0), 1 << 30);
     ASSERT_TRUE(RunUntil([&] { return delayed != nullptr; }));
     world().etcd.intercept = nullptr;
-    ASSERT_TRUE(world().ConfirmsRemove(client(), item));
+    ASSERT_TRUE(call());
     RunFor(1s);
-    ASSERT_EQ(record().version, before.record.version + 1);
+    ASSERT_EQ(record().version, before.record.version + swaps);
     PutBack(before, /*recover=*/false);
     if (swap_arrives) delayed();
     world().Heal();
@@ -211,6 +213,29 @@ TEST_F(Restore, TwoServersThatWereCutOffThroughTheLossHearTheNodesFirst) {
   LoseARemoveBehindTwoServers(/*asleep=*/false);
 }
 
+// Notebooks would show a version that it issued again, but an object alone has no stamp.
+TEST_F(Restore, AServerThatWasPausedBeginsAnEraWithItsFirstSwap) {
+  BootForHolds({.metas = 1});
+  RunFor(3s);
+  auto& server = world().metas[0];
+  // Half of the time its timers fire before it reads the request, and it would then glance at etcd anyway.
+  for (uint64_t round = 1; round <= 16; ++round) {
+    const uint64_t era = meta::Eras::BaseOf(record().version);
+    server.Pause();
+    world().SetQuota(server, round << 30);
+    RunFor(3s);
+    std::optional<uint64_t> proposed;
+    world().etcd.intercept = [&](Process&, const meta::PoolRecord& desired, const EtcdCluster::Landing&) {
+      proposed = proposed.value_or(desired.version);
+      return false;
+    };
+    server.Resume();
+    RunFor(1s);
+    world().etcd.intercept = nullptr;
+    EXPECT_GT(meta::Eras::BaseOf(proposed.value_or(0)), era);
+  }
+}
+
 TEST_F(Restore, TheLossOfOneVersionIsHeld) {
   BootForHolds({});
   LoseARemoveWhileASwapIsDelayed(Saved(), /*swap_arrives=*/false);
@@ -226,6 +251,17 @@ TEST_F(Restore, ASwapThatOutlivesTheRestoreHidesNoLoss) {
   ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
   RunFor(3s);
   EXPECT_FALSE(record().holding);
+}
+
+TEST_F(Restore, AClearWhoseNumberALateSwapHasTakenIsGivenBack) {
+  BootForHolds({});
+  const Item item = Saved();
+  LoseWhileASwapIsDelayed([&] { return Cleared(item); }, 2, /*swap_arrives=*/true);
+  ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
+  RunFor(3s);
+  EXPECT_FALSE(record().holding);
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+  EXPECT_EQ(Get(Saved()), StopReason::kNone);
 }
 
 }  // namespace
