@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/probe.h"
+#include "client/backlog.h"
 #include "client/counters.h"
 #include "client/known_nodes.h"
 #include "client/pending_requests.h"
@@ -25,6 +26,7 @@ struct Context {
   PendingRequests pending_requests;
   KnownNodes nodes;
   absl::flat_hash_map<Key, size_t> open_puts = {};  // How many each key has.
+  Backlog::Total offered = {};                      // By all publishes.
   bool woken = false;                               // Some call has been, since the actor last looked.
 };
 
