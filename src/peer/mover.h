@@ -101,6 +101,7 @@ struct TransferProgress {
   uint64_t awaited_bytes = 0;  // Pulled, and yet to arrive.
   // When the node last sent bytes, a pull or a reminder for this transfer, or bytes behind which it waits on
   // its connection.
+  // A reminder with a respite counts as of its end, which may lie ahead.
   Instant heard_at = Instant::min();
   bool waiting = false;           // That was a reminder.
   uint64_t node_bytes_per_s = 0;  // As in the latest reminder.

@@ -45,15 +45,14 @@ def read_on(connected: Any, count: int) -> None:
                     line.open_read(**read)
 
 
-# Several processes, since so many readers get tens of thousands of reminders a second.
 begin = FORK.Event()
-processes = [start(read_on, readers // 4) for _ in range(4)]
+process = start(read_on, readers)
 begin.set()
 time.sleep(2)
 before, began = moved.value, time.monotonic()
 time.sleep(6)
 rate = (moved.value - before) / (time.monotonic() - began)
-assert all(process.is_alive() for process in processes), "the node hung up on a reader"
+assert process.is_alive(), "the node hung up on a reader"
 verdict(
     rate < 0.8 * CAP,
     f"with {readers} readers waiting, the node delivers {rate / 1e6:.0f} MB/s, {rate / CAP:.0%} of its cap",

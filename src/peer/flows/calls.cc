@@ -55,11 +55,13 @@ void Part::TurnAway(Instant now, Flow& flow) const {
   flow.Stop(now, wire::BEHIND);
 }
 
-void Part::Heard(Instant now, const wire::Reminder* reminder) {
+void Part::Heard(Instant now, const wire::Reminder* reminder, const Hub& hub) {
   heard_ = true;
   errand_.progress.heard_at = now;
   errand_.progress.waiting = reminder != nullptr;
-  if (reminder != nullptr) errand_.progress.node_bytes_per_s = reminder->link_bytes_per_s();
+  if (reminder == nullptr) return;
+  errand_.progress.heard_at += std::min(FromMicros(reminder->respite_us()), hub.longest_respite());
+  errand_.progress.node_bytes_per_s = reminder->link_bytes_per_s();
 }
 
 void Part::NoteAwaited(Instant since) const {

@@ -25,7 +25,7 @@ class Part {
   void Await(Call& call);
   bool awaits_room() const { return awaits_room_; }
   void TurnAway(Instant now, Flow& flow) const;
-  void Heard(Instant now, const wire::Reminder* reminder);
+  void Heard(Instant now, const wire::Reminder* reminder, const Hub& hub);
   // Keeps the transfer's `awaited_since` unbroken from one flow to the next.
   void NoteAwaited(Instant since) const;
   // As for Call::RetryIfUnseen.
@@ -57,7 +57,7 @@ class ReadCall final : public Inflow, public Call {
   std::shared_ptr<Landing> OnData(Instant now, const wire::Data& data) override;
   void OnLanded(Instant now, uint64_t bytes, Owed receipt) override;
   bool OnEnd(Instant now, const wire::End& end) override;
-  void Heard(Instant now, const wire::Reminder* reminder) override { part_.Heard(now, reminder); }
+  void Heard(Instant now, const wire::Reminder* reminder) override { part_.Heard(now, reminder, hub()); }
 
  private:
   void OnAwaited(Instant since) override { part_.NoteAwaited(since); }
@@ -82,7 +82,7 @@ class WriteCall final : public Outflow, public Call {
   void OnTurnedAway(Instant now) override { part_.TurnAway(now, *this); }
   void Stop(Instant now, wire::TransferStatus status) override;
   bool OnEnd(Instant now, const wire::End& end) override;
-  void Heard(Instant now, const wire::Reminder* reminder) override { part_.Heard(now, reminder); }
+  void Heard(Instant now, const wire::Reminder* reminder) override { part_.Heard(now, reminder, hub()); }
   uint64_t moved_bytes() const override { return supply_->given_bytes.load(); }
 
  private:

@@ -86,7 +86,7 @@ class Flow {
   // While it is open, exactly one of these two is kNever.
   Instant awaited_since_ = kNever;
   Instant keeping_since_ = kNever;
-  Instant reminded_at_;
+  Instant reminded_at_;  // Or the end of that reminder's respite.
 };
 
 class Inflow : public Flow {

@@ -35,6 +35,14 @@ struct Hub {
     return std::min(settings.timing.node_heartbeat, settings.timing.write_stall / 4);
   }
 
+  // Each reminder costs a system call, so an end with thousands of busy connections sends them less often.
+  Duration longest_respite() const { return 3 * review_period(); }
+  Duration respite() const {
+    constexpr int kConnectionsPerPeriod = 1000;
+    return std::min<Duration>(review_period() * (std::ssize(reviews) / kConnectionsPerPeriod),
+                              longest_respite());
+  }
+
   // How fast this end can send, for others to call it slow by. A sender with few readers measures their links
   // and not its own, so what has lately come the other way counts too.
   uint64_t ProvenBytesPerSecond(Instant now) const {
