@@ -83,3 +83,14 @@ the sum behind the payload would save them, at the price of a second way to send
 - A cancel between two reminders, which come only four times a second in a long line, retired a sound connection.
 - A client dialled as soon as it had hung up on a spare connection, and so passed `max_connections` for a moment. It now waits for the close. The test
   still failed once in 24 runs, while a count of the system calls showed no excess: its scan of `/proc` saw both a socket and its successor.
+
+## Size
+
+These count `peer/` without its leaders and routes, and the node's data server with its connections or its store. The constants are the named `constexpr` ones.
+
+| | Lines | Constants |
+|---|--:|--:|
+| dc91797 | 3,014 | 49 |
+| e6d5079 | 6,148 | 75 |
+
+So the code has doubled, where it was hoped to shrink. Sharing a connection needs what closing one used to give for nothing: cancelling, bounds for each peer, and telling a line from a stall.

@@ -60,7 +60,7 @@ This is not mended. `Message` has a field for every message, so `message.pb.h` i
 
 The last two columns miss a use through `auto`, so they are floors. The plan, in order:
 
-1. Move `NodeMessage` to a file of its own, so that `message.proto` need not import `payload.proto`. That could bring 125 down toward 27.
+1. Move `NodeMessage` to `payload.proto`, so that `message.proto` need not import that. This one has since been done.
 2. Declare `Message` in `outbox.h`, `actor.h` and `rights.h`, and include its header only where a field is used. That is a line in at least 44 files, and those are still rebuilt.
 3. To go below 44, give the outbox a typed `Add<Lookup>(peer)` and the receivers typed batches, so that only the code which routes messages sees `Message`.
 
@@ -74,3 +74,5 @@ Each was in a fresh clone, with a warm ccache.
 |---|---|---|---|
 | c549f7b | 21, beside other work, with many tests unweighed and clang-tidy's cache cold | 27 min 58 s | Five failures, all real: [lost log lines](bugs/log-reader-stalls.md), [stuck repairs](bugs/repair-cut-off.md), two groups of mutants that tripped other checks than the ones named, and a stale include that kept the fuzzers from running |
 | d1b4ddf | 28 | 17 min 39 s | All 353 passed |
+| dc91797, twice | 32 | 15 min 54 s; 14 min 27 s | All 353 passed |
+| 18b88e8, the first with the new data path | 19, beside other work, with clang-tidy's cache cold | 32 min 31 s | Six failures: [an idle drive](bugs/idle-drive-stays-full.md), [a restore that did not wait](bugs/lookup-passes-own-claim.md), a mutant that stamps had made harmless, two mistakes in tests, and formatting |

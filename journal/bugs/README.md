@@ -177,6 +177,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A recovery brings back a smaller quota, which evicts at once](recovery-restores-small-quota.md)
 - [A recovery of etcd resumes a cancelled drain](recovery-resumes-drain.md)
 - [A server that reloaded its weights kept using the pool](reload-weights.md)
+- [With 8,000 readers waiting, a node did little but remind them](reminders-fill-a-node.md)
 - [One tenant's Removes make those of the others fail](remove-flood.md)
 - [A Remove could free a replica that was under a lease](remove-frees-leased-demotion.md)
 - [Removed objects came back after a rebuild or from a failed SSD, and a dead node blocked Removes](removed-returns-for-good.md)
