@@ -60,3 +60,8 @@ slow flushes could bring the second failure back. The seed is in `tests/faults/f
 
 - `test_evictions_are_counted_for_the_tenant_that_suffers_them` counted 6 evictions and not 8, on a busy machine. It then passed 60 times of 60, on the new code and on 7bf192d.
 - In one of four runs, a node that had been paused through 2,200 restarts of a metadata server was not heard for 60 s after it resumed. It logged nothing.
+
+## A drive that is rolled back past thousands of Removes
+
+This test of `test_bars.py` missed one kept object once. Its node had stopped with 225 replicas in memory, one more than it keeps, and moved one to the SSD after its restart.
+The test then put back the catalogue from before that, and so destroyed the only copy itself. Puts have become faster, so demotions are further behind when they end. The test now lets those finish before it copies the catalogue.

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from harness import KIB, Pool, free_address, missing, save
+from harness import KIB, MIB, Pool, free_address, missing, save, wait_until
 
 
 def test_a_drive_that_is_rolled_back_past_thousands_of_removes_loses_only_what_was_removed(
@@ -33,6 +33,8 @@ def test_a_drive_that_is_rolled_back_past_thousands_of_removes_loses_only_what_w
     client = pool.client()
     removed = save(client, "removed", 10, 64 * KIB)
     kept = save(client, "kept", 400, 64 * KIB)  # The last are only in memory, and all the earlier on SSD.
+    # An object that moved to the SSD after its catalogue was copied would rightly be lost with the rollback.
+    wait_until(lambda: pool.total("memory_used_bytes") <= 14 * MIB, "an eighth of the memory to be free")
     stop()
     catalogues = list((pool.dir / "only").glob("catalogue*"))
     (old := pool.dir / "old").mkdir()
