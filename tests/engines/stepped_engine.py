@@ -10,6 +10,7 @@ from pathlib import Path
 from unittest import mock
 
 import vllm
+from vllm.sampling_params import StructuredOutputsParams
 from vllm_server import ENVIRONMENT
 
 
@@ -29,9 +30,8 @@ class SteppedEngine(contextlib.AbstractContextManager):
         arguments = vllm.EngineArgs(
             model=str(model),
             enforce_eager=True,
-            async_scheduling=False,
             kv_transfer_config=connector and vllm.config.KVTransferConfig(**connector),
-            **options,
+            **{"async_scheduling": False} | options,
         )
         # vLLM 0.32 reads the __dict__ of everything in every module, which llvmlite's library takes for a
         # symbol. Its own workers have not imported that by then, but another test in this process may have.
@@ -49,13 +49,16 @@ class SteppedEngine(contextlib.AbstractContextManager):
     def __exit__(self, *exception) -> None:
         self._engine.engine_core.shutdown()
 
-    def add(self, prompt: list[int], max_tokens: int = 1, **options) -> str:
+    def add(self, prompt: list[int], max_tokens: int = 1, regex: str | None = None, **options) -> str:
+        grammar = StructuredOutputsParams(regex=regex) if regex else None
         name = next(self._names)
         self._added[name] = (self._steps, time.perf_counter())
         self._engine.add_request(
             name,
             {"prompt_token_ids": prompt},
-            vllm.SamplingParams(temperature=0, max_tokens=max_tokens, ignore_eos=True),
+            vllm.SamplingParams(
+                temperature=0, max_tokens=max_tokens, ignore_eos=True, structured_outputs=grammar
+            ),
             **options,
         )
         return name

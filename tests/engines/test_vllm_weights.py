@@ -6,12 +6,14 @@ import shutil
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+import async_on_cpu
 import pytest
 import tiny_models
 from harness import Pool
 from stepped_engine import SteppedEngine
 from test_vllm_reuse import settings, three
 from vllm.lora.request import LoRARequest
+from vllm.platforms.cpu import CpuPlatform
 from vllm_server import AS_ON_A_GPU, CHUNK, Answer, Server, new_prompt, plug_in
 
 SALTS = map(str, itertools.count())
@@ -141,3 +143,34 @@ def test_a_request_whose_adapter_changes_under_it_leaves_no_state(
         assert shared_pool.status()["objects"] == before + 2  # The first chunk, of two heads.
         retrain(1, is_announced=True)
         assert engine.finish(engine.add(prompt, lora_request=adapter)).cached_tokens == CHUNK
+
+
+def test_nor_does_a_step_that_waits_for_a_grammar(
+    tmp_path: Path, shared_pool: Pool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The scheduler then hears of the new adapter after that step's forward pass, and before its end."""
+    # So that the plug-in does not outlive this test.
+    monkeypatch.setattr(CpuPlatform, "check_and_update_config", CpuPlatform.check_and_update_config)
+    async_on_cpu.install()
+    model, folder = tiny_models.save(tiny_models.build("llama"), tmp_path / "model"), tmp_path / "adapter"
+    adapter = LoRARequest("tuned", 1, str(tiny_models.save_adapter(folder, seed=1)))
+    options = {"dtype": "bfloat16", "enable_lora": True, "max_num_batched_tokens": CHUNK + 1}
+    with SteppedEngine(model, settings(shared_pool), 1, async_scheduling=True, **options) as engine:
+        engine.core.add_lora(adapter)
+        engine.finish(structured := engine.add([1], max_tokens=1000, regex="(w[0-9]+ ?)+x"))
+        name = engine.add(prompt := new_prompt(3 * CHUNK + 9, "grammar"), lora_request=adapter)
+        while len(engine.scheduler.running) < 2:
+            engine.step()
+        tiny_models.save_adapter(folder, seed=2)
+        engine.core.remove_lora(adapter.lora_int_id)
+        engine.finish(name)
+        engine.abort(structured)
+
+        tiny_models.save_adapter(folder, seed=1)
+        engine.core.remove_lora(adapter.lora_int_id)
+        engine.core.add_lora(adapter)
+        computed = engine.finish(engine.add(prompt, lora_request=adapter))
+        engine.forget()
+        restored = engine.finish(engine.add(prompt, lora_request=adapter))
+        assert (computed.cached_tokens, restored.cached_tokens) == (CHUNK, 3 * CHUNK)
+        assert restored.token == computed.token

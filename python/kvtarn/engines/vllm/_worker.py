@@ -117,6 +117,7 @@ class Worker:
         self._weights_number = 0
         # Saves that wait in their blocks until every worker has finished their step, whose number is first.
         self._unconfirmed: collections.deque[tuple[int, PlannedSave, Mark]] = collections.deque()
+        self._step_is_dropped = False
         self._step_began: Mark | None = None
         self._timed_steps: collections.deque[tuple[Prefill, Mark, Mark]] = collections.deque()
 
@@ -126,6 +127,7 @@ class Worker:
             self._loader = Loader(self._cache, self._rings[0], self._tally, self._settings.timeout)
             self._saver = Saver(self._cache, self._rings[1], self._tally, self._settings.timeout)
         self.steps.begin()
+        self._step_is_dropped = False
         if plan.has_failed:
             self.steps.note_failure()
             self.drop_unconfirmed()
@@ -145,7 +147,7 @@ class Worker:
         if plan.prefill:
             self._timed_steps.append((plan.prefill, self._step_began, computed))
         self._unconfirmed += [(plan.step, planned, computed) for planned in plan.saves]
-        if self.steps.has_failed or self._has_misnamed_weights():
+        if self.steps.has_failed or self._step_is_dropped or self._has_misnamed_weights():
             self.drop_unconfirmed()
         elif plan.saves and not plan.is_alone:
             self._report.finished[plan.step] += 1
@@ -181,6 +183,8 @@ class Worker:
         self._saving = [(request, save) for request, save in self._saving if not save.ended.is_set()]
 
     def drop_unconfirmed(self) -> None:
+        """Also those of a step that has begun. The scheduler may call while one waits for a grammar."""
+        self._step_is_dropped = True
         while self._unconfirmed:
             self._start_next_save(is_sound=False)
 
