@@ -57,6 +57,7 @@ def start(model, tmp_path):
         port = free_address().split(":")[1]
         variables = {"VLLM_NIXL_SIDE_CHANNEL_HOST": "127.0.0.1", "VLLM_NIXL_SIDE_CHANNEL_PORT": port}
         variables |= {"UCX_NET_DEVICES": "lo", "FAULT": str(tmp_path / "fault")}
+        variables |= {"VLLM_RELOAD_MODE": "layerwise"}
         return Server(folder, tmp_path / f"{name}.log", settings, *FLAGS, **variables)
 
     return server
@@ -157,6 +158,24 @@ def test_beside_nixl_between_prefill_and_decode(model, start, shared_pool, tmp_p
         assert decode.metric("num_preemptions_total") > 0
         assert prefill.metric("kvtarn_loads_total", "miss") > 0
         assert [server.metric("kvtarn_lookups_total", "bypassed") for server in (prefill, decode)] == [0, 0]
+
+
+@pytest.mark.skipif(IS_OLD, reason="vLLM 0.32 cannot combine these, and is refused")
+def test_a_prefill_from_before_new_weights_is_not_saved_as_theirs(start, shared_pool, tmp_path):
+    folder = tiny_models.save(retrained := tiny_models.build("llama", seed=1), tmp_path / "retrained")
+    with running(
+        start("prefill", combined(nixl("kv_producer"), ours(shared_pool))),
+        start("decode", combined(nixl("kv_consumer"), ours(shared_pool))),
+    ) as (prefill, decode):
+        prompt, asked = new_prompt(3 * CHUNK + 9, "on its way"), {"do_remote_decode": True}
+        reply = prefill.post("/v1/completions", prompt=prompt, max_tokens=1, kv_transfer_params=asked).json()
+        for server in (prefill, decode):
+            server.post("/collective_rpc", method="reload_weights", kwargs={"weights_path": str(folder)})
+            server.post("/update_weight_version", new_version="retrained")
+        decode.ask(prompt, kv_transfer_params=reply["kv_transfer_params"])
+        for server, hit in [(prefill, 0), (decode, 3 * CHUNK)]:
+            stress.check(retrained, prompt, answer := server.ask(prompt))
+            assert answer.cached_tokens == hit
 
 
 def test_the_failure_policy_that_counts_is_the_schedulers(start, shared_pool):

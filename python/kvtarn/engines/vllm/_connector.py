@@ -86,7 +86,8 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         recurrent = (group.block_tokens for group in self._groups if group.keeps is Keeps.STATE)
         check_recurrent_blocks(recurrent, layout.hash_tokens)
         self._cache = Cache(self._settings, namespace(self._settings, self._vllm_config, layout, shares))
-        self._namer = Namer(layout, shares, self._settings.harmless, self._remote)
+        is_trained = self._vllm_config.weight_transfer_config is not None
+        self._namer = Namer(layout, shares, self._settings.harmless, self._remote, is_trained=is_trained)
         self._namer.watch(core)
         self._saves = Saves(layout, self._kv_cache_manager, len(shares))
         self._planner = Planner(

@@ -22,7 +22,7 @@ from kvtarn.engines._parts import Keeps, Layout, Part
 from kvtarn.engines.vllm._adapters import Adapter, files_in
 from kvtarn.engines.vllm._plan import Report, Share
 from kvtarn.engines.vllm._remote import RemoteWorkers
-from kvtarn.engines.vllm._reuse import add_salt, keep_apart, may_share
+from kvtarn.engines.vllm._reuse import add_salt, keep_apart, may_share, takes_remote_state
 
 
 @dataclass(eq=False)
@@ -86,9 +86,16 @@ class Namer:
     """In the scheduler. It knows which weights the workers have."""
 
     def __init__(
-        self, layout: Layout, shares: list[Share], harmless: Sequence[str], workers: RemoteWorkers
+        self,
+        layout: Layout,
+        shares: list[Share],
+        harmless: Sequence[str],
+        workers: RemoteWorkers,
+        *,
+        is_trained: bool,
     ) -> None:
         self.layout, self._harmless, self._workers = layout, harmless, workers
+        self._is_trained = is_trained  # It has weight transfer, so its peers may get new weights first.
         groups = range(len(layout.groups))
         self.tags = [sorted({tag for share in shares for tag in share.tags[group]}) for group in groups]
         self.prefix_group = (layout.keeping(Keeps.ALL) or [0])[0]
@@ -124,6 +131,11 @@ class Namer:
             return None
         if self._model_number > 0 and request.mm_features:
             return None  # vLLM may still have what the earlier weights made of the medium.
+        may_change = self._is_trained or self._model_number > 0 or request.lora_request is not None
+        if may_change and takes_remote_state(request):
+            # Nothing says which weights the other server had. No request that saves may find that state.
+            add_salt(request, "from another server")
+            return None
         if request.lora_request is None:
             return Names(self, request, [self._model])
         adapter = self._adapter_for(request.lora_request)

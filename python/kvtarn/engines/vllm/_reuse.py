@@ -144,6 +144,12 @@ def may_share(request: Request, harmless: Sequence[str]) -> bool:
     )
 
 
+def takes_remote_state(request: Request) -> bool:
+    """Whether NIXL's connector is to fetch some of the new request's state from another server."""
+    transfer = request.kv_transfer_params if isinstance(request.kv_transfer_params, dict) else {}
+    return bool(transfer.get("do_remote_prefill") or transfer.get("remote_block_ids"))
+
+
 def keep_apart(request: Request, harmless: Sequence[str]) -> None:
     """Salts a new request with the arguments that its hashes lack.
 
