@@ -3,6 +3,7 @@
 Those that were fixed for release 0.3.0 and since, and a few that are open. Earlier ones are in [bugs](early.md).
 
 - [Some accepted models, and SGLang's server, had never been run](accepted-never-run.md)
+- [A step that waited for a grammar saved a new adapter's state under the old one's name](adapter-changes-in-mid-step.md)
 - [`kvtarn add` returned before the server had joined](add-returns-early.md)
 - [Adding a drive erased part of the first](added-drive-drops-replicas.md)
 - [No alert fired with every node gone](alerts-silent.md)
@@ -151,6 +152,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Nodes with several drives were starved, so the fault suite's pools barely filled](pool-does-not-fill.md)
 - [A user who bound a server's port could take over its callers' logins](port-squatter.md)
 - [After a power cut, a repair evicted objects that were wholly on SSD](power-cut-evicts.md)
+- [A prefill by the old weights was saved under the new ones' name](prefill-from-old-weights.md)
 - [A server that scheduled by priority saved state that it had never computed](priority-poisons-pool.md)
 - [Protobuf's own log lines still waited for a stalled reader](protobuf-log-stalls.md)
 - [One tenant could hold every inbound turn of a link](put-turn-starve.md)
