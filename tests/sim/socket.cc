@@ -92,7 +92,6 @@ uint64_t Socket::queued_bytes() const {
 void Socket::Pump(Instant now) {
   if (segment_ || parcels_.empty()) return;
   segment_.emplace();
-  segment_to_ = far_;
   uint64_t room = stage_.scheduler.Chance(0.7) ? UINT64_MAX : stage_.scheduler.Between(1, queued_bytes());
   uint64_t payload_room = node_.step_bytes;
   const auto sink = [&](const Parcel::Bytes& offered) {
@@ -121,18 +120,17 @@ void Socket::Pump(Instant now) {
   }
   if (!may_lend_ && !segment_->loans.empty())
     stage_.scheduler.Fail("lent", owner_.name(), " lends to a narrow token");
-  if (payload_room == node_.step_bytes || node_.step_pause == 0s) return Transmit();
-  stage_.scheduler.After(node_.step_pause, [self = shared_from_this()] { self->Transmit(); });
+  if (payload_room == node_.step_bytes || node_.step_pause == 0s) return Transmit(far_);
+  stage_.scheduler.After(node_.step_pause, [self = shared_from_this(), far = far_] { self->Transmit(far); });
 }
 
-void Socket::Transmit() {
+void Socket::Transmit(const std::shared_ptr<Socket>& far) {
   Network& network = stage_.network;
-  const Process& to = segment_to_->owner_;
+  const Process& to = far->owner_;
   const bool lost =
       !to.powered() || network.IsCut(owner_, to) || stage_.scheduler.Chance(network.weather.loss);
-  stage_.scheduler.After(lost ? kRetransmission : network.Latency(), [self = shared_from_this(), lost] {
-    if (lost && self->open()) return self->Transmit();
-    const std::shared_ptr<Socket> far = std::move(self->segment_to_);
+  stage_.scheduler.After(lost ? kRetransmission : network.Latency(), [self = shared_from_this(), far, lost] {
+    if (lost && self->open()) return self->Transmit(far);
     if (lost) return;
     if (far->open())
       return far->owner_.Post(far->life_, [self, far](Instant now) { self->Arrive(now, *far); });

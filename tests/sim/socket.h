@@ -50,7 +50,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void Knock();
   void Accept(Instant now);
   void Closed(Instant now);
-  void Transmit();
+  void Transmit(const std::shared_ptr<Socket>& far);
   void Arrive(Instant now, Socket& far);
 
   // At the far end. `sent` is what the bytes were when they were sent.
@@ -73,7 +73,6 @@ class Socket : public std::enable_shared_from_this<Socket> {
       0;  // Of the first of those, and likewise its payload. Both are zero before it is begun.
   uint64_t payload_left_ = 0;
   std::optional<Segment> segment_;
-  std::shared_ptr<Socket> segment_to_;
 
   std::string header_;
   std::unique_ptr<Intake> intake_;
