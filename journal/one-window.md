@@ -5,13 +5,59 @@
 [Turns](one-order.md) stop and wait, and thirteen rules had grown on them. In [the standard runs](standard-runs.md) the mean wait was 1.35 times a perfect link's in `narrow` and 1.66 in `wide`.
 Four bugs of shares and overload were open, and each fix of one had brought back another. [The design](../docs/transfers.md) that replaced them is a window in bytes, shares by bytes, and one rule of admission.
 
-## How it was measured
+## Turns against the window
+
+Each cell is `dc91797` → `fb1120f`, one run of each on a virtual machine of 32 AMD EPYC cores. `narrow` at 70% and `crowd` ran alternately and alone. The rest ran side by side on 16 cores each, for 30 to 45 s, and
+`faults` on 8 each. No run read a wrong byte. A star marks a run that hit too seldom to be valid. **A run that hits less has less to restore, which flatters its waits.**
+
+| | Seed | Mean over perfect | p99 over the link limit | Shortest quarter | Puts refused, % | Hits (ideal) | CPU s/GB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `narrow` at 70% | 2 | 1.37 → 1.19 | 1.17 → 0.99 | 2.7 → 1.9 | 11.4 → 12.6 | 46.6\* → 46.1\* (52.1) | 5.9 → 3.9 |
+| | 3 | 1.34 → 1.23 | 1.20 → 1.12 | 3.0 → 2.1 | 2.9 → 2.2 | 49.8\* → 45.4\* (55.8) | 5.5 → 3.9 |
+| | 4 | 1.41 → 1.24 | 1.13 → 1.04 | 3.0 → 2.0 | 4.3 → 7.9 | 50.1\* → 47.6\* (56.0) | 5.7 → 3.9 |
+| At 50% | 2 | 1.25 → 1.24 | 1.07 → 1.15 | 2.2 → 1.8 | 0 → 0 | 51.3 → 50.5 (51.5) | 4.8 → 3.7 |
+| At 50%, queues of 300 KB, MTU 1500 | 2 | 1.48 → 1.70 | 1.16 → 1.34 | 2.1 → 2.1 | 0 → 0.15 | 49.6 → 48.9 (50.2) | 6.4 → 4.6 |
+| The same on a busy host | 3 | 2.17 → 1.88 | 1.80 → 1.59 | 3.6 → 2.8 | 6.6 → 7.8 | 49.6\* → 48.1\* (55.1) | 7.8 → 6.1 |
+| At 50%, 1% dropped at the switch | 2 | 1.36 → 1.39 | 1.11 → 1.16 | 2.1 → 2.0 | 0 → 0 | 49.7 → 49.7 (50.2) | 5.5 → 4.2 |
+| | 3 | 1.38 → 1.37 | 1.25 → 1.32 | 2.8 → 2.1 | 0 → 0.09 | 52.7\* → 52.9\* (55.1) | 5.7 → 4.3 |
+| `wide` | 2 | One failed → 1.55 | 1.71 → 1.27 | 2.0 → 2.5 | 0.8 → 0.02 | 50.1\* → 48.3\* (53.7) | 24.9 → 23.7 |
+| | 3 | 1.85 → 1.45 | 1.77 → 1.28 | 2.2 → 2.1 | 0 → 2.9 | 51.3 → 48.0\* (54.3) | 23.4 → 23.2 |
+| | 4 | One failed → 1.73 | 2.19 → 1.51 | 2.7 → 2.7 | 0.6 → 1.6 | 48.1\* → 45.2\* (53.0) | 24.9 → 23.3 |
+
+| | Seed 2 | Seed 3 | Seed 4 |
+|---|--:|--:|--:|
+| `crowd`: the last reader over a lone one | 3.04 → 2.39 | 2.43 → 2.44 | 3.09 → 2.59 |
+| Others' p99 over their quiet one | 2.67 → 1.61 | 2.44 → 1.56 | 2.52 → 1.44 |
+| `faults`, a node killed: other servers' p99, ms | 632 → 552\* | 844\* → 772\* | 546 → 607 |
+| A node paused | 776\* → 524\* | 938\* → 825\* | 661 → 585 |
+
+No restore failed in `crowd` or `faults`.
+
+## Why Puts were refused
+
+Links were half idle while Puts waited out their timeouts. A census of why each line waits (`9948480`) showed the sender's window full for 41% of that time, partly of restores. And a piece holds its node's memory
+until its object's slowest piece is stored. We infer that such pieces fill these nodes' 150 MB, since more memory nearly ended the refusals. These are runs of `narrow` for 30 s, seed 1, on ten cores that were 70% busy.
+
+| | Puts refused, % | Mean over perfect |
+|---|--:|--:|
+| Before | 17, 10 | 1.41, 1.46 |
+| Nodes with 600 MB of memory and 400 of SSD | 1.2 | 1.47 |
+| A: a client's publishes share what they offer ahead (`176c8f8`) | 8.7 | 1.40 |
+| Each publish offers everything at once | 25 | 1.46 |
+| That, and B: the sender's Puts do not count restores | 9.2 | 1.48 |
+| **A and B** (chosen, with 2 MiB for each call in place of five parts) | 4.6 | 1.39 |
+| A, B, and nor do the fetcher's | 3.1 | 1.45 |
+| A, B, and no probe, without which `shared` fails | 11 | 1.27 |
+| A write keeps its grant while it waits for space (`9c12e31`) | 15 | 1.61 |
+| That, and a node shares its window by machine, not by connection | 41 | 1.70 |
+
+The last two were our first guesses. Smaller ranges, and making a job's peers end together, gained nothing beyond the noise.
+
+## How the rest was measured
 
 *Real* figures are single runs of 30 s, seed 1, at `665611b`, on a quiet virtual machine of 32 AMD EPYC cores, mostly two at a time. Two runs of one configuration gave 1.24 and 1.29, so smaller differences mean nothing.
 *Model* figures are of the real schedules in a throw-away model of the fleet: the benchmark's trace, queues at both ends of each link, and late wake-ups. It has no eviction, SSD or relays, and it routes requests evenly,
 so it refuses far fewer Puts than the real pool. Each is the mean of three or four seeds, which differ by about 0.05. Commit `23b0eb1` has a variable `T_*` for each rule.
-
-**The final constants, with 4 ms for the fetcher's Puts and 2 ms for the sender's, and the Puts' probe, have been run in `narrow` and `wide` only in the model. It gives 1.17 and 1.15.**
 
 | Real, with 2 ms for Puts unless it says otherwise | Mean over perfect | p99 over the link limit | Shortest quarter's slowdown | Puts refused | Hits (ideal) |
 |---|--:|--:|--:|--:|--:|
@@ -84,8 +130,9 @@ Equal shares alone [let everything begin and nothing end](bugs/honest-puts-all-r
 
 ## What is open
 
-- At 50% and 70% load, `narrow` hits too seldom to be valid.
+- `narrow` at 70% and `wide` hit too seldom to be valid, and less often than with turns. Their median publish takes 1.3 to 1.9 times as long. In `narrow`, 6 to 9 points count as evicted, for no known cause.
+- With shallow queues on a quiet host, the waits were longer than with turns.
 - Short restores take about twice as long as they would alone. They meet the Puts' queue at both ends.
 - With two capped nodes, whole restores got 79% of the links in one of two runs of `test_three_times_the_capacity_wastes_little_of_it[restores]`, which asks for 80%. The cause is unknown. We guessed that a client turns away
   restores for an idle node because of its backlog at a busy one, but without the client's judgement four runs gave 75 to 83%.
-- Shallow queues, loss and capped flows were not measured.
+- Capped flows, 10 Gbit/s, 30% load, eight clients on a server and the other faults were not measured with the final rules.
