@@ -14,6 +14,7 @@
 #include "bench/sweeper.h"
 #include "bench/tenants.h"
 #include "launch/local_pool.h"
+#include "launch/problems.h"
 #include "launch/programs.h"
 #include "net/clock.h"
 
@@ -215,6 +216,17 @@ std::set<std::string> MarkedSlow(const launch::Survey& survey) {
     }
   }
   return names;
+}
+
+std::map<std::string, std::string> Unwell(const launch::Survey& survey) {
+  std::map<std::string, std::string> states;
+  for (const wire::NodeStatus& node : survey.nodes) {
+    if (std::string state = launch::StateOf(node); state != "up") states[node.name()] = std::move(state);
+  }
+  for (const launch::Survey::Meta& server : survey.meta) {
+    if (!server.up) states[server.name] = "down";
+  }
+  return states;
 }
 
 uint64_t CounterOf(const launch::Survey::Meta& server, const std::string& name) {

@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -86,6 +87,9 @@ double RedundancyOf(const launch::Survey& survey, uint32_t replicas, uint32_t si
 
 // The nodes that any of the metadata servers has marked as slow.
 std::set<std::string> MarkedSlow(const launch::Survey& survey);
+
+// By name, the state of each node and metadata server that is not simply up.
+std::map<std::string, std::string> Unwell(const launch::Survey& survey);
 
 // One of a metadata server's counters. Zero if it has none of that name.
 uint64_t CounterOf(const launch::Survey::Meta& server, const std::string& name);

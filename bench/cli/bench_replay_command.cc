@@ -231,7 +231,7 @@ bench::Subject PoolSubject(const bench::Pool& pool, const ReplayFlags& flags) {
   options.threads = flags.client_threads;
   const auto look = [&pool] {
     const launch::Survey survey = pool.SurveyMeta();
-    bench::Subject::Look seen{.marked_slow = bench::MarkedSlow(survey)};
+    bench::Subject::Look seen{.marked_slow = bench::MarkedSlow(survey), .unwell = bench::Unwell(survey)};
     if (const uint64_t memory_bytes = bench::Total(survey, &wire::NodeStats::memory_bytes);
         memory_bytes > 0) {
       seen.fill = bench::Ratio(bench::Total(survey, &wire::NodeStats::memory_used_bytes) +

@@ -127,6 +127,7 @@ class Run {
         if (look.fill) (*record_.mutable_fill())[next_second - 1] = *look.fill;
         marked_slow.merge(look.marked_slow);
       }
+      if (options_.fault && options_.part == 0 && subject_.look) LookForVictim(start + options_.fault->at);
       const Tally& tally = players.tally();
       const auto offered = static_cast<double>(tally.offered_bytes);
       progress_.Show(
@@ -137,6 +138,12 @@ class Run {
     }
     record_.mutable_cpu_s()->insert(cpu.seconds().begin(), cpu.seconds().end());
     record_.mutable_marked_slow()->Add(marked_slow.begin(), marked_slow.end());
+  }
+
+  void LookForVictim(Instant struck_at) {
+    if (Now() < struck_at || Now() > struck_at + kFaultWindow || !record_.victim_state().empty()) return;
+    record_.set_victim_state(subject_.look().unwell[record_.victim()]);
+    record_.set_victim_named_s(ToSeconds(Now() - struck_at));
   }
 
   absl::Status TimeIdleRestores() {

@@ -21,6 +21,7 @@ struct Subject {
   struct Look {
     std::optional<double> fill;  // The share of its space in use.
     std::set<std::string> marked_slow;
+    std::map<std::string, std::string> unwell = {};  // What `kvtarn status` calls each server that is not up.
   };
 
   StoreOpener open;

@@ -281,6 +281,8 @@ class Summary {
                      {"misses_of_saved_data", Lost(after)}};
     if (!record_.fill().empty())
       report["victim_marked_slow"] = std::ranges::count(record_.marked_slow(), record_.victim()) > 0;
+    if (!record_.victim_state().empty())
+      report["status"] = {{"state", record_.victim_state()}, {"after_s", Figure(record_.victim_named_s())}};
     if (!has_links_) return report;
     const auto elsewhere = [&](const Sample& sample) {
       return !record_.has_fault_server() || sample.server() != record_.fault_server();

@@ -61,6 +61,18 @@ CALLS = {"restore": "", "publish": "--publish"}
 DISTANT_CALLS = {f"{name}-2ms": f"{flags} --round-trip=2ms" for name, flags in CALLS.items()}
 FAULTS = [f"{kind}:node" for kind in ("none", "kill", "pause", "cut", "link", "jumbo")]
 FAULTS += [f"{kind}:meta" for kind in ("kill", "pause", "cut")]
+CROWDS = {
+    "900": "",
+    "200": "--readers=200",
+    "ssd": "--from-ssd",
+    "short": "--chunks=4",
+    "long": "--chunks=64",
+    "busy": "--load=30% --other-reads=0",
+} | {
+    f"{kind}:{victim}": f"--fault={kind}:{victim}@0.5"
+    for kind in ("kill", "pause")
+    for victim in ("relay", "holder", "leader")
+}
 
 CORNERS = {
     "fast": rate("", CALLS | DISTANT_CALLS),
@@ -75,9 +87,13 @@ CORNERS = {
             "lone reader ms": "lone_reader_ms",
             "last over lone": "slowest_reader_x_lone",
             "others' p99 over quiet": "other_p99_x_quiet",
+            "marked slow": "nodes_marked_slow",
+            "cores at their busiest": "cores/busiest_share",
             "failed": "failed_readers",
+            "others failed": "other_storm_ms/failed",
             "wrong": "wrong_chunks",
         },
+        CROWDS,
         seeded=True,
     ),
     "faults": Corner(
@@ -88,6 +104,9 @@ CORNERS = {
             "others' longest ms": "fault/other_servers/longest_ms",
             "others failed": "fault/other_servers/errors",
             "everyone's p99 ms": "fault/p99_after_ms",
+            "status says": "fault/status/state",
+            "after s": "fault/status/after_s",
+            "marked slow": "nodes_marked_slow",
             "wrong": "wrong_chunks",
         },
         {fault: f"--fault={fault}@22" for fault in FAULTS},

@@ -72,7 +72,7 @@ def main() -> int:
                 command = corner.command if store == "kvtarn" else corner.peer_command
                 if command is None:
                     continue
-                command = command + corner.cases[case].split() + [f"--seed={seed}"] * corner.seeded
+                command = overridden(command, corner.cases[case].split()) + [f"--seed={seed}"] * corner.seeded
                 command += [f"--stores={store}"] * (store != "kvtarn")
                 title = " ".join(filter(None, [name, case, store, f"seed {seed}" * corner.seeded]))
                 outcomes.append(play(corner, title, overridden(command, flags), args.out))

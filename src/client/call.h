@@ -15,6 +15,7 @@ struct Settings {
   Whereabouts pool;  // If it is known already.
   int replicas = 0;
   std::string local_node;
+  uint64_t machine = 0;  // As in wire::Lookup.
   Timing timing;
 };
 

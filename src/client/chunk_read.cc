@@ -50,7 +50,7 @@ void ChunkRead::Found(const wire::LookupAnswer& answer, Instant lease_until) {
     }
     source->listed = true;
     source->node = &context_.nodes[location.node()];  // It may have restarted at another address.
-    in_a_crowd_ |= location.relay();
+    given_relays_ |= location.relay();
     if (!location.relay()) source->lease_until = lease_until;
     if (location.relay()) source->plan = answer.plan();
   }
@@ -108,7 +108,7 @@ ChunkRead::Standing ChunkRead::StandingOf(Instant now, const Source* source) con
   if (source == nullptr) return {true, kNever, true, sources_.size()};
   const bool relay = source->location.relay();
   const bool late = !relay && context_.nodes.IsLate(now, *source->node);
-  const bool spared = in_a_crowd_ && !relay && !source->location.local();
+  const bool spared = given_relays_ && !relay && !source->location.local();
   return {now < source->rest_until, late ? source->node->late_at : Instant::min(), spared,
           source - sources_.data()};
 }
@@ -159,9 +159,15 @@ ChunkRead::Ranges ChunkRead::Offers(Instant now) const {
     if (first == end) continue;
     offers.push_back({ReplicaId{source->location.replica()}, source->node, source->location.relay(),
                       source->location.local(), source->location.tier() == wire::SSD, piece, first,
-                      end - first});
+                      end - first, source->location.relay() && !source->location.for_one_server()});
   }
   return offers;
+}
+
+bool ChunkRead::HasRelayFor(Instant now, const Range& range) const {
+  if (!given_relays_ || range.relay || range.local) return false;
+  const Source* best = BestSource(now, range.piece);
+  return best != nullptr && best->location.relay();
 }
 
 // To rebuild a range takes the parity and every other piece that has yet to land, so that way is as good as

@@ -42,6 +42,7 @@ class ChunkRead {
     uint32_t piece;
     uint32_t first_block;
     uint32_t blocks;
+    bool crowd = false;  // The relay has readers who are too many for the holders.
   };
   using Ranges = absl::InlinedVector<Range, kMaxDataPieces>;
 
@@ -71,6 +72,10 @@ class ChunkRead {
   void Redirected(const wire::LookupAnswer* answer);
   // This node has failed as a relay, for this chunk or another.
   void LeaveRelaysAt(const KnownNode& node);
+  // It has been given no relay so far.
+  bool without_relays() const { return !given_relays_; }
+  // Whether a range that was asked of a holder now has a relay to come through.
+  bool HasRelayFor(Instant now, const Range& range) const;
   // When a replica that is being rested may be asked again.
   Instant RestedAt(Instant now) const;
 
@@ -147,7 +152,7 @@ class ChunkRead {
   int moves_ = 0;
   int restarts_ = 0;
   int redirections_ = 0;
-  bool in_a_crowd_ = false;
+  bool given_relays_ = false;
   ReplicaId failed_relay_{};
   bool looked_since_failure_ = false;
   StopReason last_failure_ = StopReason::kUnavailable;

@@ -14,6 +14,7 @@
 #include "base/signals_blocked.h"
 #include "base/token.h"
 #include "client/client_thread.h"
+#include "net/machine.h"
 
 namespace kvtarn {
 namespace {
@@ -40,7 +41,8 @@ client::Settings Checked(const ClientOptions& options, client::Whereabouts pool)
   return {.seeds = *seeds,
           .pool = std::move(pool),
           .replicas = options.replicas,
-          .local_node = options.local_node};
+          .local_node = options.local_node,
+          .machine = net::MachineId()};
 }
 
 net::Identity CheckedIdentity(const ClientOptions& options, const net::Identity* inherited) {

@@ -114,7 +114,7 @@ void RangeReads::Watch(Instant now) {
   for (Request& request : requests_) {
     if (request.transfer.cancelled) continue;
     Watch(now, request, link);
-    may_soon_be_late |= !request.relayed() && request.transfer.history.quiet_since != kNever;
+    may_soon_be_late |= !request.in_a_crowd() && request.transfer.history.quiet_since != kNever;
   }
   watch_at_ = now + WatchPeriod(link) * (may_soon_be_late ? 1 : 2);
 }
@@ -134,11 +134,10 @@ void RangeReads::Watch(Instant now, Request& request, const InboundLink& link) {
       own_relay ? 1 : static_cast<double>(history.bytes) / static_cast<double>(lacking_bytes());
   const Instant share_ends = now + std::chrono::duration_cast<Duration>((job_.deadline - now) * share);
   const double patience = request.relayed() ? PatienceAfter(relays_given_up_) : 1;
-  const Lateness lateness = Judge(now, history, {link, share_ends, patience}, timing());
+  const Lateness lateness = Judge(now, history, {link, share_ends, patience, request.in_a_crowd()}, timing());
 
-  // A relay's readers are too many for the holders, so it is left only if it would cost the whole restore.
-  request.relay_stalled =
-      request.relayed() && (lateness == Lateness::kDead || lateness == Lateness::kHopeless);
+  // A relay's pace is that of its own source, which it judges for itself.
+  request.relay_stalled = request.relayed() && lateness >= Lateness::kHopeless;
   // A connection can hang by itself, on a node that is well.
   if (request.relay_stalled || lateness == Lateness::kDead) return transfer.Cancel(context_.mover);
 
@@ -148,7 +147,7 @@ void RangeReads::Watch(Instant now, Request& request, const InboundLink& link) {
   if (history.QuietFor(now) > wary && now - std::max(node.heard_at, job_.began_at) > wary)
     FailLostChunks(request);
 
-  if (request.relayed()) return;
+  if (request.relayed() || JoinsCrowd(now, request)) return;
   if (lateness != Lateness::kOnTime) NoteLate(now, request, lateness);
   // One that has yet to begin need not find out for itself that its node is late.
   const bool behind_a_late_one = history.progress.moved_bytes == 0 && context_.nodes.IsLate(now, node);
@@ -160,6 +159,17 @@ void RangeReads::Watch(Instant now, Request& request, const InboundLink& link) {
   KVTARN_REACHED("client_left_a_slow_replica");
   ++context_.counters.slow_transfers_moved;
   transfer.Cancel(context_.mover);
+}
+
+// Its server's node is about to receive the same bytes for later readers, over the same link.
+bool RangeReads::JoinsCrowd(Instant now, Request& request) {
+  const auto has_relay = [&](const Part& part) { return chunks_[part.chunk].HasRelayFor(now, part.range); };
+  const TransferProgress& progress = request.transfer.history.progress;
+  if (progress.moved_bytes + progress.awaited_bytes > 0 || !std::ranges::all_of(request.parts, has_relay))
+    return false;
+  KVTARN_REACHED("client_joined_a_crowd");
+  request.transfer.Cancel(context_.mover);
+  return true;
 }
 
 void RangeReads::FailLostChunks(const Request& request) {

@@ -41,6 +41,7 @@ class RangeReads {
   struct Request {
     KnownNode& node() const { return *parts.front().range.node; }
     bool relayed() const { return parts.front().range.relay; }
+    bool in_a_crowd() const { return parts.front().range.crowd; }
 
     WatchedTransfer transfer;
     std::vector<Part> parts;
@@ -60,6 +61,7 @@ class RangeReads {
   void Start(Requests::iterator request);
   Duration WatchPeriod(const InboundLink& link) const;
   void Watch(Instant now, Request& request, const InboundLink& link);
+  bool JoinsCrowd(Instant now, Request& request);
   void FailLostChunks(const Request& request);
   void NoteLate(Instant now, Request& request, Lateness lateness);
   void Finish(Instant now, Requests::iterator position, const std::vector<PartResult>& results);

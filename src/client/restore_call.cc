@@ -130,6 +130,8 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     lookup.set_will_read(!read.found() || failed_relay != ReplicaId{});
     lookup.set_failed_relay(Raw(failed_relay));
     lookup.set_local_node(context_.settings.local_node);
+    lookup.set_without_relays(!lookup.will_read() && read.without_relays());
+    lookup.set_machine(context_.settings.machine);
     lookup.set_waiting(lookups_[chunk].again_at != kNever);
   };
   // A lookup can reach the leader before the claim of a Put that this client began earlier.
@@ -151,7 +153,8 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     Wake();
   };
   lookups_[chunk].unanswered = context_.pending_requests.Ask(now, read.key(), write, listen);
-  renew_at_ = std::min(renew_at_, now + term * 2 / 3);
+  // The first renewal is early, since a crowd may be gathering just behind this reader.
+  renew_at_ = std::min(renew_at_, now + (read.found() ? term : timing().restore_lease) * 2 / 3);
 }
 
 // It asks again ever less often. The chunks that one frame has answered for are asked for again in one.

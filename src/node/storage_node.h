@@ -32,6 +32,7 @@ struct NodeConfig {
   std::string name;
   Address address;  // Where clients reach it.
   std::string rack;
+  uint64_t machine = 0;  // As in wire::Heartbeat.
   std::vector<Address> meta_servers;
   uint64_t link_bytes_per_s = 0;  // The operator's cap, which the shell enforces.
   SsdPolicy ssd;
@@ -59,7 +60,10 @@ class StorageNode final : public Actor, private Store {
 
   Store& store() { return *this; }
 
-  void NoteLink(const wire::LinkReport& report) { *counters_.mutable_link() = report; }
+  void NoteLink(const wire::LinkReport& report) {
+    if (report.abandoned_flows() > counters_.link().abandoned_flows()) trials_.Doubt();
+    *counters_.mutable_link() = report;
+  }
   void NoteMemoryDirLacks(uint64_t bytes) { counters_.set_memory_dir_lacks_bytes(bytes); }
 
   // A warm restart. Call the first before anything else, with the bytes in place; and the second last of all.

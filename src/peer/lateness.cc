@@ -6,7 +6,9 @@ namespace {
 // A sound node that shares its cores is often a few horizons late.
 constexpr int kLeewayHorizons = 6;
 
-Lateness JudgePace(Instant now, const TransferHistory& history, const Expectation& expected,
+Duration LongestLeeway(const Timing& timing) { return timing.claim_term / 2; }
+
+Lateness JudgePace(Instant now, const TransferHistory& history, const Expectation& expected, Duration leeway,
                    const Timing& timing) {
   const uint64_t moved = history.progress.moved_bytes;
   if (history.flowing_since >= now || moved <= history.earlier_bytes) return Lateness::kOnTime;
@@ -22,7 +24,6 @@ Lateness JudgePace(Instant now, const TransferHistory& history, const Expectatio
       static_cast<double>(expected.link.bytes_per_s) * ToSeconds(expected.link.horizon) / 2;
   const double owed =
       std::min(rest, std::max(half_window, static_cast<double>(history.progress.awaited_bytes)));
-  const Duration leeway = Leeway(expected.link, timing);
   return flowing > leeway && owed / pace > ToSeconds(2 * leeway) ? Lateness::kTrickling : Lateness::kOnTime;
 }
 
@@ -32,7 +33,7 @@ Duration Leeway(const InboundLink& link, const Timing& timing) {
   // Until its link has been measured, an asker cannot tell a pause from a link that is slow. Tiny objects can
   // make any link look slow, so the leeway is bounded, or a silent node would never be left.
   const Duration least = link.bytes_per_s > 0 ? 0s : timing.claim_term / 4;
-  return std::clamp(kLeewayHorizons * link.horizon, least, timing.claim_term / 2);
+  return std::clamp(kLeewayHorizons * link.horizon, least, LongestLeeway(timing));
 }
 
 Lateness Judge(Instant now, const TransferHistory& history, const Expectation& expected,
@@ -42,14 +43,14 @@ Lateness Judge(Instant now, const TransferHistory& history, const Expectation& e
   const Duration quiet = history.QuietFor(now);
   if (quiet > timing.node_absent * expected.patience) return Lateness::kDead;
 
-  const Duration leeway = Leeway(expected.link, timing);
+  const Duration leeway = expected.crowd ? LongestLeeway(timing) : Leeway(expected.link, timing);
   const Duration awaited = now - progress.awaited_since;
   const Duration next_reminder = progress.waiting ? timing.ReminderAfter(awaited - quiet) : 0s;
-  if (quiet > 2 * next_reminder + leeway) return Lateness::kSilent;
+  if (quiet > 2 * next_reminder + leeway * std::max(expected.patience, 1.0)) return Lateness::kSilent;
 
-  const bool slow_link = awaited > leeway && progress.node_bytes_per_s > 0 &&
-                         progress.node_bytes_per_s < expected.link.bytes_per_s / kSlowLinkDivisor;
-  return std::max(JudgePace(now, history, expected, timing),
+  const bool slow_link =
+      awaited > leeway && IsSlowBeside(progress.node_bytes_per_s, expected.link.bytes_per_s);
+  return std::max(JudgePace(now, history, expected, leeway, timing),
                   slow_link ? Lateness::kSlowLink : Lateness::kOnTime);
 }
 

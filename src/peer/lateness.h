@@ -28,7 +28,9 @@ struct TransferHistory {
 struct Expectation {
   InboundLink link = {};  // The asker's.
   Instant deadline = kNever;
-  double patience = 1;  // For silence, before the node is taken for dead: times Timing::node_absent.
+  double patience = 1;  // For silence: times the usual limits.
+  // Many others would follow the asker to its next source, so it has the longest leeway.
+  bool crowd = false;
 };
 
 // There is already a reason to think that the node is dead.
@@ -54,7 +56,9 @@ Duration Leeway(const InboundLink& link, const Timing& timing);
 Lateness Judge(Instant now, const TransferHistory& history, const Expectation& expected,
                const Timing& timing);
 
-// A link is slow beside another if it carries less than this share of the other's bytes.
-inline constexpr uint64_t kSlowLinkDivisor = 3;
+// Whether a link's rate is known, and under a third of another's.
+inline bool IsSlowBeside(uint64_t bytes_per_s, uint64_t other_bytes_per_s) {
+  return bytes_per_s > 0 && bytes_per_s < other_bytes_per_s / 3;
+}
 
 }  // namespace kvtarn

@@ -71,6 +71,9 @@ class LinkSchedule {
   virtual InboundLink link() const = 0;
   // A rate by which others may call this link slow. Zero until it is well measured under the present load.
   virtual uint64_t ProvenBytesPerSecond(Instant now) const = 0;
+  // The best rate of the last second or so, whether or not the link was full. It can carry that much at
+  // least.
+  virtual uint64_t RecentBytesPerSecond(Instant now) const = 0;
 };
 
 // What the processes of one server tell each other, so that they keep one window.

@@ -8,8 +8,7 @@
 namespace kvtarn {
 
 struct WatchedTransfer {
-  // Returns whether its node has been silent since the last call, although the next move was its own.
-  bool Observe(Instant now, const Mover& mover, const Timing& timing) {
+  void Observe(Instant now, const Mover& mover, const Timing& timing) {
     const TransferProgress before = std::exchange(history.progress, mover.ProgressOf(id));
     TransferProgress& progress = history.progress;
     // On a slow path one frame can take long, and nothing else is heard while its bytes move.
@@ -32,7 +31,6 @@ struct WatchedTransfer {
       history.flowing_since = now;
       history.earlier_bytes = before.moved_bytes;
     }
-    return no_news;
   }
 
   void Cancel(Mover& mover) {

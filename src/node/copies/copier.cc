@@ -119,7 +119,8 @@ bool Copier::Step(Instant now, Copy& copy, bool routine_waits) {
   }
   if (now >= copy.next_report) {
     // A disk that stalls is for DiskHealth to judge.
-    if (copy.on_disk || (copy.transfer && !copy.transfer->Observe(now, mover_, timing_)))
+    if (copy.transfer) copy.transfer->Observe(now, mover_, timing_);
+    if (copy.on_disk || copy.transfer)
       copy.reservation->Advanced(copy.on_disk ? now : now - copy.transfer->history.QuietFor(now));
     Report(copy.order, wire::CopyProgress::ADVANCING);
     copy.next_report = now + timing_.claim_term / 4;

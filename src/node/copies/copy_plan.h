@@ -16,6 +16,7 @@ struct CopyPlan {
   uint64_t tenant = 0;  // These three are as in wire::Plan.
   bool charged = false;
   bool passes_on = false;
+  bool crowd = false;  // It is not only for one server.
   Instant expires;
 };
 

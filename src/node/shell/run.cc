@@ -9,6 +9,7 @@
 #include "base/standard_error.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "net/machine.h"
 #include "node/shell/data_server.h"
 #include "node/shell/disk/drives.h"
 #include "node/shell/memory/arena.h"
@@ -138,6 +139,7 @@ void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& driv
   SharedNode node({.name = options.name,
                    .address = options.address,
                    .rack = options.rack,
+                   .machine = net::MachineId(),
                    .meta_servers = options.meta_servers,
                    .link_bytes_per_s = options.max_bytes_per_s,
                    .ssd = options.ssd_policy,

@@ -8,9 +8,8 @@ namespace kvtarn::node {
 
 Instant Trials::due() const {
   if (!gap_began_at_) return {};
-  if (last_passed_ == begun_) return *gap_began_at_ + (hastened_ ? kLeastGap : kRoutineGap);
-  return *gap_began_at_ +
-         std::min(kLeastGap * (1 << std::min(failures_, kFailuresWhenStuck)), kLongestRetryGap);
+  if (last_passed_ == begun_) return *gap_began_at_ + gap_;
+  return *gap_began_at_ + (stuck() ? kGapInDoubt : kRetryGap);
 }
 
 void Trials::Poll(Instant now, absl::FunctionRef<std::vector<Address>()> servers, Outbox& outbox) {
@@ -30,7 +29,7 @@ void Trials::Poll(Instant now, absl::FunctionRef<std::vector<Address>()> servers
           "both ways, and that no system call such as splice is forbidden");
     }
   }
-  hastened_ = false;
+  gap_ = kRoutineGap;
   const uint64_t id = origin_ + ++begun_;
   wire::TrialRequest& request = *outbox.To(in_touch[id % in_touch.size()]).mutable_trial_request();
   request.set_id(id);

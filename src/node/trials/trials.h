@@ -24,16 +24,18 @@ namespace kvtarn::node {
 class Trials {
  public:
   static constexpr Duration kRoutineGap = 10s;
-  // After a failure the gap doubles from the first of these to the second.
   static constexpr Duration kLeastGap = 250ms;
-  static constexpr Duration kLongestRetryGap = 1s;
+  static constexpr Duration kRetryGap = 350ms;  // After a failure.
+  static constexpr Duration kGapInDoubt = 1s;   // While the node is stuck, or callers give up on it.
   static constexpr uint32_t kFailuresWhenStuck = 6;
 
   // With the incarnation, no trial from before a restart passes after it.
   explicit Trials(Incarnation incarnation) : origin_(Raw(incarnation) / 2) {}
 
   // Has the next trial begin as soon as it may.
-  void Hasten() { hastened_ = true; }
+  void Hasten() { gap_ = kLeastGap; }
+  // A caller has given up on a transfer, which it may have done because no payload moves.
+  void Doubt() { gap_ = std::min(gap_, kGapInDoubt); }
   Instant due() const;
   // Begins a trial if one is due. `servers` gives the metadata servers that the node is in touch with. While
   // there is none, no trial can be arranged, so none fails.
@@ -50,8 +52,8 @@ class Trials {
   const uint64_t origin_;  // A trial's id is this plus its number.
   uint64_t begun_ = 0;
   uint64_t last_passed_ = 0;
-  uint32_t failures_ = 0;  // Trials that have been given up since one last passed.
-  bool hastened_ = false;
+  uint32_t failures_ = 0;       // Trials that have been given up since one last passed.
+  Duration gap_ = kRoutineGap;  // Until the next, if the latest passes.
   std::optional<Instant> gap_began_at_;
 };
 

@@ -60,7 +60,7 @@ void Part::Heard(Instant now, const wire::Reminder* reminder, const Hub& hub) {
   errand_.progress.heard_at = now;
   errand_.progress.waiting = reminder != nullptr;
   if (reminder == nullptr) return;
-  errand_.progress.heard_at += std::min(FromMicros(reminder->respite_us()), hub.longest_respite());
+  errand_.progress.heard_at += hub.RespiteOf(*reminder);
   errand_.progress.node_bytes_per_s = reminder->link_bytes_per_s();
 }
 

@@ -37,6 +37,9 @@ struct Hub {
 
   // Each reminder costs a system call, so an end with thousands of busy connections sends them less often.
   Duration longest_respite() const { return 3 * review_period(); }
+  Duration RespiteOf(const wire::Reminder& reminder) const {
+    return FromMicros(std::min(reminder.respite_us(), ToMicros(longest_respite())));
+  }
   Duration respite() const {
     constexpr int kConnectionsPerPeriod = 1000;
     return std::min<Duration>(review_period() * (std::ssize(reviews) / kConnectionsPerPeriod),
@@ -47,7 +50,7 @@ struct Hub {
   // and not its own, so what has lately come the other way counts too.
   uint64_t ProvenBytesPerSecond(Instant now) const {
     const uint64_t sent = sender->ProvenBytesPerSecond(now);
-    return sent == 0 ? 0 : std::max(sent, fetcher->ProvenBytesPerSecond(now));
+    return sent == 0 ? 0 : std::max(sent, fetcher->RecentBytesPerSecond(now));
   }
 
   const EndpointSettings settings;
@@ -55,8 +58,9 @@ struct Hub {
   const std::unique_ptr<LinkSchedule> fetcher = MakeFetcher(settings.link);
   const std::unique_ptr<LinkSchedule> sender = MakeSender(settings.link);
 
-  uint64_t last_id = 0;  // Of flows, connections, peers and transfers.
-  bool changed = false;  // Since the schedules were last polled.
+  uint64_t last_id = 0;          // Of flows, connections, peers and transfers.
+  bool changed = false;          // Since the schedules were last polled.
+  uint64_t abandoned_flows = 0;  // As in wire::LinkReport.
   std::vector<FlowId> woken = {};
   std::vector<FlowId> newly_keeping = {};  // They have begun to keep their peers waiting.
   std::vector<ConnectionId> touched = {};

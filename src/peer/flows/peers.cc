@@ -51,7 +51,7 @@ void Dialled::Detach(Flow& flow) {
 void Dialled::NoteCancel(Instant now, const Flow& flow) {
   if (flow.awaited_since() == kNever) return;
   const Duration silence = 2 * hub().settings.timing.ReminderAfter(heard_at() - flow.awaited_since());
-  answer_due_ = std::min(answer_due_, std::max(flow.awaited_since(), heard_at()) + silence);
+  answer_due_ = std::min(answer_due_, std::max(flow.awaited_since(), heard_at()) + silence + respite_);
   if (answer_due_ <= now) Retire();
 }
 
@@ -94,6 +94,7 @@ void Dialled::Closed(Instant now, wire::TransferStatus why) {
 
 bool Dialled::ReceiveFirst(Instant /*now*/, const wire::NodeMessage& frame) {
   answer_due_ = kNever;
+  if (frame.has_reminder()) respite_ = hub().RespiteOf(frame.reminder());
   return frame.closes().empty() && frame.reads().empty() && frame.writes().empty() &&
          frame.receipts().empty() && frame.sums().empty();
 }

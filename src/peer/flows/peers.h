@@ -90,6 +90,7 @@ class Dialled final : public Connection {
   uint64_t read_bytes_ = 0;
   uint64_t write_bytes_ = 0;
   Instant answer_due_ = kNever;  // To flows that have been cancelled since the node's latest frame.
+  Duration respite_{};           // Of the node's latest reminder.
 };
 
 class Peers {

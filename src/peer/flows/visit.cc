@@ -29,6 +29,7 @@ LinkSchedule::Demand DemandOf(Instant now, const wire::Job& job, wire::Job::Kind
 
 bool Visit::ReceiveFirst(Instant now, const wire::NodeMessage& frame) {
   if (!frame.ends().empty() || frame.has_node_status()) return false;
+  hub().abandoned_flows += frame.closes().size();
   for (const uint64_t number : frame.closes()) {
     if (Flow* flow = Find(number)) flow->OnClose(now);
     Out().EndLoans(number, UINT64_MAX);

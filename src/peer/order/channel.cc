@@ -125,6 +125,14 @@ double Channel::ProvenRate(Instant now) const {
   return own == 0 && settings_.cap_bytes_per_s == 0 ? 0 : WithinCap(own);
 }
 
+// The other processes' figures are older, so they do not count here.
+double Channel::RecentRate(Instant now, bool only_if_full) const {
+  const bool has_cap = settings_.cap_bytes_per_s > 0;
+  const bool counts = gauge_.WasRecentlyPressed(now) || !(only_if_full || has_cap);
+  const double own = counts ? gauge_.RecentRate(now) : 0;
+  return has_cap ? WithinCap(own) : own;
+}
+
 Channel::Sizes Channel::Measure() const {
   const double rate = WithinCap(gauge_.rate());
   const uint64_t least = settings_.least_range_bytes;

@@ -30,6 +30,7 @@ class Channel {
   void NoteRoundTrip(Duration took) { gauge_.NoteRoundTrip(took); }
   InboundLink link() const;
   double ProvenRate(Instant now) const;
+  double RecentRate(Instant now, bool only_if_full) const;
 
  private:
   enum Priority : uint8_t { kRestores, kBackground };

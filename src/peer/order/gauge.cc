@@ -16,6 +16,8 @@ constexpr Duration kPeriod = 2s;
 constexpr Duration kPingPeriod = 5s;
 constexpr Duration kBelievedPerPing = 250us;
 constexpr Duration kProofLasts = 10s;
+// A sample is recent for this long, or on a slow link for as long as two more would take.
+constexpr Duration kRecent = 1s;
 // If nothing moves for this long, it is this process or its peers that stand still, and not the link.
 constexpr Duration kLongestSilence = 250ms;
 constexpr double kMostGain = 8;
@@ -56,6 +58,20 @@ void Gauge::EndSample(Instant now) {
   Probe(gain_, seen, sample.pressed_by_restores > took * 3 / 4);
   best_[0] = std::max(best_[0], seen);
   peak_ = std::max(peak_, seen);
+  NoteRecent(now, took, seen, pressed);
+}
+
+void Gauge::NoteRecent(Instant now, Duration took, double seen, bool pressed) {
+  if (now - recent_[0].began_at >= kRecent / 2) recent_ = {Stretch{now}, recent_[0], recent_[1]};
+  recent_[0].best = std::max(recent_[0].best, seen);
+  recent_[0].counts_until = now + std::max(kRecent, 2 * took);
+  if (pressed) recently_pressed_until_ = recent_[0].counts_until;
+}
+
+double Gauge::RecentRate(Instant now) const {
+  double rate = 0;
+  for (const Stretch& stretch : recent_) rate = std::max(rate, now < stretch.counts_until ? stretch.best : 0);
+  return rate;
 }
 
 // Behind somebody else's queue, a link gives as much more as the window is wider. Nothing else tells that

@@ -39,6 +39,10 @@ class Gauge {
   double known_rate() const { return long_glimpse_ > 2 * best() ? long_glimpse_ : best(); }
   // Zero unless the link has lately been measured while bytes waited for it.
   double ProvenRate(Instant now) const;
+  // The best of only the last second or so, in which a link that has slowed shows at once.
+  double RecentRate(Instant now) const;
+  // Whether bytes waited for the link in that time, so that it could have carried no more.
+  bool WasRecentlyPressed(Instant now) const { return now < recently_pressed_until_; }
   // What the link may well carry for a peer that had no part in the recent measurements.
   double peak_rate() const { return peak_; }
   // How many times the slack restores need at present, to hold their own against other traffic.
@@ -59,6 +63,13 @@ class Gauge {
     bool met_restores = false;
   };
 
+  // The samples of a short stretch of time.
+  struct Stretch {
+    Instant began_at;
+    Instant counts_until = {};
+    double best = 0;
+  };
+
   struct Pings {
     Duration least = Duration::max();
     int64_t count = 0;
@@ -66,6 +77,7 @@ class Gauge {
 
   double best() const { return std::max(best_[0], best_[1]); }
   void EndSample(Instant now);
+  void NoteRecent(Instant now, Duration took, double seen, bool pressed);
   void Probe(double& gain, double seen, bool pressed);
 
   const Duration slack_;
@@ -79,6 +91,8 @@ class Gauge {
   double peak_ = 125e6;           // The best ever. A link that has shown no more is taken for 1 Gbit/s.
   Duration period_{};
   Instant proven_until_ = Instant::min();
+  std::array<Stretch, 3> recent_{};  // The latest first.
+  Instant recently_pressed_until_ = Instant::min();
   double glimpse_ = 0;  // By single ranges, which is quick and rough.
 
   double long_glimpse_ = 0;

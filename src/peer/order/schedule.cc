@@ -41,7 +41,10 @@ class Schedule final : public LinkSchedule {
 
   InboundLink link() const override { return main().link(); }
   uint64_t ProvenBytesPerSecond(Instant now) const override {
-    return static_cast<uint64_t>(main().ProvenRate(now));
+    return static_cast<uint64_t>(main().RecentRate(now, /*only_if_full=*/true));
+  }
+  uint64_t RecentBytesPerSecond(Instant now) const override {
+    return static_cast<uint64_t>(main().RecentRate(now, /*only_if_full=*/false));
   }
 
  private:

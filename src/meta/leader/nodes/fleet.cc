@@ -151,20 +151,24 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.emptied = heartbeat.draining() && (attached || node.emptied) && node.stats.replicas() == 0;
   node.has_failed_drive = node.stats.ssd_failed() > 0 || (node.has_failed_drive && !attached);
   node.link_bytes_per_s = LinkRateOf(node.stats);
+  node.machine = heartbeat.machine();
   return Heard{*id, arrived};
 }
 
 void Fleet::IndexHosts() {
   by_host_.clear();
   for (uint32_t i = 0; i < size(); ++i) {
-    if (!nodes_[i].present() || nodes_[i].host == 0) continue;
-    if (const auto [entry, added] = by_host_.try_emplace(nodes_[i].host, NodeId{i}); !added)
-      entry->second.reset();
+    for (const uint64_t host : {nodes_[i].host, nodes_[i].machine}) {
+      if (!nodes_[i].present() || host == 0) continue;
+      if (const auto [entry, added] = by_host_.try_emplace(host, NodeId{i}); !added) entry->second.reset();
+    }
   }
 }
 
-std::optional<NodeId> Fleet::FindOn(uint64_t sender_host) const {
-  const auto found = by_host_.find(sender_host);
+std::optional<NodeId> Fleet::FindOn(uint64_t sender_host, uint64_t machine) const {
+  if (sender_host == 0) return std::nullopt;
+  auto found = by_host_.find(sender_host);
+  if (found == by_host_.end()) found = by_host_.find(machine);
   return found == by_host_.end() ? std::nullopt : found->second;
 }
 

@@ -92,6 +92,7 @@ struct alignas(64) Node {
   std::vector<std::pair<ShardId, ReplicaId>> frees_due;
   bool said_it_restarts = false;  // In its last heartbeat. The wait for it may have ended since.
   uint64_t host = 0;              // The Message.sender_host of its heartbeats.
+  uint64_t machine = 0;           // As in its heartbeats.
 };
 
 class Fleet {
@@ -108,7 +109,7 @@ class Fleet {
   std::optional<NodeId> FindAt(const std::string& address) const;
   // As of the last tick, the node on the machine that a message came from. There is none if several nodes
   // have that address, since it may then be a gateway's.
-  std::optional<NodeId> FindOn(uint64_t sender_host) const;
+  std::optional<NodeId> FindOn(uint64_t sender_host, uint64_t machine) const;
   // Finds a node that a session names. One that this server has not heard is absent from now.
   NodeId Expect(const std::string& name);
 

@@ -54,7 +54,7 @@ void Stragglers::Tick(Instant now) {
     const Node& node = fleet_[NodeId{i}];
     const uint64_t rate = node.link_bytes_per_s;
     const bool proven = node.stats.link().sent_bytes_per_s() > 0;
-    const bool lags = proven && rate > 0 && rate < fleet_.usual_link_bytes_per_s() / kSlowLinkDivisor;
+    const bool lags = proven && IsSlowBeside(rate, fleet_.usual_link_bytes_per_s());
     if (lags && records_[i].reports >= kEvidence) Mark(now, NodeId{i});
   }
 }
@@ -69,7 +69,9 @@ void Stragglers::Mark(Instant now, NodeId id) {
       if (kEvidence * reports_of(quietest) > record.reports) return;
       Unmark(quietest);
     }
-    KVTARN_LOG(kWarn, "node is slow; steering clients away from it", {"node", fleet_[id].name});
+    KVTARN_LOG(kWarn, "node is slow; steering clients away from it", {"node", fleet_[id].name},
+               {"bytes_per_s", fleet_[id].link_bytes_per_s},
+               {"usual_bytes_per_s", fleet_.usual_link_bytes_per_s()});
     fleet_[id].slow = true;
     marked_.push_back(id);
     const bool again = record.marked_until > now - kLongestTerm;

@@ -26,8 +26,8 @@ Duration TimeToSend(const Fleet& fleet, const Node& node, const Object& object) 
 
 }  // namespace
 
-bool Demand::Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
-                   std::optional<NodeId> readers_node) {
+Demand::Need Demand::Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
+                           std::optional<NodeId> readers_node) {
   // Several readers on one server swamp their own link, whatever the replicas could do.
   const bool same_server = readers_node && readers_node == last_readers_node &&
                            shared_state.now - last_read_at < kTolerableWait &&
@@ -46,7 +46,8 @@ bool Demand::Count(SharedState& shared_state, const Sessions& sessions, const Re
     uneven |= shared_state.holder_loads.Add(shared_state.now, sessions.NodeIdOf(replica.slot), bytes,
                                             shared_state.fleet.heard());
   }
-  return same_server || (swamped && uneven);
+  if (swamped && uneven) return Need::kCrowd;
+  return same_server ? Need::kServer : Need::kNone;
 }
 
 bool Demand::IsSpent(Instant now) const {

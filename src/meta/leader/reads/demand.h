@@ -11,8 +11,11 @@ namespace kvtarn::meta {
 
 // Of one object.
 struct Demand {
-  // Counts a reader that is about to read. Returns whether it should be sent through relays.
-  bool Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
+  // Whose link a copy would spare.
+  enum class Need { kNone, kServer, kCrowd };
+
+  // Counts a reader that is about to read.
+  Need Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
              std::optional<NodeId> readers_node);
   // Whether the next reader would be treated just as the first was.
   bool IsSpent(Instant now) const;

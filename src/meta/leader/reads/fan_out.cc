@@ -4,6 +4,7 @@
 #include "base/fan_out_room.h"
 #include "base/probe.h"
 #include "meta/leader/wire_records.h"
+#include "peer/lateness.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -12,9 +13,13 @@ namespace {
 // is a few hundredths of a server's time at 1,800 nodes.
 constexpr size_t kMostRosters = 256;
 
-// A copy on a slow node would hold up every reader below it in the tree. One on a draining node must fall
-// idle, or the drain would not end.
-bool CanRelay(const Node& node) { return node.takes_replicas() && !node.slow; }
+// A copy on a node that is slow, stuck or tightly capped would hold up every reader below it in the tree. One
+// on a draining node must fall idle, or the drain would not end.
+bool CanRelay(const Fleet& fleet, NodeId id) {
+  const Node& node = fleet[id];
+  return node.takes_replicas() && !node.slow && node.stats.payload_stuck() == 0 &&
+         !IsSlowBeside(node.stats.link_bytes_per_s(), fleet.usual_link_bytes_per_s());
+}
 
 }  // namespace
 
@@ -26,33 +31,59 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, std::opti
     quota->read_only_demand_until = now + leadership_.timing().max_lease;  // Longer than any lasts.
   if (answer.locations(0).local() && !object.has_parity()) return;
 
+  HotObject* hot = request.will_read() ? CountReader(record, request, readers_node, answer) : CrowdOf(object);
+  // A reader that is under way gains only if its server is to receive the chunk anyway.
+  if (hot != nullptr && (request.will_read() || readers_node))
+    SendThroughRelays(record, request, readers_node, *hot, answer);
+}
+
+FanOut::HotObject* FanOut::CrowdOf(const Object& object) {
+  const auto found = hot_.find(object.id);
+  return found != hot_.end() && leadership_.now() < found->second.crowd_until ? &found->second : nullptr;
+}
+
+FanOut::HotObject* FanOut::CountReader(const Record& record, const wire::Lookup& request,
+                                       std::optional<NodeId> readers_node, wire::LookupAnswer& answer) {
+  const Object& object = record.object;
+  const Instant now = leadership_.now();
   auto found = hot_.find(object.id);
   const auto spent = [&](const Key&, const Demand& other) { return other.IsSpent(now); };
   Demand& demand = found != hot_.end() ? found->second.demand : demands_.Of(object.key, spent);
   if (demand.object != object.id) demand = {.object = object.id};
   if (!object.has_parity()) Alternate(demand, record, answer);
-  // The readers of a branch that has broken come back together, however long after the crowd began.
-  const bool turned_back = request.failed_relay() != 0;
-  const bool crowded = demand.Count(leadership_.shared_state(), sessions_, record, readers_node);
-  const auto has_copy_at_home = [&](const Tree& tree) {
-    return readers_node && tree.members.contains(*readers_node);
-  };
-  const bool at_home = found != hot_.end() && std::ranges::any_of(found->second.trees, has_copy_at_home);
-  if (!(crowded || at_home || (turned_back && found != hot_.end())) || !leadership_.shared_state().fan_out)
-    return;
-  if (found == hot_.end() && !hot_shares_.HasPlaceFor(request.tenant())) return;
-  const Roster& roster = RosterOf(object);
+  const Demand::Need need = demand.Count(leadership_.shared_state(), sessions_, record, readers_node);
+  if (!leadership_.shared_state().fan_out) return nullptr;
+
+  if (need != Demand::Need::kCrowd) {
+    // The readers of a branch that has broken come back together, however long after the crowd began.
+    if (request.failed_relay() != 0) return CrowdOf(object);
+    if (!readers_node || !CanRelay(leadership_.fleet(), *readers_node)) return nullptr;
+    const auto has_copy_at_home = [&](const Tree& tree) { return tree.members.contains(*readers_node); };
+    const bool at_home = found != hot_.end() && std::ranges::any_of(found->second.trees, has_copy_at_home);
+    if (need == Demand::Need::kNone && !at_home) return nullptr;
+  }
   if (found == hot_.end()) {
+    if (!hot_shares_.HasPlaceFor(request.tenant())) return nullptr;
     KVTARN_REACHED("fan_out_began");
     found = hot_.emplace(object.id, HotObject{std::exchange(demand, {}), request.tenant()}).first;
     hot_shares_.Take(request.tenant());
     found->second.trees.resize(object.piece_count());
   }
+  if (need == Demand::Need::kCrowd) found->second.crowd_until = now + leadership_.timing().max_lease;
+  return &found->second;
+}
 
-  // A reader that has been turned back is offered the parity too, in case a holder is what has failed. In
-  // case it is its own node, it reads the data pieces elsewhere.
+// A reader that has been turned back is offered the parity too, in case a holder is what has failed. In case
+// it is its own node, it reads the data pieces elsewhere.
+void FanOut::SendThroughRelays(const Record& record, const wire::Lookup& request,
+                               std::optional<NodeId> readers_node, HotObject& hot,
+                               wire::LookupAnswer& answer) {
+  const Object& object = record.object;
+  const bool turned_back = request.failed_relay() != 0;
+  const Roster& roster = RosterOf(object);
   wire::Plan& plan = leadership_.shared_state().plan;
   BeginPlan(object, request, answer, plan);
+  plan.set_for_one_server(leadership_.now() >= hot.crowd_until);
   const auto& replicas = plan.holders();
   const auto piece_of = [&](const wire::Plan::Place& each) {
     return object.PieceOf(ReplicaId{each.replica()});
@@ -75,8 +106,7 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, std::opti
     const uint64_t stripe = !object.has_parity() ? object.key.high ^ object.key.low
                             : parity             ? replaced
                                                  : piece;
-    Way way{object, request, piece, found->second.trees[piece], TreePlan(roster, stripes, stripe % stripes),
-            plan};
+    Way way{object, request, piece, hot.trees[piece], TreePlan(roster, stripes, stripe % stripes), plan};
     for (const Replica& each : record.replicas) {
       if (object.PieceOf(each.id) == piece && sessions_.IsVisible(each.slot))
         way.holders.push_back(sessions_.NodeIdOf(each.slot));
@@ -120,19 +150,21 @@ const Roster& FanOut::RosterOf(const Object& object) const {
   }
 
   std::vector<NodeId> nodes = shared_state.placement.OthersFirst(object);
-  std::erase_if(nodes, [&](NodeId id) { return !CanRelay(shared_state.fleet[id]); });
+  std::erase_if(nodes, [&](NodeId id) { return !CanRelay(shared_state.fleet, id); });
   return rosters.try_emplace(prompt, std::move(nodes), shared_state.now).first->second;
 }
 
 // Puts the relay that the reader is to use ahead of the other locations of its piece.
 void FanOut::Send(const Way& way, std::optional<NodeId> readers_node, wire::LookupAnswer& answer) {
   Relay relay = readers_node;
+  const bool crowd = !way.readers_plan.for_one_server();
   if (!readers_node || !CanCopyTo(way, *readers_node)) {
-    relay = AtOrAbove(way, ParentOfNewLeaf(way));
+    relay = crowd ? AtOrAbove(way, ParentOfNewLeaf(way)) : Relay();
   } else if (!way.tree.members.contains(*readers_node)) {
-    // The crowd may be no more than this server's readers, who need nobody between them and the replica.
+    // One server's readers need nobody between them and the replica, and a new crowd may be no more than
+    // those.
     const TreePlan::Place place = way.plan.InnerPlaceOf(*readers_node);
-    const Relay parent = way.tree.members.empty()
+    const Relay parent = !crowd || way.tree.members.empty()
                              ? Relay()
                              : AtOrAbove(way, place ? way.plan.ParentOf(*place) : ParentOfNewLeaf(way));
     relay = Add(way, *readers_node, parent);
@@ -147,6 +179,7 @@ void FanOut::Send(const Way& way, std::optional<NodeId> readers_node, wire::Look
   location.set_node(way.readers_plan.relays(first).node());
   location.set_replica(way.readers_plan.relays(first).replica());
   location.set_relay(true);
+  location.set_for_one_server(!crowd);
   location.set_local(relay == readers_node);
   const auto of_piece = [&](auto* each) {
     return way.object.PieceOf(ReplicaId{each->replica()}) == way.piece;
@@ -177,7 +210,7 @@ FanOut::Relay FanOut::AtOrAbove(const Way& way, TreePlan::Place place) {
   if (!place) return std::nullopt;
   const NodeId node = way.plan.NodeAt(*place);
   if (IsHolder(way, node)) return std::nullopt;
-  if (CanRelay(leadership_.fleet()[node]) && way.tree.members.contains(node)) return node;
+  if (CanRelay(leadership_.fleet(), node) && way.tree.members.contains(node)) return node;
   const Relay parent = AtOrAbove(way, way.plan.ParentOf(*place));
   return CanCopyTo(way, node) ? Add(way, node, parent) : parent;
 }
@@ -196,7 +229,7 @@ bool FanOut::IsHolder(const Way& way, NodeId node) const { return std::ranges::c
 
 bool FanOut::CanCopyTo(const Way& way, NodeId id) const {
   const Node& node = leadership_.fleet()[id];
-  return CanRelay(node) && sessions_.OpenOf(id) && !IsHolder(way, id) &&
+  return CanRelay(leadership_.fleet(), id) && sessions_.OpenOf(id) && !IsHolder(way, id) &&
          way.object.piece_bytes() <= FanOutRoom(node.stats.memory_bytes(), way.request.tenant());
 }
 
@@ -237,13 +270,13 @@ void FanOut::AddToPlan(const Way& way, NodeId first) {
     member.used = leadership_.now();
     next = member.parent;
     const Node& node = leadership_.fleet()[id];
-    if (!CanRelay(node)) continue;
+    if (!CanRelay(leadership_.fleet(), id)) continue;
     ChargeFor(way, member.copy);
     wire::Plan::Place& place = *way.readers_plan.add_relays();
     place.set_node(node.address);
     place.set_replica(Raw(member.copy));
     place.set_stamp(node.stamp);
-    place.set_passes_on(id != first || way.plan.InnerPlaceOf(id));
+    place.set_passes_on(id != first || (!way.readers_plan.for_one_server() && way.plan.InnerPlaceOf(id)));
   }
 }
 

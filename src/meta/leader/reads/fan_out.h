@@ -26,7 +26,7 @@ class FanOut {
   FanOut(Leadership& leadership, Sessions& sessions) : leadership_(leadership), sessions_(sessions) {}
 
   // Counts a reader that is about to read and, if need be, puts better locations first in its answer, which
-  // already lists the replicas.
+  // already lists the replicas. One that only renews its lease is not counted, but joins a crowd.
   void Direct(const Record& record, const wire::Lookup& request, std::optional<NodeId> readers_node,
               wire::LookupAnswer& answer);
 
@@ -52,6 +52,7 @@ class FanOut {
     Demand demand;
     uint64_t tenant;                     // Of the lookup that made it hot.
     absl::InlinedVector<Tree, 1> trees;  // By piece.
+    Instant crowd_until = {};            // Until then it has had too many readers for its replicas.
   };
   // One reader's way to one piece.
   struct Way {
@@ -64,6 +65,12 @@ class FanOut {
     NodeList holders = {};
   };
 
+  // These two return null unless the reader is to be sent through relays.
+  HotObject* CrowdOf(const Object& object);
+  HotObject* CountReader(const Record& record, const wire::Lookup& request,
+                         std::optional<NodeId> readers_node, wire::LookupAnswer& answer);
+  void SendThroughRelays(const Record& record, const wire::Lookup& request,
+                         std::optional<NodeId> readers_node, HotObject& hot, wire::LookupAnswer& answer);
   void Alternate(Demand& demand, const Record& record, wire::LookupAnswer& answer) const;
   const Roster& RosterOf(const Object& object) const;
   void Send(const Way& way, std::optional<NodeId> readers_node, wire::LookupAnswer& answer);

@@ -81,8 +81,9 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, ui
   const bool held = record && leadership.IsHeld(record->object) && !KVTARN_MUTANT("held_object_served");
   if (held || (record && IsFragment(*record))) record.reset();
   const Fleet& fleet = leadership.fleet();
-  const std::optional<NodeId> readers_node =
-      request.local_node().empty() ? fleet.FindOn(sender_host) : fleet.Find(request.local_node());
+  const std::optional<NodeId> readers_node = request.local_node().empty()
+                                                 ? fleet.FindOn(sender_host, request.machine())
+                                                 : fleet.Find(request.local_node());
   const Candidates candidates = record ? Ranked(leader, *record, readers_node) : Candidates();
   if (record && MaySoonKnowBetter(leader, *record, candidates)) {
     return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::NOT_LEADER);
@@ -122,7 +123,7 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, ui
   answer.set_outcome(wire::LookupAnswer::HIT);
   ToWire(record->object, answer.mutable_object());
   AddLocations(candidates, leadership.shared_state().spare_locations, answer);
-  if (!request.will_read()) return;
+  if (!request.will_read() && !request.without_relays()) return;
   leader.fan_out.Direct(*record, request, readers_node, answer);
   // A slow node is given nothing, so it evicts nothing, and what is popular would stay there for good.
   if (const Candidate& worst = needed.back(); worst.node->slow && !worst.local) {
