@@ -136,8 +136,10 @@ void RangeReads::Watch(Instant now, Request& request, const InboundLink& link) {
   const double patience = request.relayed() ? PatienceAfter(relays_given_up_) : 1;
   const Lateness lateness = Judge(now, history, {link, share_ends, patience, request.in_a_crowd()}, timing());
 
-  // A relay's pace is that of its own source, which it judges for itself.
-  request.relay_stalled = request.relayed() && lateness >= Lateness::kHopeless;
+  // A relay's pace is that of its own source, which it judges for itself. A crowd can keep a server's
+  // node off its cores for a while, and readers that left it would each need the whole link.
+  const bool bears_silence = own_relay && request.in_a_crowd() && lateness == Lateness::kSilent;
+  request.relay_stalled = request.relayed() && lateness >= Lateness::kHopeless && !bears_silence;
   // A connection can hang by itself, on a node that is well.
   if (request.relay_stalled || lateness == Lateness::kDead) return transfer.Cancel(context_.mover);
 
