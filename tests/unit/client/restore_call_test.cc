@@ -71,6 +71,8 @@ class RestoreCallTest : public testing::Test, private Mover {
   // Bytes a millisecond, which a node's transfers share. The nodes are listed in the order of their names.
   std::map<std::string, uint64_t> pace_;
   std::string relay_;  // A node that is listed as a relay, until the client says that it has failed.
+  bool for_one_server_ = false;
+  bool only_for_renewals_ = false;  // The relay is listed.
   bool holders_absent_ = false;
   std::map<std::string, PartResult> refusals_;  // How the transfers with these nodes end.
   InboundLink link_{.bytes_per_s = 1000 * kMiB, .horizon = 4ms};
@@ -111,7 +113,9 @@ class RestoreCallTest : public testing::Test, private Mover {
       ToWire(Object{.key = key, .size_bytes = static_cast<uint32_t>(key.high), .checksum = sum->second},
              answer.mutable_object());
       for (const auto& [node, pace] : pace_) {
+        if (node == relay_ && only_for_renewals_ && !lookup.without_relays()) continue;
         wire::Location& location = *answer.add_locations();
+        location.set_for_one_server(for_one_server_);
         location.set_node(node);
         location.set_replica(node.front());
         location.set_relay(node == relay_);
@@ -274,6 +278,35 @@ TEST_F(RestoreCallTest, SmallChunksShareTransfersAndBecomeReadyInOrder) {
   EXPECT_LT(looks_, 5 * started_) << "transfers are watched by the clock, and not at each wake";
   EXPECT_GT(outcome.ready.size(), 100u);
   EXPECT_TRUE(std::ranges::is_sorted(outcome.ready));
+}
+
+TEST_F(RestoreCallTest, LeavesASilentRelayAsSoonAsAHolderIfThereIsNoCrowd) {
+  pace_ = {{"a", 0}, {"b", kMiB}};
+  relay_ = "a";
+  for_one_server_ = true;
+  const Outcome& outcome = Restore(6 * kMiB);
+  Pass(60ms);
+  EXPECT_TRUE(IsWhole(outcome.result));
+}
+
+TEST_F(RestoreCallTest, LeavesACrowdsSilentRelayLaterButBeforeItCountsAsDead) {
+  pace_ = {{"a", 0}, {"b", kMiB}};
+  relay_ = "a";
+  const Outcome& outcome = Restore(6 * kMiB);
+  Pass(450ms);
+  EXPECT_EQ(cancelled_, 0);
+  Pass(150ms);
+  EXPECT_TRUE(IsWhole(outcome.result));
+}
+
+TEST_F(RestoreCallTest, JoinsACrowdThatGathersBehindItHoweverLongItsLease) {
+  link_.bytes_per_s = 4'000'000;
+  pace_ = {{"a", kMiB}, {"b", 4000}};
+  relay_ = "a";
+  only_for_renewals_ = true;
+  const Outcome& outcome = Restore(16 * kMiB, 20s);
+  Pass(500ms);
+  EXPECT_TRUE(IsWhole(outcome.result));
 }
 
 TEST_F(RestoreCallTest, AsksARelayForOnlyAFewPiecesAtATime) {

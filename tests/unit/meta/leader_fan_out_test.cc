@@ -34,7 +34,9 @@ class FanOutTest : public LeaderTest {
     wire::Lookup& lookup = *message.add_lookups();
     *lookup.mutable_key() = KeyOf(key);
     message.set_sender_host(host_);
-    lookup.set_will_read(true);
+    lookup.set_machine(machine_);
+    lookup.set_will_read(!renewing_);
+    lookup.set_without_relays(renewing_);
     lookup.set_local_node(local_node);
     lookup.set_failed_relay(failed_relay);
     wire::LookupAnswer answer = Send("reader", message).lookup_answers().at(0);
@@ -68,6 +70,15 @@ class FanOutTest : public LeaderTest {
     return ids;
   }
 
+  std::vector<std::string> NonHolders() {
+    const auto holders = Readable(1);
+    std::vector<std::string> names;
+    for (const auto& [name, node] : nodes_) {
+      if (!holders.contains(name)) names.push_back(name);
+    }
+    return names;
+  }
+
   void ReadFromEveryNode() {
     for (int i = 0; i < kNodes; ++i) Read(1, Name(i));
   }
@@ -87,7 +98,9 @@ class FanOutTest : public LeaderTest {
   }
 
   std::map<uint64_t, Copy> copies_;  // Each as in the latest plan that named it.
-  uint64_t host_ = 0;                // Of the next reader.
+  uint64_t host_ = 0;                // These three are of the next reader.
+  uint64_t machine_ = 0;
+  bool renewing_ = false;
 };
 
 TEST_F(FanOutTest, DemandThatTheReplicasCanCarryMakesNoCopy) {
@@ -146,6 +159,58 @@ TEST_F(FanOutTest, ReadersOnOneServerShareOneCopyStraightFromAReplica) {
   for (int rank = 1; rank < 8; ++rank) EXPECT_TRUE(Read(1, server).locations(0).local());
   ASSERT_EQ(Parents().size(), 1);
   EXPECT_TRUE(holders.contains(copies_.at(CopiesAt(server).at(0)).sources.at(0).node()));
+}
+
+TEST_F(FanOutTest, AReaderWithAnAddressOfItsOwnIsFoundByItsMachineUnlessSeveralNodesAreOnThat) {
+  for (int i = 0; i < kNodes; ++i) {
+    nodes_[Name(i)].host = i + 1;
+    nodes_[Name(i)].machine = 1000 + std::min(i, kNodes - 2);
+  }
+  Pass(1s);
+  for (int i = 0; i < 20; ++i) Read(1);
+  host_ = 500;
+  for (int i = 0; i < kNodes; ++i) {
+    machine_ = nodes_[Name(i)].machine;
+    const wire::Location first = Read(1).locations(0);
+    EXPECT_EQ(first.local() && first.node() == Name(i), i < kNodes - 2);
+  }
+}
+
+TEST_F(FanOutTest, WithoutACrowdNoServerDependsOnAnothersCopy) {
+  SetLinks(50'000'000'000);
+  const auto holders = Readable(1);
+  const std::vector<std::string> servers = NonHolders();
+  for (const std::string& server : std::span(servers).first(8)) {
+    Read(1, server);
+    const wire::Location relay = Read(1, server).locations(0);
+    EXPECT_TRUE(relay.for_one_server());
+    EXPECT_TRUE(holders.contains(copies_.at(relay.replica()).sources.at(0).node()));
+    EXPECT_FALSE(Read(1, server, relay.replica()).has_plan());
+  }
+  EXPECT_EQ(copies_.size(), 8);
+}
+
+TEST_F(FanOutTest, ANodeWithALowCapRelaysNothingEvenToItsOwnServer) {
+  const std::string capped = NonHolders().front();
+  nodes_[capped].cap_bytes_per_s = 1'000'000;
+  Pass(1s);
+  for (int i = 0; i < 40; ++i) Read(1, capped);
+  ReadFromEveryNode();
+  EXPECT_TRUE(CopiesAt(capped).empty());
+  EXPECT_GT(copies_.size(), kNodes / 2);
+}
+
+TEST_F(FanOutTest, ARenewalJoinsACrowdButNeverMakesOne) {
+  const std::string server = NonHolders().front();
+  EXPECT_FALSE(Read(1, server).has_plan());
+  renewing_ = true;
+  for (int i = 0; i < 100; ++i) EXPECT_FALSE(Read(1, server).has_plan());
+  renewing_ = false;
+  for (int i = 0; i < 20; ++i) Read(1);
+  renewing_ = true;
+  const wire::Location first = Read(1, server).locations(0);
+  EXPECT_TRUE(first.relay() && first.local() && !first.for_one_server());
+  EXPECT_FALSE(Read(1).has_plan()) << "a reader without a node shares no copy";
 }
 
 TEST_F(FanOutTest, ReadersWithNodesOfTheirOwnGrowABinaryTree) {

@@ -92,6 +92,8 @@ void LeaderTest::Beat() {
       heartbeat.mutable_stats()->set_memory_used_bytes(
           static_cast<uint64_t>(node.fill * static_cast<double>(node.memory_bytes)));
     *heartbeat.mutable_stats()->mutable_link() = node.link;
+    heartbeat.mutable_stats()->set_link_bytes_per_s(node.cap_bytes_per_s);
+    heartbeat.set_machine(node.machine);
     heartbeat.mutable_stats()->set_eviction_age_us(ToMicros(node.eviction_age));
     if (!node.attached) heartbeat.add_unattached_shards(0);
     leader_->Receive(now_, name, message);

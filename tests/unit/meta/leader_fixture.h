@@ -23,6 +23,8 @@ class LeaderTest : public testing::Test, private ShardLog {
     Duration eviction_age{};
     wire::LinkReport link;
     uint64_t host = 0;
+    uint64_t machine = 0;
+    uint64_t cap_bytes_per_s = 0;
     bool draining = false;
     Duration back_within{};
     bool rechecks = true;    // Answers them.

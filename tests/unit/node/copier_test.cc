@@ -50,6 +50,15 @@ TEST_F(CopierTest, ACopyIsOfferedUntilItIsPublished) {
   EXPECT_TRUE(Holds(1));
 }
 
+TEST_F(CopierTest, ASourcesRespiteIsNoPartOfAStall) {
+  Order(1);
+  mover_.started.at(0).progress.heard_at = now_ + 750ms;
+  Pass(timing_.write_stall + 700ms);
+  EXPECT_FALSE(mover_.started.at(0).cancelled);
+  Pass(200ms);
+  EXPECT_TRUE(mover_.started.at(0).cancelled);
+}
+
 TEST_F(CopierTest, BadBytesAreDroppedAndTheirSourceIsReported) {
   Order(1);
   PartResult result = Arrive(1);

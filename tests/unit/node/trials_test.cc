@@ -50,6 +50,16 @@ TEST_F(TrialsTest, OnlyTheIntactSampleOfOneOfItsOwnTrialsFreesAStuckNode) {
   EXPECT_FALSE(trials_.stuck());
 }
 
+TEST_F(TrialsTest, CallersThatGiveUpCostOneASecondAndSoonShowAStuckNode) {
+  const auto doubt = [&] { trials_.Doubt(); };
+  EXPECT_EQ(Pass(11s, doubt).size(), 10);
+  examined_ = false;
+  Pass(2s, doubt);
+  EXPECT_FALSE(trials_.stuck());
+  Pass(250ms, doubt);
+  EXPECT_TRUE(trials_.stuck());
+}
+
 TEST_F(TrialsTest, ALatePassDoesNotSpeakForLaterTrials) {
   examined_ = false;
   const auto requests = Pass(Trials::kRoutineGap + 1s);

@@ -108,7 +108,8 @@ class Fleet {
   // The node that arrived last with this address.
   std::optional<NodeId> FindAt(const std::string& address) const;
   // As of the last tick, the node on the machine that a message came from. There is none if several nodes
-  // have that address, since it may then be a gateway's.
+  // have that address, since it may then be a gateway's. If no node has it, as for a sender in a pod, it is the
+  // only one with the sender's wire::Heartbeat.machine.
   std::optional<NodeId> FindOn(uint64_t sender_host, uint64_t machine) const;
   // Finds a node that a session names. One that this server has not heard is absent from now.
   NodeId Expect(const std::string& name);

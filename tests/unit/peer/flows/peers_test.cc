@@ -105,6 +105,25 @@ TEST_F(PeersTest, WritesThatWaitForSpaceLeaveRoomOnAConnectionToReads) {
   ExpectWhole(read);
 }
 
+TEST_F(PeersTest, ACancelKeepsASilentConnectionOnlyUntilItsRespiteHasEnded) {
+  Plug& plug = Connect();
+  plug.may_send = 0;
+  const Started& first = Read(100);
+  wire::NodeMessage frame;
+  frame.mutable_reminder()->set_respite_us(ToMicros(500ms));
+  wire::AppendFrame(frame, plug.input);
+  wires_->Run(400ms);
+  caller().Cancel(first.id);
+  wires_->Run();
+  EXPECT_FALSE(plug.closed);
+
+  const Started& third = Read(100);
+  wires_->Run(200ms);
+  caller().Cancel(third.id);
+  wires_->Run();
+  EXPECT_TRUE(plug.closed);
+}
+
 TEST_F(PeersTest, ACancelBetweenTwoRemindersKeepsTheConnection) {
   store_.space_state = Store::Space::State::kWaiting;
   for (const Duration wait : {10ms, 100ms, 900ms, 950ms}) {

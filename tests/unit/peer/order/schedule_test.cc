@@ -205,6 +205,13 @@ TEST(Window, APauseOfItsProcessIsNoMeasurement) {
   EXPECT_EQ(process.ProvenBytesPerSecond(link.now), 0);
 }
 
+TEST_F(Sender, SaysWithinASecondOrSoThatItsLinkHasSlowed) {
+  Start(Restore(100'000 * kMB));
+  link_.bytes_per_s = kRate / 10;
+  link_.Run(1200ms);
+  EXPECT_NEAR(process_.ProvenBytesPerSecond(link_.now), kRate / 10, kRate / 100);
+}
+
 TEST_F(Fetcher, AnOldMeasurementProvesNothing) {
   EXPECT_NEAR(process_.ProvenBytesPerSecond(link_.now), kRate, kRate / 20);
   EXPECT_EQ(process_.ProvenBytesPerSecond(link_.now + 11s), 0);
