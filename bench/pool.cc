@@ -177,7 +177,8 @@ ClientOptions Pool::client_options() const {
 
 absl::StatusOr<launch::Survey> Pool::TakeSurvey(Duration patience) const {
   if (asks_ == Asks::kNobody) return launch::Survey();
-  return (asks_ == Asks::kMeta ? launch::SurveyMeta : launch::TakeSurvey)(address_, identity_, patience);
+  if (asks_ == Asks::kMeta) return launch::SurveyMeta(address_, identity_, patience);
+  return launch::TakeSurvey(address_, identity_, patience);
 }
 
 launch::Survey Pool::Survey() const {

@@ -24,6 +24,7 @@ from harness import BINARY, MIB, Pool, raise_file_limit, wait_until
 
 NODE_BYTES = 4 * MIB
 RACK_NODES = 20
+ROLLED_RACKS = 3
 FILL = 0.25
 CLIENTS = 16
 PATIENCE_S = 300
@@ -94,8 +95,13 @@ class Run:
     def load(self) -> Figures:
         opened = connections_opened()
         calls = self._under_load(lambda: None)
-        per_call = round((connections_opened() - opened) / len(calls), 1)
+        per_call = round((connections_opened() - opened) / len(calls), 2)
         return callers.summary(calls) | {"connections_per_call": per_call}
+
+    def warm_load(self) -> Figures:
+        """The same, once each client has also restored its share of the prompts."""
+        self._each(callers.restore, self.draw.sample(self.stored, len(self.stored)))
+        return self.load()
 
     def remove(self) -> Figures:
         client, prompt = callers.client_for(self.access), self.stored.pop()
@@ -123,6 +129,28 @@ class Run:
         self._start_nodes(RACK_NODES)
         return {"repaired_s": seconds}
 
+    def roll(self) -> Figures:
+        """Of the first few racks. Each node also asks for itself before it stops, as under systemd."""
+        folder, opened = self.pool.dir, connections_opened()
+        command = f'{BINARY} status --dir={folder} --may-restart="$1" --wait=60s >/dev/null && echo "stop $1"'
+        command += f' && until [ -e {folder}/"$1".stopped ]; do sleep 0.1; done'
+        roll = self.pool.start("roll", "--nodes-only", "--run", command, stdout=subprocess.PIPE, text=True)
+        assert roll.stdout
+        names = (line.split()[1] for line in roll.stdout if line.startswith("stop "))
+        for _ in range(ROLLED_RACKS):
+            rack = [int(next(names)[1:]) for _ in range(RACK_NODES)]
+            for number in rack:
+                self.nodes[number].terminate()
+            for number in rack:
+                self.nodes[number].wait()
+                self._start_node(number)
+                (folder / f"n{number}.stopped").touch()
+        roll.kill()
+        roll.wait()
+        connections = connections_opened() - opened
+        self._await(self._is_whole, "the nodes")
+        return {"racks": ROLLED_RACKS, "connections": connections}
+
     def rebuild(self) -> Figures:
         self.pool.kill(*self.pool.names("meta"))
         self._restart_meta(self.pool.names("meta"))
@@ -145,20 +173,21 @@ class Run:
         self._await(self._is_whole, "the metadata servers")
 
     def _start_nodes(self, count: int) -> None:
-        own_shm = ["unshare", "--mount", "sh", "-c", 'mount -nt tmpfs tmpfs /dev/shm && exec "$@"', "sh"]
-        common = [f"--address={self.access.address}", f"--token-file={self.pool.dir}/token"]
-        common += [f"--memory={NODE_BYTES}", "--threads=1"]
-        with (self.pool.dir / "nodes.log").open("a") as log:
-            for n in range(count):
-                own = [
-                    f"--name=n{n}",
-                    f"--rack=r{n // RACK_NODES}",
-                    f"--listen=127.1.{n // 250}.{n % 250 + 1}:7101",
-                ]
-                self.nodes[n] = subprocess.Popen(
-                    [*own_shm, BINARY, "node", *own, *common], stdout=log, stderr=log
-                )
+        for number in range(count):
+            self._start_node(number)
         self._await(self._is_whole, "the nodes")
+
+    def _start_node(self, n: int) -> None:
+        own_shm = ["unshare", "--mount", "sh", "-c", 'mount -nt tmpfs tmpfs /dev/shm && exec "$@"', "sh"]
+        flags = [f"--address={self.access.address}", f"--token-file={self.pool.dir}/token"]
+        flags += [f"--memory={NODE_BYTES}", f"--memory-dir={self.pool.dir}/n{n}", "--threads=1"]
+        flags += [
+            f"--name=n{n}",
+            f"--rack=r{n // RACK_NODES}",
+            f"--listen=127.1.{n // 250}.{n % 250 + 1}:7101",
+        ]
+        with (self.pool.dir / "nodes.log").open("a") as log:
+            self.nodes[n] = subprocess.Popen([*own_shm, BINARY, "node", *flags], stdout=log, stderr=log)
 
     def _is_whole(self, status: dict[str, Any]) -> bool:
         joined = sum(node["up"] and not node["unattached_shards"] for node in status["nodes"])
@@ -215,8 +244,10 @@ def main() -> int:
         run.idle,
         run.fill,
         run.load,
+        run.warm_load,
         run.remove,
         run.leader,
+        run.roll,
         run.rack,
         run.rebuild,
         run.audit,

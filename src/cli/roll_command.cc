@@ -16,6 +16,7 @@
 #include "launch/problems.h"
 #include "launch/restart_gate.h"
 #include "net/clock.h"
+#include "net/socket.h"
 
 namespace kvtarn::cli {
 namespace {
@@ -24,6 +25,7 @@ using launch::Survey;
 using Names = std::set<std::string>;
 
 constexpr Duration kPollInterval = 500ms;
+constexpr Duration kPatience = 1s;
 
 struct RollFlags {
   PoolFlags pool;
@@ -66,9 +68,11 @@ Names Serving(const Survey& survey, const std::string& role) {
 }
 
 // Surveys the pool until `lack` finds nothing to say, and returns that survey.
-absl::StatusOr<Survey> Await(const RollFlags& flags, const std::function<std::string(const Survey&)>& lack) {
+absl::StatusOr<Survey> Await(const RollFlags& flags, net::KeptConnections& kept,
+                             const std::function<std::string(const Survey&)>& lack) {
   for (const Instant give_up_at = Now() + flags.timeout;; std::this_thread::sleep_for(kPollInterval)) {
-    absl::StatusOr<Survey> survey = launch::TakeSurvey(flags.pool.address, flags.pool.identity());
+    absl::StatusOr<Survey> survey =
+        launch::TakeSurvey(flags.pool.address, flags.pool.identity(), kPatience, &kept);
     KVTARN_TRY(survey.status());
     const std::string lacking = lack(*survey);
     if (lacking.empty()) return survey;
@@ -143,10 +147,11 @@ std::string ChooseBatch(const Survey& survey, const Group& group, launch::Restar
 }
 
 // Restarts as many of the group as the pool can spare, at least one, and takes them out of it.
-absl::Status RestartSome(const RollFlags& flags, Group& group) {
+absl::Status RestartSome(const RollFlags& flags, net::KeptConnections& kept, Group& group) {
   Group batch = {group.role};
-  launch::RestartGate gate(flags.pool.address, flags.pool.identity(), launch::RestartGate::Asker::kRoll);
-  KVTARN_TRY(Await(flags, [&](const Survey& survey) {
+  launch::RestartGate gate(flags.pool.address, flags.pool.identity(), launch::RestartGate::Asker::kRoll,
+                           kPatience, &kept);
+  KVTARN_TRY(Await(flags, kept, [&](const Survey& survey) {
                return ChooseBatch(survey, group, gate, batch.names);
              }).status());
 
@@ -156,7 +161,7 @@ absl::Status RestartSome(const RollFlags& flags, Group& group) {
   for (const std::string& name : batch.names) group.names.erase(name);
 
   // A release that cannot start must stop the roll at its first rack.
-  KVTARN_TRY(Await(flags, [&](const Survey& survey) {
+  KVTARN_TRY(Await(flags, kept, [&](const Survey& survey) {
                Names missing = batch.names;
                for (const std::string& name : Serving(survey, batch.role)) missing.erase(name);
                return missing.empty() ? "" : absl::StrJoin(missing, ", ") + " did not come back";
@@ -167,8 +172,10 @@ absl::Status RestartSome(const RollFlags& flags, Group& group) {
 
 absl::Status Roll(RollFlags& flags) {
   KVTARN_TRY(Resolve(flags.pool));
+  net::RaiseFileLimit();
+  net::KeptConnections kept;
   const Instant began = Now();
-  const absl::StatusOr<Survey> first = Await(flags, [](const Survey& survey) {
+  const absl::StatusOr<Survey> first = Await(flags, kept, [](const Survey& survey) {
     return survey.ready() ? ObjectionToRoll(survey) : "the pool is not ready; see `kvtarn status`";
   });
   KVTARN_TRY(first.status());
@@ -188,7 +195,7 @@ absl::Status Roll(RollFlags& flags) {
     std::erase_if(group.names,
                   [&](const std::string& name) { return group.role == "node" && down.contains(name); });
     restarted += group.names.size();
-    while (!group.names.empty()) KVTARN_TRY(RestartSome(flags, group));
+    while (!group.names.empty()) KVTARN_TRY(RestartSome(flags, kept, group));
   }
   absl::PrintF("Restarted %s in %s\n", launch::Count(restarted, "server"), FormatDuration(Now() - began));
   if (!down.empty()) absl::PrintF("These were down, and were left out: %s\n", absl::StrJoin(down, " "));

@@ -44,6 +44,15 @@ Names OnLeaveOnlyAt(const Survey::Meta& keeper, const Survey& survey) {
   return names;
 }
 
+bool IsGrantedToRoll(const wire::Leave& wanted, const std::vector<wire::Leave>& leaves) {
+  return std::ranges::any_of(leaves, [&](const wire::Leave& leave) {
+    return leave.granted() && std::ranges::all_of(wanted.servers(), [&](const auto& server) {
+             const auto found = leave.servers().find(server.first);
+             return found != leave.servers().end() && found->second == server.second;
+           });
+  });
+}
+
 // What has not moved on between two surveys.
 Findings FindStale(const Survey& before, const Survey& after, bool needs_etcd) {
   Findings findings;
@@ -109,7 +118,12 @@ absl::StatusOr<std::string> RestartGate::Ask(const Names& names, bool nodes_only
   objection = Confirm(question, *survey);
   if (objection.ok() && objection->empty() && Now() - began > kOldestAnswer)
     objection = Confirm(question, *survey);
-  if (!objection.ok() || !objection->empty()) Release();
+  if (!objection.ok() || !objection->empty()) {
+    Release();
+  } else if (asker_ == Asker::kRoll) {
+    leave_.set_granted(true);
+    TellAll(leave_);
+  }
   return objection;
 }
 
@@ -138,12 +152,13 @@ absl::StatusOr<std::string> RestartGate::Confirm(Question& question, Survey& sur
   absl::StatusOr<std::string> objection =
       ObjectionToRestart(survey, question.names, findings, question.nodes_only);
   if (!objection.ok() || !objection->empty() || !question.of_nodes) return objection;
+  if (asker_ == Asker::kRestarter && IsGrantedToRoll(leave_, earlier)) return "";
 
   Survey asked = survey;
   for (wire::NodeStatus& node : asked.nodes) {
     if (node.up() && question.silent.contains(node.name())) TallyNode({}, node, asked);
   }
-  AskNodes(identity_, patience_, asked, /*probe=*/true);
+  AskNodes(identity_, patience_, asked, /*probe=*/true, kept_);
   question.silent = asked.unanswering;
   for (const wire::NodeStatus& node : asked.nodes) {
     if (node.drives_probing() > 0 || node.stats().payload_stuck() > 0) question.silent.insert(node.name());
@@ -182,9 +197,15 @@ absl::StatusOr<std::string> RestartGate::Announce(Question& question, const Surv
 }
 
 void RestartGate::Release() {
+  leave_.clear_servers();
+  TellAll(leave_);
+  told_.clear();
+}
+
+void RestartGate::TellAll(const wire::Leave& leave) const {
   wire::StatusRequest request;
-  request.mutable_leave()->set_id(leave_.id());
-  for (const Address& way : std::exchange(told_, {})) Tell(way, request).IgnoreError();
+  *request.mutable_leave() = leave;
+  for (const Address& way : told_) Tell(way, request).IgnoreError();
 }
 
 absl::StatusOr<wire::Message> RestartGate::Tell(const Address& way,

@@ -9,7 +9,8 @@
 //   3. It waits until every metadata server has had a new heartbeat of every node. If one of them is to
 //      restart, the others must also have gone through etcd's log.
 //   4. If nodes are to restart, it asks every node, which first reads from each of its drives, and passes a
-//      new trial of its path for payload (node/trials/trials.h).
+//      new trial of its path for payload (node/trials/trials.h). This is left out if a roll has a yes for the
+//      same nodes that is still reserved, or each of their stop hooks would ask the whole pool again.
 //
 // After a no, the leave is taken back. After a yes, it lapses by itself, or ends for each server that has
 // restarted.
@@ -37,12 +38,14 @@ class RestartGate {
     kRoll,  // Also calls Release when the servers are back. Until then they count as left down by a roll.
   };
 
-  // `patience` is as for TakeSurvey.
-  RestartGate(std::string addresses, net::Identity identity, Asker asker, Duration patience = 1s)
+  // The last two are as for TakeSurvey.
+  RestartGate(std::string addresses, net::Identity identity, Asker asker, Duration patience,
+              net::KeptConnections* kept = nullptr)
       : addresses_(std::move(addresses)),
         identity_(std::move(identity)),
         asker_(asker),
-        patience_(patience) {}
+        patience_(patience),
+        kept_(kept) {}
 
   // As ObjectionToRestart. It also fails as TakeSurvey does. A name stands for every server that has it,
   // but with `nodes_only` a metadata server of that name is to keep running.
@@ -65,12 +68,14 @@ class RestartGate {
   // Step 2. Adds the leaves that came before its own to `earlier`. Returns why not, or nothing.
   absl::StatusOr<std::string> Announce(Question& question, const Survey& survey,
                                        std::vector<wire::Leave>& earlier);
+  void TellAll(const wire::Leave& leave) const;
   absl::StatusOr<wire::Message> Tell(const Address& way, const wire::StatusRequest& request) const;
 
   const std::string addresses_;
   const net::Identity identity_;
   const Asker asker_;
   const Duration patience_;
+  net::KeptConnections* const kept_;
   wire::Leave leave_;
   std::set<Address> told_;  // The ways to the servers that may have it.
 };

@@ -108,25 +108,33 @@ std::set<std::string> Unasked(const wire::ShardMap& map, const Survey& survey) {
   return addresses;
 }
 
-// Empty if it gives no answer.
-wire::NodeStatus AskNode(const Address& address, const net::Identity& identity, Duration patience,
-                         bool probe) {
-  wire::NodeMessage question;
-  question.mutable_status_request()->set_probe(probe);
-  absl::StatusOr<wire::NodeMessage> answer = net::AskNode(address, identity, question, patience);
-  if (!answer.ok()) answer = net::AskNode(address, identity, question, kSecondChance * patience);
-  if (answer.ok()) MakePrintable(*answer);
-  return answer.ok() ? answer->node_status() : wire::NodeStatus();
-}
+struct NodeAsker {
+  // Empty if it gives no answer.
+  wire::NodeStatus StatusOf(const Address& node, bool probe) const {
+    wire::NodeMessage question;
+    question.mutable_status_request()->set_probe(probe);
+    const auto ask = [&](Duration timeout) {
+      return kept != nullptr ? kept->AskNode(node, identity, question, timeout)
+                             : net::AskNode(node, identity, question, timeout);
+    };
+    absl::StatusOr<wire::NodeMessage> answer = ask(patience);
+    if (!answer.ok()) answer = ask(kSecondChance * patience);
+    if (answer.ok()) MakePrintable(*answer);
+    return answer.ok() ? answer->node_status() : wire::NodeStatus();
+  }
 
-void AwaitProbe(const Address& address, const net::Identity& identity, Duration patience,
-                wire::NodeStatus& answer) {
+  const net::Identity& identity;
+  Duration patience;
+  net::KeptConnections* kept;
+};
+
+void AwaitProbe(const NodeAsker& asker, const Address& address, wire::NodeStatus& answer) {
   const Instant began = Now();
   const uint64_t trials_before = answer.trials_begun();
   const auto is_on_trial = [&] { return answer.up() && answer.last_trial_passed() <= trials_before; };
-  while ((answer.drives_probing() > 0 || is_on_trial()) && Now() < began + kSecondChance * patience) {
+  while ((answer.drives_probing() > 0 || is_on_trial()) && Now() < began + kSecondChance * asker.patience) {
     std::this_thread::sleep_for(kRetakePause + (Now() - began) / 2);
-    answer = AskNode(address, identity, patience, /*probe=*/false);
+    answer = asker.StatusOf(address, /*probe=*/false);
   }
   if (answer.drives_probing() > 0) answer.mutable_stats()->set_ssd_drives_in_doubt(answer.drives_probing());
   if (is_on_trial()) answer.mutable_stats()->set_payload_stuck(1);
@@ -164,22 +172,24 @@ absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Ident
   }
 }
 
-void AskNodes(const net::Identity& identity, Duration patience, Survey& survey, bool probe) {
+void AskNodes(const net::Identity& identity, Duration patience, Survey& survey, bool probe,
+              net::KeptConnections* kept) {
+  const NodeAsker asker{identity, patience, kept};
   std::mutex mutex;
   InParallel(survey.nodes.size(), kMaxAskers, [&](size_t i) {
     wire::NodeStatus& node = survey.nodes[i];
     if (!node.up()) return;
-    wire::NodeStatus answer = AskNode(node.address(), identity, patience, probe);
-    if (probe) AwaitProbe(node.address(), identity, patience, answer);
+    wire::NodeStatus answer = asker.StatusOf(node.address(), probe);
+    if (probe) AwaitProbe(asker, node.address(), answer);
     const std::lock_guard lock(mutex);
     TallyNode(std::move(answer), node, survey);
   });
 }
 
 absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Identity& identity,
-                                  Duration patience) {
+                                  Duration patience, net::KeptConnections* kept) {
   absl::StatusOr<Survey> survey = SurveyMeta(addresses, identity, patience);
-  if (survey.ok()) AskNodes(identity, patience, *survey);
+  if (survey.ok()) AskNodes(identity, patience, *survey, /*probe=*/false, kept);
   return survey;
 }
 

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "net/identity.h"
+#include "net/ask.h"
 #include "wire/admin.pb.h"
 
 namespace kvtarn::launch {
@@ -66,13 +66,15 @@ struct Survey {
 // Asks every server at once. One that takes longer than `patience` counts as down; but if the
 // metadata servers hear it, it is first asked again, and given three times as long. Fails only for a bad
 // address or a refused handshake: a pool that is wholly out of reach is a survey with nothing up.
+// Whoever surveys again and again gives `kept`.
 absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Identity& identity,
-                                  Duration patience = 1s);
+                                  Duration patience = 1s, net::KeptConnections* kept = nullptr);
 // The same without asking the nodes, which are as the metadata servers last heard them.
 absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Identity& identity,
                                   Duration patience = 1s);
 // What TakeSurvey adds to that. With `probe`, a drive that does not answer a read in time is in doubt, and a
 // node that does not pass a new trial in time has `payload_stuck`.
-void AskNodes(const net::Identity& identity, Duration patience, Survey& survey, bool probe = false);
+void AskNodes(const net::Identity& identity, Duration patience, Survey& survey, bool probe = false,
+              net::KeptConnections* kept = nullptr);
 
 }  // namespace kvtarn::launch

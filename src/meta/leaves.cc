@@ -22,6 +22,7 @@ void Leaves::Receive(Instant now, const wire::Leave& leave) {
   if (const auto known = std::ranges::find_if(entries_, same); known != entries_.end()) {
     if (now < known->until) {
       known->until = now + kTerm;
+      known->leave.set_granted(leave.granted());
       return;
     }
     entries_.erase(known);  // It has lost its place.

@@ -1,7 +1,12 @@
 #include "net/ask.h"
 
 #include <absl/strings/str_cat.h>
+#include <unistd.h>
 
+#include <map>
+#include <mutex>
+
+#include "net/clock.h"
 #include "net/handshake.h"
 #include "wire/frame.h"
 
@@ -11,7 +16,8 @@ namespace {
 template <typename Message>
 Task<void> Exchange(Stream& stream, const Address& server, const Identity& identity, const Message& question,
                     absl::StatusOr<Message>& outcome) {
-  const absl::Status dialled = co_await Dial(stream, server, identity);
+  absl::Status dialled;
+  if (stream.socket().get() < 0) dialled = co_await Dial(stream, server, identity);
   if (!dialled.ok()) {
     outcome = dialled;
     co_return;
@@ -27,15 +33,22 @@ Task<void> Exchange(Stream& stream, const Address& server, const Identity& ident
   }
 }
 
+// After a failure, drop the stream and then the loop.
 template <typename Message>
-absl::StatusOr<Message> Ask(const Address& server, const Identity& identity, const Message& question,
-                            Duration timeout) {
+absl::StatusOr<Message> AskOn(asio::io_context& io, Stream& stream, const Address& server,
+                              const Identity& identity, const Message& question, Duration timeout) {
   absl::StatusOr<Message> outcome = absl::UnavailableError(absl::StrCat(server, " did not answer in time"));
-  asio::io_context io(1);
-  Stream stream(io);
   Spawn(io, Exchange(stream, server, identity, question, outcome));
   io.run_for(timeout);
   return outcome;
+}
+
+template <typename Message>
+absl::StatusOr<Message> Ask(const Address& server, const Identity& identity, const Message& question,
+                            Duration timeout) {
+  asio::io_context io(1);
+  Stream stream(io);
+  return AskOn(io, stream, server, identity, question, timeout);
 }
 
 Task<void> Handshake(Stream& stream, const Address& server, const Identity& identity, absl::Status& outcome) {
@@ -43,6 +56,45 @@ Task<void> Handshake(Stream& stream, const Address& server, const Identity& iden
 }
 
 }  // namespace
+
+struct KeptConnections::Shelf {
+  std::unique_ptr<Stream> Take(const Address& node) {
+    const std::lock_guard lock(mutex);
+    auto entry = streams.extract(node);
+    return entry ? std::move(entry.mapped()) : nullptr;
+  }
+
+  void Keep(const Address& node, std::unique_ptr<Stream> stream) {
+    const std::lock_guard lock(mutex);
+    stream->MoveTo(io);
+    if (std::ssize(streams) < sysconf(_SC_OPEN_MAX) / 2) streams[node] = std::move(stream);
+  }
+
+  std::mutex mutex;
+  asio::io_context io{1};  // It never runs, but a stream must belong to some loop.
+  std::map<Address, std::unique_ptr<Stream>> streams;
+};
+
+KeptConnections::KeptConnections() : shelf_(std::make_unique<Shelf>()) {}
+KeptConnections::~KeptConnections() = default;
+
+absl::StatusOr<wire::NodeMessage> KeptConnections::AskNode(const Address& node, const Identity& identity,
+                                                           const wire::NodeMessage& question,
+                                                           Duration timeout) {
+  for (const Instant deadline = Now() + timeout;;) {
+    asio::io_context io(1);
+    std::unique_ptr<Stream> stream = shelf_->Take(node);
+    const bool was_kept = stream != nullptr;
+    if (was_kept) {
+      stream->MoveTo(io);
+    } else {
+      stream = std::make_unique<Stream>(io);
+    }
+    absl::StatusOr<wire::NodeMessage> answer = AskOn(io, *stream, node, identity, question, deadline - Now());
+    if (answer.ok()) shelf_->Keep(node, std::move(stream));
+    if (answer.ok() || !was_kept || Now() >= deadline) return answer;
+  }
+}
 
 absl::StatusOr<wire::Message> AskMeta(const Address& server, const Identity& identity,
                                       const wire::Message& question, Duration timeout) {

@@ -1,7 +1,9 @@
-// One question to one server, on a connection of its own: for operators' tools. Blocks; thread-safe.
+// One question to one server, for operators' tools. Blocks; thread-safe.
 #pragma once
 
 #include <absl/status/statusor.h>
+
+#include <memory>
 
 #include "net/identity.h"
 #include "net/refusal.h"
@@ -10,7 +12,23 @@
 
 namespace kvtarn::net {
 
-// The first frame that comes back. The error is a refusal (refusal.h), or else Unavailable.
+// Connections to nodes that stay open between questions, on up to half of the process's descriptors.
+class KeptConnections {
+ public:
+  KeptConnections();
+  ~KeptConnections();
+
+  // As AskNode below. It dials only if it has no connection to the node, or that one has ended.
+  absl::StatusOr<wire::NodeMessage> AskNode(const Address& node, const Identity& identity,
+                                            const wire::NodeMessage& question, Duration timeout);
+
+ private:
+  struct Shelf;
+  std::unique_ptr<Shelf> shelf_;
+};
+
+// Each of these has a connection of its own. The answer is the first frame that comes back. The error is a
+// refusal (refusal.h), or else Unavailable.
 absl::StatusOr<wire::Message> AskMeta(const Address& server, const Identity& identity,
                                       const wire::Message& question, Duration timeout);
 absl::StatusOr<wire::NodeMessage> AskNode(const Address& node, const Identity& identity,

@@ -65,6 +65,7 @@ class SampleSpace final : public Store::Space {
 std::unique_ptr<Source> StorageNode::OpenRead(Instant now, const wire::Read& request, const Visitor& reader,
                                               Wake wake) {
   if (request.trial()) return ReadSample(request);
+  rest_.Stir();
   const Key key = FromWire(request.key());
   if (!sessions_.ServesReads(key)) return RefuseRead(wire::BUSY);
   if (request.length() == 0 || request.offset() % BlockBytes() != 0) return RefuseRead(wire::NO_REPLICA);
@@ -110,6 +111,7 @@ void StorageNode::CountUse(Instant now, Replica& replica, const wire::Read& requ
 std::unique_ptr<Store::Space> StorageNode::BeginWrite(Instant now, const wire::Write& request,
                                                       const Visitor& writer, Wake wake) {
   if (request.trial() != 0) return std::make_unique<SampleSpace>(trials_, request.trial());
+  rest_.Stir();
   const Object object = FromWire(request.object());
   if (undecided_at_stop_ || drainer_.draining() || !sessions_.IsOpen(object.key)) return nullptr;
   const ReplicaId id{request.target().replica()};
@@ -140,6 +142,7 @@ void StorageNode::Answer(Instant now, const wire::NodeMessage& request, wire::No
   if (!request.has_status_request() && !request.has_release_node()) return;
   if (request.has_release_node() && request.release_node() == name()) ReleaseWithheld();
   if (request.status_request().probe()) {
+    rest_.Stir();
     ProbeDrives();
     HastenTrial();
   }

@@ -47,6 +47,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   if (strangers_.contains(from)) return;
   if (std::ranges::count(leaders_.servers(), from) > 0) heard_at_[from] = now;
 
+  if (!message.copy_orders().empty() || !message.verdicts().empty()) rest_.Stir();
   for (const auto& question : message.key_questions()) sessions_.OnKeyQuestion(from, question);
   for (const auto& answer : message.notebook_answers()) {
     if (pool_ != PoolId{} && notebooks_.Hear(from, answer, outbox())) OfferNewInventories();
@@ -299,8 +300,13 @@ Instant StorageNode::Poll(Instant now) {
   tickets_.Poll(now);
   unlisted_.ReportNew();
   drainer_.Poll(now);
-  Instant next =
-      std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict))});
+  Instant next = std::min(ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict)));
+  if (!outbox().batches().empty() || reservation_queue_.size() > 0 || drainer_.draining()) rest_.Stir();
+  if (rest_.Review(now) && ssd_.idle()) {
+    KVTARN_REACHED("node_rests");
+  } else {
+    next = std::min(next, next_tick_);
+  }
   if (rechecker_.Step(now) || taking_up()) next = now;
   if (now >= next_heartbeat_) SendHeartbeats(now);
   trials_.Poll(

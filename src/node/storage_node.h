@@ -16,6 +16,7 @@
 #include "node/eviction/headroom.h"
 #include "node/replicas/rechecker.h"
 #include "node/replicas/warm_restart.h"
+#include "node/rest.h"
 #include "node/sessions/notebooks.h"
 #include "node/sessions/tickets.h"
 #include "node/sessions/unlisted.h"
@@ -54,7 +55,7 @@ class StorageNode final : public Actor, private Store {
   // that the node is polled if it needs_poll.
   bool needs_poll() const {
     return next_heartbeat_ == Instant{} || headroom_.Outdated() || tickets_.has_questions() ||
-           relays_.needs_poll();
+           relays_.needs_poll() || rest_.broken();
   }
 
   Store& store() { return *this; }
@@ -166,6 +167,7 @@ class StorageNode final : public Actor, private Store {
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.
   Instant next_tick_{};
+  Rest rest_{config_.timing};
 };
 
 }  // namespace kvtarn::node

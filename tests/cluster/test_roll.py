@@ -28,6 +28,18 @@ def test_it_restarts_every_server_and_fails_no_restore(pool):
     assert not pids & {server.pid for server in pool.own_servers()}
 
 
+def test_it_and_the_stop_hooks_do_not_dial_every_node_for_each_restart(pool):
+    bystander = pool.add_valved_node("store-z")
+    pool.wait_healthy()
+    bystander.tapes = {}
+    hook = f'{BINARY} status --dir {pool.dir} --may-restart "$1" --wait 60s'
+    command = f'{hook} && {{ [ "$1" = store-z ] || {restarter(pool)}; }}'
+    output = pool.run("roll", "--nodes-only", "--run", command).stdout
+    assert output.count("Yes, ") == len(batches(output)) == len(pool.names("node")) + 1
+    # One is the roll's. The rest are of nodes that examine it, before and after their restarts.
+    assert len({connection for connection, _ in list(bystander.tapes)}) <= 1 + 2 * len(pool.names("node"))
+
+
 def test_a_command_that_fails_stops_it(pool):
     result = pool.run("roll", "--run", '[ "$1" != meta-b ]', code=3)
     assert batches(result.stdout) == ["meta-a", "meta-b"]

@@ -26,8 +26,10 @@ class DiskHealth {
   void End(Operation operation, Kind kind, const absl::Status& status);
   // For one whose outcome is not to be held against the disk, nor in its favour.
   void Forget(Operation operation) { began_.erase(operation); }
-  // Call at least once in each Timing::resend.
+  // Call at least once in each Timing::resend, unless it is idle.
   void Tick(Instant now);
+  // Whether it is timing nothing.
+  bool idle() const { return began_.empty() && awake_ >= std::max({wary_until_, rest_until_, full_until_}); }
 
   // False while the disk lags, and for a moment after an error.
   bool takes_writes() const { return failure_.ok() && !lagging_ && awake_ >= rest_until_; }

@@ -43,6 +43,7 @@ class SsdStore {
   bool takes_writes() const { return usable() && health_.takes_writes(); }
   // Whether the disk takes no writes through a fault of its own, for now or for good.
   bool ailing() const { return usable() ? health_.ailing() : failed(); }
+  bool idle() const { return !opening() && health_.idle(); }
   bool full() const { return health_.full(); }
   // Whether the next process could trust all that the catalogue lists, if this one ended now.
   bool sound() const { return usable() && !ailing() && unchecked_replicas() == 0; }

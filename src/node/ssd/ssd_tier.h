@@ -89,6 +89,8 @@ class SsdTier {
   Instant Poll(Instant now, bool draining, bool routine_waits, bool writers_wait, bool may_evict);
   // `writers` is the queue for space in memory.
   void Tick(Instant now, const ReservationQueue& writers);
+  // Whether that can wait for a heartbeat.
+  bool idle() const { return !behind() && std::ranges::all_of(drives_, &SsdStore::idle, &Drive::store); }
 
   // As SsdStore::Probe, for each drive that holds something.
   void Probe();
