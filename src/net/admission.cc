@@ -40,7 +40,6 @@ class Admission::Impl {
   Impl(Fd listener, Identity identity, asio::io_context& destination, Admitted admitted)
       : identity_(std::move(identity)), destination_(destination), admitted_(std::move(admitted)) {
     Spawn(io_, AcceptLoop(io_, std::move(listener), std::bind_front(&Impl::Accept, this)));
-    Spawn(io_, KeepSweeping());
     for (std::jthread& thread : threads_) {
       thread = std::jthread([this] {
         pthread_setname_np(pthread_self(), "kvtarn-admit");
@@ -67,6 +66,7 @@ class Admission::Impl {
     const std::lock_guard lock(mutex_);
     Source& source = sources_.try_emplace(host, asio::make_strand(io_)).first->second;
     source.handshakes[++last_id_] = {stream, Now() + kHandshakeTimeout};
+    if (!std::exchange(sweeping_, true)) asio::post(io_, [this] { Spawn(io_, SweepWhileNeeded()); });
     // If it is this one that goes, its descriptor is closed here and now. Left to a strand that is busy, such
     // descriptors would pile up for as long as connections kept coming.
     if (++in_progress_ > MostHandshakes(MostDescriptors()) && DropOne() == last_id_) return;
@@ -114,11 +114,13 @@ class Admission::Impl {
                                                                *rights, seated.buffered}));
   }
 
-  Task<void> KeepSweeping() {
+  Task<void> SweepWhileNeeded() {
     while (true) {
       co_await Sleep(kSweepInterval);
       const Instant now = Now();
       const std::lock_guard lock(mutex_);
+      sweeping_ = !sources_.empty();
+      if (!sweeping_) co_return;
       for (const auto& [host, source] : sources_) {
         for (const auto& [id, handshake] : source.handshakes) {
           if (now >= handshake.due) handshake.stream->Abort();
@@ -136,6 +138,7 @@ class Admission::Impl {
   std::map<std::string, Source> sources_;
   size_t in_progress_ = 0;
   uint64_t last_id_ = 0;
+  bool sweeping_ = false;
   std::array<std::jthread, 2> threads_;
 };
 

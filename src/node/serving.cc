@@ -143,6 +143,7 @@ void StorageNode::Answer(Instant now, const wire::NodeMessage& request, wire::No
   if (request.has_release_node() && request.release_node() == name()) ReleaseWithheld();
   if (request.status_request().probe()) {
     rest_.Stir();
+    if (probed_) probed_();
     ProbeDrives();
     HastenTrial();
   }

@@ -62,6 +62,8 @@ class StorageNode final : public Actor, private Store {
 
   void NoteLink(const wire::LinkReport& report) { *counters_.mutable_link() = report; }
   void NoteMemoryDirLacks(uint64_t bytes) { counters_.set_memory_dir_lacks_bytes(bytes); }
+  // Told whenever the restart gate asks for fresh evidence.
+  void OnProbe(std::function<void()> probed) { probed_ = std::move(probed); }
 
   // A warm restart. Call the first before anything else, with the bytes in place; and the second last of all.
   void RestoreMemory(KeptMemory kept) { kept_ = std::move(kept); }
@@ -167,6 +169,7 @@ class StorageNode final : public Actor, private Store {
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.
   Instant next_tick_{};
+  std::function<void()> probed_;
   Rest rest_{config_.timing};
 };
 

@@ -26,7 +26,7 @@ constexpr Duration kTimeToFinishTransfers = 3s;
 // For the drives to close: before the memory is saved, which must not depend on them, and then after it.
 constexpr Duration kTimeToCloseFirst = 2s;
 constexpr Duration kTimeToClose = 15s;
-constexpr Duration kRoomCheckPeriod = 200ms;
+constexpr Duration kRoomCheckPeriod = 2s;
 
 // Leaves out those on bad drives. A folder that is in use, or another node's, is an error.
 absl::StatusOr<std::vector<Folder>> LockSsdFolders(const NodeOptions& options) {
@@ -94,17 +94,25 @@ uint64_t MeasureRoomLacking(const NodeOptions& options, size_t drives, SharedNod
   return needed - std::min(needed, RoomForImage(options.memory_folder).value_or(0));
 }
 
-// Other programs fill /dev/shm too, so the restart gate needs a recent figure.
+// Other programs fill /dev/shm too, so it measures again whenever the restart gate probes the node.
 void WatchRoomForImage(const std::stop_token& stop, const NodeOptions& options, size_t drives,
                        SharedNode& node) {
   std::mutex mutex;
-  std::unique_lock lock(mutex);
   std::condition_variable_any sleeper;
+  bool probed = false;
+  const auto wake = [&] {
+    const std::lock_guard lock(mutex);
+    probed = true;
+    sleeper.notify_one();
+  };
+  node.With([&](StorageNode& logic, Instant) { logic.OnProbe(wake); });
   while (options.keep_memory > 0s && !stop.stop_requested()) {
     const uint64_t lacking = MeasureRoomLacking(options, drives, node);
     node.With([&](StorageNode& logic, Instant) { logic.NoteMemoryDirLacks(lacking); });
-    sleeper.wait_for(lock, stop, kRoomCheckPeriod, [] { return false; });
+    std::unique_lock lock(mutex);
+    sleeper.wait_for(lock, stop, kRoomCheckPeriod, [&] { return std::exchange(probed, false); });
   }
+  node.With([](StorageNode& logic, Instant) { logic.OnProbe(nullptr); });
 }
 
 // Takes no more Puts, and waits for the verdicts on those that it has taken. Reads go on meanwhile.
