@@ -20,7 +20,7 @@ the runs of real pools.
 | Parity across chunks | 1.17 to 2 | **Only modelled.** Whole chunks, and one parity chunk for every six that a publish brings. |
 
 The last two keep whole chunks, so a restore makes a quarter of the requests. They were played in
-[a model](../tools/model_redundancy.py) of the standard run's eight nodes, which place, demote and evict as the real ones do. It has no queues,
+a model (`tools/model_redundancy.py`, last in bc46533) of the standard run's eight nodes, which place, demote and evict as the real ones do. It has no queues,
 so it says nothing about waits. Each figure is the mean of three seeds.
 
 ```sh

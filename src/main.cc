@@ -12,15 +12,16 @@ namespace {
 int BecomeBench(char** argv) {
   const std::string program = kvtarn::launch::BenchProgram();
   execv(program.c_str(), argv);
-  std::fprintf(stderr, "kvtarn bench: cannot run %s, which belongs beside kvtarn: %s\n", program.c_str(),
-               std::strerror(errno));
+  std::fprintf(stderr, "kvtarn %s: cannot run %s, which belongs beside kvtarn: %s\n", argv[1],
+               program.c_str(), std::strerror(errno));
   return 3;
 }
 
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc > 1 && std::string_view(argv[1]) == "bench") return BecomeBench(argv);
+  if (argc > 1 && (std::string_view(argv[1]) == "bench" || std::string_view(argv[1]) == "plan"))
+    return BecomeBench(argv);
 
   using namespace kvtarn::cli;
   Command kvtarn("kvtarn", "kvtarn: a shared cache for the attention state of language models");
@@ -38,7 +39,8 @@ int main(int argc, char** argv) {
   AddRollCommand(kvtarn);
   AddMetaCommand(kvtarn);
   AddNodeCommand(kvtarn);
-  kvtarn.Subcommand("bench", "Measure a pool");  // For the help alone.
+  kvtarn.Subcommand("bench", "Measure a pool");  // These two are for the help alone.
+  kvtarn.Subcommand("plan", kPlanSummary);
   AddTokenCommand(kvtarn);
   return kvtarn.Execute(argc, argv);
 }

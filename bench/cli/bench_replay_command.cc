@@ -161,15 +161,6 @@ double Redundancy(const ReplayFlags& flags) {
   return 1 + 1.0 / DataPiecesFor(kMaxDataPieces, spec.nodes, racks);
 }
 
-absl::StatusOr<bench::Trace> LoadTrace(const ReplayFlags& flags) {
-  std::ifstream file(flags.trace);
-  if (!file) return absl::InvalidArgumentError(absl::StrCat("cannot open the trace ", flags.trace));
-  auto trace = bench::ReadTrace(file, flags.chunk_bytes);
-  if (!trace.ok())
-    return absl::InvalidArgumentError(absl::StrCat(flags.trace, ": ", trace.status().message()));
-  return trace;
-}
-
 double BytesToOffer(const ReplayFlags& flags, uint64_t capacity_bytes) {
   const double for_poolfuls = flags.poolfuls * static_cast<double>(capacity_bytes);
   const double for_seconds =
@@ -361,7 +352,7 @@ absl::Status CheckFlags(const ReplayFlags& flags) {
 absl::Status Replay(ReplayFlags& flags) {
   KVTARN_TRY(Complete(flags));
   KVTARN_TRY(CheckFlags(flags));
-  auto trace = flags.trace.empty() ? bench::Trace() : LoadTrace(flags);
+  auto trace = flags.trace.empty() ? bench::Trace() : bench::LoadTrace(flags.trace, flags.chunk_bytes);
   KVTARN_TRY(trace.status());
 
   absl::StatusOr<std::unique_ptr<bench::Fleet>> fleet = nullptr;

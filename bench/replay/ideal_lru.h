@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <functional>
 #include <list>
 #include <span>
 #include <vector>
@@ -18,11 +19,16 @@ inline constexpr Duration kPublishDelay = 200ms;
 
 class IdealLru {
  public:
-  explicit IdealLru(uint64_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  using Evicted = std::function<void(uint64_t id)>;
+
+  explicit IdealLru(
+      uint64_t capacity_bytes, Evicted evicted = [](uint64_t) {})
+      : capacity_bytes_(capacity_bytes), evicted_(std::move(evicted)) {}
 
   bool Holds(uint64_t id) const { return places_.contains(id); }
   // Adds or refreshes chunks of one prompt, so that its tail will leave before its head.
   void Use(std::span<const uint64_t> ids, uint32_t chunk_bytes);
+  void Remove(uint64_t id);
 
  private:
   struct Chunk {
@@ -31,12 +37,18 @@ class IdealLru {
   };
 
   const uint64_t capacity_bytes_;
+  const Evicted evicted_;
   uint64_t used_bytes_ = 0;
   std::list<Chunk> order_;  // The latest first.
   absl::flat_hash_map<uint64_t, std::list<Chunk>::iterator> places_;
 };
 
-// How many leading chunks of each request it restores, if the rest is published kPublishDelay later.
+// Restores each request, and publishes the rest of it kPublishDelay later. Returns what `restore` did, which
+// is how many leading chunks of each it had.
+std::vector<uint32_t> PlayInOrder(const Trace& trace, const std::function<size_t(const Request&)>& restore,
+                                  const std::function<void(const Request&, size_t first)>& publish);
+
+// That, on an IdealLru.
 std::vector<uint32_t> IdealPrefixes(const Trace& trace, uint64_t capacity_bytes);
 
 }  // namespace kvtarn::bench

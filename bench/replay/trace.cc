@@ -7,7 +7,7 @@
 #include <absl/strings/str_join.h>
 #include <nlohmann/json.hpp>
 
-#include <istream>
+#include <fstream>
 #include <ostream>
 
 #include "base/random.h"
@@ -28,7 +28,8 @@ bool IsWithin(const Json& value, uint64_t least, uint64_t most) {
 absl::StatusOr<Request> ParseRequest(const std::string& line, uint32_t default_chunk_bytes) {
   const auto bad = [](const auto&... words) { return absl::InvalidArgumentError(absl::StrCat(words...)); };
   Json fields = Json::parse(line, nullptr, /*allow_exceptions=*/false);
-  if (!fields.is_object()) return bad(R"(not a JSON object like {"timestamp": 1250, "hash_ids": [7, 8]})");
+  if (!fields.is_object())
+    return bad(R"(not a JSON object like {"timestamp": 1250, "hash_ids": [7, 8]}, in UTF-8)");
   Request request{.chunk_bytes = default_chunk_bytes};
 
   const Json& timestamp = fields["timestamp"];
@@ -75,6 +76,14 @@ absl::StatusOr<Trace> ReadTrace(std::istream& lines, uint32_t default_chunk_byte
   if (trace.empty()) return absl::InvalidArgumentError("there is no request in it");
   const Duration first = trace.front().arrival;
   for (Request& request : trace) request.arrival -= first;
+  return trace;
+}
+
+absl::StatusOr<Trace> LoadTrace(const std::string& path, uint32_t default_chunk_bytes) {
+  std::ifstream file(path);
+  if (!file) return absl::InvalidArgumentError(absl::StrCat("cannot open the trace ", path));
+  auto trace = ReadTrace(file, default_chunk_bytes);
+  if (!trace.ok()) return absl::InvalidArgumentError(absl::StrCat(path, ": ", trace.status().message()));
   return trace;
 }
 

@@ -26,6 +26,7 @@ using Trace = std::vector<Request>;
 
 // The first request arrives at zero. An error names the line and says what is wrong with it.
 absl::StatusOr<Trace> ReadTrace(std::istream& lines, uint32_t default_chunk_bytes);
+absl::StatusOr<Trace> LoadTrace(const std::string& path, uint32_t default_chunk_bytes);
 void WriteTrace(const Trace& trace, std::ostream& lines);
 
 // What the trace offers: each chunk of each prompt is either restored or published.

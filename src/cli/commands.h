@@ -25,5 +25,7 @@ void AddTokenCommand(Command& kvtarn);
 
 // Only kvtarn-bench links these. They are in bench/cli.
 void AddBenchCommands(Command& kvtarn);
+void AddPlanCommand(Command& kvtarn);
+inline constexpr char kPlanSummary[] = "Say what pools of several sizes would do with a trace";
 
 }  // namespace kvtarn::cli

@@ -24,7 +24,7 @@ struct NodeFlags {
   ServerFlags server{.listen = "127.0.0.1:7101"};
   std::string meta_servers;
   std::string admission = "likeliest";
-  node::NodeOptions options{.ssd_policy = {.drive_writes_per_day = 3}};
+  node::NodeOptions options{.ssd_policy = {.drive_writes_per_day = node::kDefaultDriveWritesPerDay}};
 };
 
 struct ReleaseFlags {

@@ -16,6 +16,8 @@ enum class Admission {
   kFirstCome,
 };
 
+inline constexpr double kDefaultDriveWritesPerDay = 3;
+
 struct SsdPolicy {
   double drive_writes_per_day = 0;  // Zero means no limit.
   Admission admission = Admission::kLikeliest;
