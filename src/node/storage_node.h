@@ -16,6 +16,7 @@
 #include "node/eviction/headroom.h"
 #include "node/replicas/rechecker.h"
 #include "node/replicas/warm_restart.h"
+#include "node/rest.h"
 #include "node/sessions/notebooks.h"
 #include "node/sessions/tickets.h"
 #include "node/sessions/unlisted.h"
@@ -55,7 +56,7 @@ class StorageNode final : public Actor, private Store {
   // that the node is polled if it needs_poll.
   bool needs_poll() const {
     return next_heartbeat_ == Instant{} || headroom_.Outdated() || tickets_.has_questions() ||
-           relays_.needs_poll();
+           relays_.needs_poll() || rest_.broken();
   }
 
   Store& store() { return *this; }
@@ -65,6 +66,8 @@ class StorageNode final : public Actor, private Store {
     *counters_.mutable_link() = report;
   }
   void NoteMemoryDirLacks(uint64_t bytes) { counters_.set_memory_dir_lacks_bytes(bytes); }
+  // Told whenever the restart gate asks for fresh evidence.
+  void OnProbe(std::function<void()> probed) { probed_ = std::move(probed); }
 
   // A warm restart. Call the first before anything else, with the bytes in place; and the second last of all.
   void RestoreMemory(KeptMemory kept) { kept_ = std::move(kept); }
@@ -170,6 +173,8 @@ class StorageNode final : public Actor, private Store {
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.
   Instant next_tick_{};
+  std::function<void()> probed_;
+  Rest rest_{config_.timing};
 };
 
 }  // namespace kvtarn::node
