@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/key.h"
+#include "base/run.h"
 #include "kvtarn/limits.h"
 
 namespace kvtarn {
@@ -61,7 +62,9 @@ struct Object {
   uint32_t wanted_replicas = 0;
   uint32_t data_pieces = 1;
   GroupId group{};
-  Checksum checksum;  // Zero in a ticket, and on a node until it hears that the object is published.
+  Checksum checksum;          // Zero in a ticket, and on a node until it hears that the object is published.
+  uint32_t member_count = 0;  // Zero unless it is a run.
+  RunMembers members = {};    // Readers and relays are not given this.
 
   bool operator==(const Object&) const = default;
   Birth birth() const { return {epoch, id}; }
@@ -69,8 +72,13 @@ struct Object {
   bool has_parity() const { return data_pieces > 1; }
   // How many different pieces there are. Whole copies are all piece 0.
   uint32_t piece_count() const { return data_pieces + has_parity(); }
+  bool is_run() const { return member_count > 0; }
+  uint32_t key_count() const { return is_run() ? member_count : 1; }
+  // The length of one key's bytes, and of their share of each replica.
+  uint32_t member_bytes() const { return size_bytes / key_count(); }
+  uint32_t stride() const { return PieceBytes(member_bytes(), data_pieces); }
   // The length of each of its replicas.
-  uint32_t piece_bytes() const { return PieceBytes(size_bytes, data_pieces); }
+  uint32_t piece_bytes() const { return stride() * key_count(); }
   // The space that it takes with all the replicas that it wants.
   uint64_t stored_bytes() const { return ReplicaSpace(piece_bytes()) * wanted_replicas; }
 
