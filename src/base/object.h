@@ -74,6 +74,9 @@ struct Object {
   uint32_t piece_count() const { return data_pieces + has_parity(); }
   bool is_run() const { return member_count > 0; }
   uint32_t key_count() const { return is_run() ? member_count : 1; }
+  // Whether it names all its keys, as KeyAt needs. A plain object always does.
+  bool has_list() const { return members.list().size() == member_count; }
+  Key KeyAt(uint32_t place) const { return is_run() ? members.list()[place].KeyIn(key.name_space) : key; }
   // The length of one key's bytes, and of their share of each replica.
   uint32_t member_bytes() const { return size_bytes / key_count(); }
   uint32_t stride() const { return PieceBytes(member_bytes(), data_pieces); }
@@ -90,7 +93,9 @@ struct Object {
   }
 
   bool HasValidSize() const {
-    return IsObjectSize(size_bytes) && data_pieces >= 1 && data_pieces <= kMaxDataPieces;
+    return IsObjectSize(size_bytes) && data_pieces >= 1 && data_pieces <= kMaxDataPieces &&
+           member_count != 1 && member_count <= kMaxRunMembers && size_bytes % key_count() == 0 &&
+           (members.list().empty() || has_list());
   }
   bool IsValid() const {
     return HasValidSize() && wanted_replicas >= 1 && wanted_replicas <= kMaxWantedReplicas &&

@@ -17,6 +17,12 @@ namespace kvtarn {
 
 inline constexpr uint32_t kMaxRunMembers = 64;
 
+// Some of a run's members, as a bit for each place. The one key of a plain object is place 0.
+using MemberSet = uint64_t;
+
+constexpr MemberSet OnlyMember(size_t place) { return MemberSet{1} << place; }
+constexpr MemberSet FirstMembers(size_t count) { return count < kMaxRunMembers ? OnlyMember(count) - 1 : ~MemberSet{0}; }
+
 // In a message, each is these four words, little-endian.
 struct RunMember {
   uint64_t high = 0;  // These two are of its key.

@@ -18,8 +18,8 @@ std::string ProofOf(const std::string& pool_token, const wire::Object& object, c
   const std::string numbers = absl::StrCat(
       key.name_space(), " ", key.high(), " ", key.low(), " ", object.generation(), " ", object.epoch(), " ",
       object.id(), " ", object.size_bytes(), " ", object.wanted_replicas(), " ", object.data_pieces(), " ",
-      object.group(), " ", target.replica(), " ", target.stamp());
-  return RepeatedMac(pool_token, {"ticket", numbers, target.node()});
+      object.group(), " ", object.member_count(), " ", target.replica(), " ", target.stamp());
+  return RepeatedMac(pool_token, {"ticket", numbers, target.node(), object.members()});
 }
 
 std::string ProofOf(const std::string& pool_token, const wire::SignedPlan& plan) {
