@@ -6,7 +6,7 @@
 #include "meta/leader/leader.h"
 #include "meta/leader/nodes/examiners.h"
 #include "meta/node_register.h"
-#include "wire/convert.h"
+#include "wire/joint_lookups.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -16,7 +16,7 @@ using Priority = Leadership::Priority;
 void Count(const wire::Message& message, Counters& counters) {
   ++counters.received_frames;
   counters.received_heartbeats += message.has_heartbeat();
-  counters.received_lookups += message.lookups_size();
+  for (const wire::Lookup& lookup : message.lookups()) counters.received_lookups += KeysIn(lookup);
   counters.received_claims += message.claims_size();
   counters.received_publishes += message.publishes_size();
   counters.received_reports += message.replica_reports_size() + message.verdict_requests_size();
@@ -76,15 +76,15 @@ void Shards::Receive(Instant now, const Address& from, const wire::Message& mess
 
 void Shards::Prefetch(const wire::Message& message) const {
   Prefetcher prefetcher;
-  const auto add = [&](const auto& items) {
+  const auto add = [&](const auto& items, decltype(&Prefetcher::Add) search = &Prefetcher::Add) {
     for (const auto& item : items) {
       const Key key = FromWire(item.key());
       const uint32_t shard = Raw(ShardOf(key, shared_state_->shard_count));
-      if (leaders_[shard]) prefetcher.Add(indexes_[shard]->records(), key);
+      if (leaders_[shard]) (prefetcher.*search)(indexes_[shard]->records(), key);
     }
   };
-  add(message.lookups());
-  add(message.claims());
+  add(message.lookups(), &Prefetcher::AddHome);
+  add(message.claims(), &Prefetcher::AddHome);
   add(message.evictions());
   add(message.copy_requests());
   add(message.copy_progress());
@@ -114,8 +114,14 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
   };
 
   for (const auto& item : message.lookups()) {
-    if (Leader* leader = admit(item.key(), Priority::kLookup, item.tag()))
+    if (Leader* leader = admit(item.key(), Priority::kLookup, item.tag())) {
       Lookup(*leader, from, item, message.sender_host());
+      continue;
+    }
+    // Its other keys are turned away likewise.
+    ForEachLookup(item, [&](uint64_t tag, const Key&) {
+      if (tag != item.tag()) admit(item.key(), Priority::kLookup, tag);
+    });
   }
   for (const auto& item : message.publishes()) {
     Leader* leader = admit(item.object().key(), Priority::kWorkUnderWay, item.tag());

@@ -34,6 +34,10 @@ class Writer {
     Length(text);
     bytes_.append(text);
   }
+  void List(const RunMembers& members) {
+    Length(members.list());
+    for (const RunMember& member : members.list()) Fields(member);
+  }
 
  private:
   template <typename Unit>
@@ -79,6 +83,12 @@ class Reader {
     const auto length = Next<uint16_t>();
     if (const char* begin = Take(length)) text.assign(begin, length);
   }
+  void List(RunMembers& members) {
+    std::vector<RunMember> list;
+    Length(list);
+    for (RunMember& member : list) Fields(member);
+    if (!list.empty()) members = RunMembers(std::move(list));
+  }
 
  private:
   template <typename Value>
@@ -109,14 +119,20 @@ void Layout(Io& io, Kind& entry) {
     io.Fields(entry.key);
     io.Deadline(entry.until);
   } else if constexpr (std::is_same_v<Bare, SetRecord>) {
-    static_assert(std::has_unique_object_representations_v<Object>, "padding must not reach the log");
-    io.Fields(entry.record.object, entry.record.uses);
+    auto& [key, generation, epoch, id, size, wanted, pieces, group, checksum, member_count, members] = entry.record.object;
+    io.Fields(key, generation, epoch, id, size, wanted, pieces, group, checksum, member_count, entry.record.uses);
+    if (member_count > 0) {
+      io.Fields(entry.record.dropped);
+      io.List(members);
+    }
     io.Past(entry.record.used_at);
     io.Deadline(entry.record.leased_until);
     io.Length(entry.record.replicas);
     for (auto& replica : entry.record.replicas) io.Fields(replica.id, replica.slot, replica.tier);
   } else if constexpr (std::is_same_v<Bare, EraseRecord> || std::is_same_v<Bare, EraseBar>) {
     io.Fields(entry.key);
+  } else if constexpr (std::is_same_v<Bare, DropMembers>) {
+    io.Fields(entry.key, entry.members);
   } else if constexpr (std::is_same_v<Bare, SetSession>) {
     io.Fields(entry.slot, entry.session.state, entry.session.id, entry.session.incarnation,
               entry.session.withheld);
@@ -148,7 +164,7 @@ void Layout(Io& io, Kind& entry) {
 
 bool IsValid(const SetRecord& entry) {
   const Record& record = entry.record;
-  return record.object.IsValid() && !record.replicas.empty() &&
+  return record.object.IsValid() && record.live() != 0 && !record.replicas.empty() &&
          std::ranges::all_of(record.replicas, [](const Replica& replica) {
            return Raw(replica.slot) < kMaxSlots && replica.tier <= Tier::kSsd;
          });

@@ -24,8 +24,17 @@ struct Lease {
 };
 
 // Creates or replaces a record. The lease of one that is replaced never shrinks.
+//
+// Only an entry with a run's list creates the run, or says which of its members are dropped. One without the
+// list changes the rest of the record, and is ignored if a snapshot has yet to bring that.
 struct SetRecord {
   Record record;
+};
+
+// These members of the run are dropped, besides any that were. It is ignored if none would be left.
+struct DropMembers {
+  Key key;
+  MemberSet members = 0;
 };
 
 struct EraseRecord {
@@ -82,7 +91,7 @@ struct SetBarState {
 };
 
 using Entry = std::variant<Lease, SetRecord, EraseRecord, SetSession, SetTombstone, EraseTombstone, SetGrace,
-                           SetCutoff, SetName, SetBar, EraseBar, SetBarState>;
+                           SetCutoff, SetName, SetBar, EraseBar, SetBarState, DropMembers>;
 
 // Appends the entry to `bytes`.
 void Encode(Instant now, const Entry& entry, std::string& bytes);

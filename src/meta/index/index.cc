@@ -8,6 +8,7 @@ enum Phase : uint64_t { kSessions, kTombstones, kRecords, kBars, kNames };
 constexpr int kPhaseShift = 61;
 constexpr int kPhaseBits = 64 - kPhaseShift;
 constexpr uint32_t kItemsPerPart = 512;
+constexpr uint32_t kMembersPerItem = 4;  // They are about as long as a record.
 
 uint64_t CursorAt(Phase phase, uint64_t position) { return phase << kPhaseShift | position; }
 
@@ -15,6 +16,12 @@ uint64_t CursorAt(Phase phase, uint64_t position) { return phase << kPhaseShift 
 
 void Index::Apply(Instant now, const Entry& entry) {
   std::visit([&](const auto& kind) { Do(now, kind); }, entry);
+}
+
+Object Index::WithList(Object object) const {
+  if (const auto position = object.has_list() ? std::nullopt : records_.Locate(object.key))
+    object.members = records_.ListAt(*position);
+  return object;
 }
 
 bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const {
@@ -54,7 +61,11 @@ bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const 
   if (cursor >> kPhaseShift <= kRecords) {
     for (; position < records_.end() && room > 0; ++position, --room) {
       const auto row = static_cast<RecordTable::Position>(position);
-      if (records_.Holds(row)) Encode(now, SetRecord{records_.At(row)}, entries);
+      if (!records_.Holds(row)) continue;
+      Record record = records_.At(row);
+      record.object.members = records_.ListAt(row);
+      room -= std::min(room - 1, record.object.member_count / kMembersPerItem);
+      Encode(now, SetRecord{std::move(record)}, entries);
     }
     cursor = CursorAt(kRecords, position);
     if (position < records_.end()) return true;
@@ -96,15 +107,29 @@ void Index::Do(Instant now, const Lease& entry) {
 void Index::Do(Instant, const SetRecord& entry) {
   const Record& record = entry.record;
   auto position = records_.Locate(record.object.key);
+  const bool keeps_list = !record.object.has_list();
+  if (keeps_list && (!position || records_.MembersAt(*position) != record.object.member_count)) return;
+  uint32_t keys = record.live_keys();
   if (position) {
-    const Instant before = Uncount(*position);
+    const Record before = Uncount(*position);
+    if (keeps_list) keys = before.live_keys();
     records_.Replace(*position, record);
-    if (before > record.leased_until) records_.SetTimes(*position, record.used_at, before);
+    if (before.leased_until > record.leased_until) records_.SetTimes(*position, record.used_at, before.leased_until);
   } else {
     position = records_.Insert(record);
   }
-  Count(record, +1);
+  Count(record, static_cast<int>(keys));
   census_.Add(records_.LeasedUntil(*position));
+}
+
+void Index::Do(Instant, const DropMembers& entry) {
+  const auto position = records_.Locate(entry.key);
+  if (!position) return;
+  const Record record = records_.At(*position);
+  const MemberSet members = entry.members & record.live();
+  if (members == 0 || members == record.live()) return;
+  records_.Drop(*position, members);
+  Count(record, -std::popcount(members));
 }
 
 void Index::Do(Instant, const EraseRecord& entry) {
@@ -178,12 +203,12 @@ uint32_t Index::LeastThatAFragmentLacks() const {
   return first == fragments_.end() ? 0 : static_cast<uint32_t>(first - fragments_.begin());
 }
 
-// Takes a record out of every count, and returns when its lease ends.
-Instant Index::Uncount(RecordTable::Position position) {
-  const Record record = records_.At(position);
-  Count(record, -1);
+// Takes a record out of every count, and returns it.
+Record Index::Uncount(RecordTable::Position position) {
+  Record record = records_.At(position);
+  Count(record, -static_cast<int>(record.live_keys()));
   census_.Remove(record.leased_until);
-  return record.leased_until;
+  return record;
 }
 
 // The log may name a session before a snapshot has brought it.

@@ -31,7 +31,12 @@ class Index {
     const auto position = records_.Locate(key);
     return position ? std::optional(records_.At(*position)) : std::nullopt;
   }
+  // The object, with its list if it is a run that the index has.
+  Object WithList(Object object) const;
   const RecordTable& records() const { return records_; }
+
+  // In the counts below, a record counts once for each of its live keys.
+  //
   // Records that list fewer replicas than they want, whatever the state of those that they list: those that
   // list enough to be repaired, and those that do not.
   uint64_t short_records() const { return short_records_; }
@@ -67,6 +72,7 @@ class Index {
   void Do(Instant now, const Lease& entry);
   void Do(Instant now, const SetRecord& entry);
   void Do(Instant now, const EraseRecord& entry);
+  void Do(Instant now, const DropMembers& entry);
   void Do(Instant now, const SetSession& entry);
   void Do(Instant now, const SetTombstone& entry);
   void Do(Instant now, const EraseTombstone& entry);
@@ -77,8 +83,9 @@ class Index {
   void Do(Instant now, const EraseBar& entry);
   void Do(Instant now, const SetBarState& entry);
 
+  // Adds `change` to each count that the record is in.
   void Count(const Record& record, int change);
-  Instant Uncount(RecordTable::Position position);
+  Record Uncount(RecordTable::Position position);
   void MakeSlot(Slot slot);
   void ExpireTombstones(Instant now);
 

@@ -39,13 +39,18 @@ inline constexpr Instant kLongAgo = Instant{} - 24h * 365 * 20;
 inline constexpr uint8_t kMostUses = 15;
 
 struct Record {
-  Object object;
+  Object object;  // The index gives a run without its list, unless it is asked for that.
   Replicas replicas;                // Never empty in the index.
   Instant used_at = kLongAgo;       // The latest lookup, or else its publish.
   Instant leased_until = kLongAgo;  // Covers all the replicas.
   uint8_t uses = 0;                 // Lookups, up to kMostUses. The most used are repaired first.
+  MemberSet dropped = 0;  // The members of a run that have been removed, or belong to another object now.
 
   bool operator==(const Record&) const = default;
+
+  // Never empty in the index.
+  MemberSet live() const { return FirstMembers(object.key_count()) & ~dropped; }
+  uint32_t live_keys() const { return std::popcount(live()); }
 
   const Replica* Find(ReplicaId id) const {
     const auto found = std::ranges::find(replicas, id, &Replica::id);

@@ -1,8 +1,6 @@
 #include "meta/index/record_table.h"
 
-#include <bit>
-
-#include "base/key_hasher.h"
+#include "base/check.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -29,44 +27,62 @@ uint32_t Allocate(PagedArray<Item>& items, uint32_t& vacant, uint32_t none) {
 
 }  // namespace
 
-// The hash differs from process to process, which keeps a client from aiming at one bucket. Nothing visits
-// the records in the buckets' order.
-uint32_t RecordTable::BucketOf(const Key& key) const {
-  static const KeyHasher kHasher(FreshSeed());
-  const auto hash = static_cast<uint32_t>(kHasher(key));
-  const uint32_t mask = std::bit_ceil(buckets_.size()) - 1;
-  const uint32_t bucket = hash & mask;
-  return bucket < buckets_.size() ? bucket : bucket & (mask >> 1);
-}
-
-uint32_t RecordTable::BucketOf(const Row& row) const {
-  return BucketOf(Key{spaces_.NameOf(row.space).name_space, row.high, row.low});
-}
-
-void RecordTable::SplitBucket() {
-  const uint32_t added = buckets_.Append(kNone);
-  if (added == 0) return;
-  const uint32_t split = added - std::bit_floor(added);
-  if (const Position soon = buckets_[std::min(split + 16, added)]; soon != kNone)
-    __builtin_prefetch(&rows_[soon]);
-  Position position = std::exchange(buckets_[split], kNone);
-  while (position != kNone) {
-    Row& row = rows_[position];
-    position = std::exchange(row.next, std::exchange(buckets_[BucketOf(row)], position));
-  }
-}
-
 std::optional<RecordTable::Position> RecordTable::Locate(const Key& key) const {
   if (size_ == 0) return std::nullopt;
-  for (Position position = buckets_[BucketOf(key)]; position != kNone;) {
+  for (Position position = buckets_.Head(SecretHash(key)); position != kNoRow;) {
     const Row& row = rows_[position];
-    if (row.high == key.high && row.low == key.low &&
-        spaces_.NameOf(row.space).name_space == key.name_space) {
-      return position;
-    }
+    if (row.high == key.high && row.low == key.low && NamespaceOf(row) == key.name_space) return position;
     position = row.next;
   }
   return std::nullopt;
+}
+
+std::optional<RecordTable::Home> RecordTable::HomeOf(const Key& key) const {
+  if (const auto plain = Locate(key); plain && rows_[*plain].member_count == 0) return Home{*plain, 0};
+  const uint32_t member = members_.Find(key, [&](Position run) { return NamespaceOf(rows_[run]) == key.name_space; });
+  if (member == kNoRow) return std::nullopt;
+  const Position run = members_.RunOf(member);
+  return Home{run, member - rows_[run].first_member};
+}
+
+void RecordTable::PrefetchHomes(const Object& run) const {
+  Prefetcher prefetcher;
+  for (const RunMember& member : run.members.list()) prefetcher.AddHome(*this, member.KeyIn(run.key.name_space));
+  prefetcher.Finish();
+}
+
+bool RecordTable::IsMemberAt(Home home, const Key& key) const {
+  const Row& row = rows_[home.position];
+  return home.place < row.member_count && members_.RunOf(row.first_member + home.place) != kNoRow &&
+         MemberAt(home).KeyIn(NamespaceOf(row)) == key;
+}
+
+RunMember RecordTable::MemberAt(Home home) const {
+  const Row& row = rows_[home.position];
+  if (row.member_count == 0) return {row.high, row.low, row.checksum};
+  return members_.At(row.first_member + home.place, NamespaceOf(row));
+}
+
+RunMembers RecordTable::ListAt(Position position) const {
+  std::vector<RunMember> list(rows_[position].member_count);
+  for (uint32_t place = 0; place < list.size(); ++place) list[place] = MemberAt({position, place});
+  return list.empty() ? RunMembers() : RunMembers(std::move(list));
+}
+
+MemberSet RecordTable::DroppedOf(const Row& row) const {
+  MemberSet dropped = 0;
+  for (uint32_t place = 0; row.has_dropped && place < row.member_count; ++place) {
+    if (members_.RunOf(row.first_member + place) == kNoRow) dropped |= OnlyMember(place);
+  }
+  return dropped;
+}
+
+Record RecordTable::OutlineOf(const Row& row) const {
+  return {.object = {.size_bytes = row.size_bytes,
+                     .wanted_replicas = row.wanted_replicas,
+                     .data_pieces = row.data_pieces,
+                     .member_count = row.member_count},
+          .dropped = DroppedOf(row)};
 }
 
 Record RecordTable::At(Position position) const {
@@ -80,12 +96,14 @@ Record RecordTable::At(Position position) const {
                            .wanted_replicas = static_cast<uint32_t>(row.wanted_replicas),
                            .data_pieces = row.data_pieces,
                            .group = row.group,
-                           .checksum = row.checksum},
+                           .checksum = row.checksum,
+ .member_count = row.member_count},
                 .used_at = Instant(milliseconds(row.used_ms)),
                 .leased_until = LeasedUntil(position),
-                .uses = static_cast<uint8_t>(row.uses)};
-  for (size_t i = 0; i < kInlineReplicas && row.places[i] != kNone; ++i) {
-    record.replicas.push_back(ReplicaAt(row.replicas[i], row.places[i]));
+                .uses = static_cast<uint8_t>(row.uses),
+ .dropped = DroppedOf(row)};
+  for (size_t i = 0; i < kInlineReplicas && row.places[i].bits != kNoPlace; ++i) {
+    record.replicas.push_back(ReplicaAt(row.replicas[i], row.places[i].bits));
   }
   for (uint32_t extra = row.first_extra; extra != kNoExtra; extra = extras_[extra].next) {
     record.replicas.push_back(ReplicaAt(extras_[extra].replica, extras_[extra].place));
@@ -109,47 +127,77 @@ void RecordTable::SetTimes(Position position, Instant used_at, Instant leased_un
 
 RecordTable::Position RecordTable::Insert(const Record& record) {
   ++size_;
-  while (buckets_.size() < 2 * size_) SplitBucket();
-  const Position position = Allocate(rows_, vacant_row_, kNone);
+  buckets_.GrowTo(2 * size_, [this](const Row& row) { return HashOf(row); });
+  const Position position = Allocate(rows_, vacant_row_, kNoRow);
   Row& row = rows_[position];
   row.high = record.object.key.high;
   row.low = record.object.key.low;
-  row.next = std::exchange(buckets_[BucketOf(record.object.key)], position);
+  buckets_.Link(position, SecretHash(record.object.key));
+  FillMembers(position, record);
   Fill(position, record);
   return position;
 }
 
 void RecordTable::Replace(Position position, const Record& record) {
   Vacate(rows_[position]);
+  if (record.object.has_list()) {
+    VacateMembers(rows_[position]);
+    FillMembers(position, record);
+  }
   Fill(position, record);
+}
+
+void RecordTable::Drop(Position position, MemberSet members) {
+  Row& row = rows_[position];
+  spaces_.Leave(row.space, Holdings::OfKeys(OutlineOf(row).object, members));
+  members_.Drop(row.first_member, members);
+  row.has_dropped = true;
 }
 
 void RecordTable::Erase(Position position) {
   Row& row = rows_[position];
-  Position* link = &buckets_[BucketOf(row)];
-  while (*link != position) link = &rows_[*link].next;
-  *link = std::exchange(row.next, std::exchange(vacant_row_, position));
+  buckets_.Unlink(position, HashOf(row));
+  row.next = std::exchange(vacant_row_, position);
   Vacate(row);
+  VacateMembers(row);
   --size_;
+}
+
+void RecordTable::FillMembers(Position position, const Record& record) {
+  const Object& object = record.object;
+  KVTARN_CHECK(object.has_list());
+  Row& row = rows_[position];
+  const MemberSet dropped = record.dropped & FirstMembers(object.member_count);
+  row.member_count = object.member_count;
+  row.has_dropped = dropped != 0;
+  if (!object.is_run()) return;
+  row.first_member = members_.Add(position, object.key.name_space, object.members.list());
+  members_.Drop(row.first_member, dropped);
+}
+
+void RecordTable::VacateMembers(const Row& row) {
+  if (row.member_count == 0) return;
+  members_.Drop(row.first_member, FirstMembers(row.member_count) & ~DroppedOf(row));
+  members_.Release(row.first_member, row.member_count);
 }
 
 void RecordTable::Fill(Position position, const Record& record) {
   Row& row = rows_[position];
   const Object& object = record.object;
-  row.space = spaces_.Join(object);
   row.wanted_replicas = object.wanted_replicas;
   row.id = object.id;
   row.checksum = object.checksum;
   row.size_bytes = object.size_bytes;
   row.data_pieces = object.data_pieces;
   row.group = object.group;
+  row.space = spaces_.Join(object, Holdings::Of(OutlineOf(row)));
   row.uses = std::min(record.uses, kMostUses);
   SetTimes(position, record.used_at, record.leased_until);
 
   const Replicas& replicas = record.replicas;
   for (size_t i = 0; i < kInlineReplicas; ++i) {
     row.replicas[i] = i < replicas.size() ? replicas[i].id : ReplicaId{};
-    row.places[i] = i < replicas.size() ? PlaceOf(replicas[i]) : kNone;
+    row.places[i].bits = i < replicas.size() ? PlaceOf(replicas[i]) : kNoPlace;
   }
   row.first_extra = kNoExtra;
   for (size_t i = replicas.size(); i > kInlineReplicas; --i) {
@@ -163,34 +211,58 @@ void RecordTable::Vacate(Row& row) {
   for (uint32_t extra = row.first_extra; extra != kNoExtra;) {
     extra = std::exchange(extras_[extra].next, std::exchange(vacant_extra_, extra));
   }
-  spaces_.Leave(row.space, Holdings::Of({.size_bytes = row.size_bytes,
-                                         .wanted_replicas = row.wanted_replicas,
-                                         .data_pieces = row.data_pieces}));
+  spaces_.Leave(row.space, Holdings::Of(OutlineOf(row)));
   row.wanted_replicas = 0;
 }
 
 void Prefetcher::Add(const RecordTable& table, const Key& key) {
   if (table.size_ == 0) return;
   if (count_ == searches_.size()) Finish();
-  const RecordTable::Position* bucket = &table.buckets_[table.BucketOf(key)];
-  __builtin_prefetch(bucket);
-  searches_[count_++] = {&table, key.high, bucket};
+  searches_[count_] = {&table, key.high, &table.buckets_.Head(SecretHash(key)), /*of_member=*/false};
+  __builtin_prefetch(searches_[count_++].link);
 }
 
+void Prefetcher::AddHome(const RecordTable& table, const Key& key) {
+  Add(table, key);
+  if (table.members_.empty()) return;
+  if (count_ == searches_.size()) Finish();
+  const MemberTable::Row sought = MemberTable::RowOf(key);
+  searches_[count_] = {&table, sought.high, &table.members_.buckets_.Head(MemberTable::HashOf(sought)), /*of_member=*/true};
+  __builtin_prefetch(searches_[count_++].link);
+}
+
+void Prefetcher::Fetch(const RecordTable::Row& row) {
+  __builtin_prefetch(&row);
+  __builtin_prefetch(&row.group);
+}
+
+void Prefetcher::FetchRow(Search& search) {
+  if (*search.link == kNoRow) {
+    search.link = nullptr;
+  } else if (search.of_member) {
+    const MemberTable::Row& row = search.table->members_.rows_[*search.link];
+    __builtin_prefetch(&row);
+    __builtin_prefetch(&row.checksum.low);
+  } else {
+    Fetch(search.table->rows_[*search.link]);
+  }
+}
+
+void Prefetcher::ReadRow(Search& search) {
+  if (search.link == nullptr) return;
+  const auto follow = [&](const auto& row) { search.link = row.high == search.high ? nullptr : &row.next; };
+  if (!search.of_member) return follow(search.table->rows_[*search.link]);
+  const MemberTable::Row& row = search.table->members_.rows_[*search.link];
+  follow(row);
+  if (search.link == nullptr) Fetch(search.table->rows_[row.run]);
+}
+
+// The last search has no other to overlap with.
 void Prefetcher::Finish() {
-  const auto row_at = [](const Search& search, RecordTable::Position position) {
-    return position == RecordTable::kNone ? nullptr : &search.table->rows_[position];
-  };
-  const auto prefetch = [](const RecordTable::Row* row) {
-    if (row == nullptr) return;
-    __builtin_prefetch(row);
-    __builtin_prefetch(&row->group);
-  };
-  const auto searches = std::span(searches_).first(std::exchange(count_, 0));
-  for (const Search& search : searches) prefetch(row_at(search, *search.bucket));
-  for (const Search& search : searches) {
-    const RecordTable::Row* first = row_at(search, *search.bucket);
-    if (first != nullptr && first->high != search.high) prefetch(row_at(search, first->next));
+  for (auto searches = std::span(searches_).first(std::exchange(count_, 0)); searches.size() > 1;) {
+    std::ranges::for_each(searches, FetchRow);
+    std::ranges::for_each(searches, ReadRow);
+    searches = {searches.begin(), std::ranges::remove(searches, nullptr, &Search::link).begin()};
   }
 }
 

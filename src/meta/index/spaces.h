@@ -7,26 +7,38 @@
 #include <compare>
 #include <vector>
 
-#include "base/object.h"
+#include "meta/index/record.h"
 
 namespace kvtarn::meta {
 
 // What some objects come to.
 struct Holdings {
-  uint64_t objects = 0;
+  uint64_t objects = 0;  // As users count them: each live member of a run is one.
   uint64_t bytes = 0;         // Their own.
-  uint64_t stored_bytes = 0;  // With all the replicas that they want.
+  uint64_t stored_bytes = 0;  // With all the replicas that they want, and the dropped members of runs.
+  uint64_t records = 0;
 
-  static Holdings Of(const Object& object) { return {1, object.size_bytes, object.stored_bytes()}; }
+  static Holdings Of(const Record& record) {
+    Holdings holdings = OfKeys(record.object, record.live());
+    holdings += {.stored_bytes = record.object.stored_bytes(), .records = 1};
+    return holdings;
+  }
+  // What is lost when those keys are dropped, and their object stays.
+  static Holdings OfKeys(const Object& object, MemberSet keys) {
+    const uint64_t count = std::popcount(keys);
+    return {.objects = count, .bytes = count * object.member_bytes()};
+  }
   void operator+=(const Holdings& more) {
     objects += more.objects;
     bytes += more.bytes;
     stored_bytes += more.stored_bytes;
+    records += more.records;
   }
   void operator-=(const Holdings& less) {
     objects -= less.objects;
     bytes -= less.bytes;
     stored_bytes -= less.stored_bytes;
+    records -= less.records;
   }
 };
 
@@ -43,11 +55,11 @@ class Spaces {
   const Name& NameOf(uint32_t number) const { return spaces_[number].name; }
 
   // Counts one more record in the object's space, and returns its number.
-  uint32_t Join(const Object& object) {
+  uint32_t Join(const Object& object, const Holdings& holdings) {
     const Name name{object.key.name_space, object.generation, object.epoch};
     if (spaces_.empty() || spaces_[last_].holdings.objects == 0 || spaces_[last_].name != name)
       last_ = NumberOf(name);
-    spaces_[last_].holdings += Holdings::Of(object);
+    spaces_[last_].holdings += holdings;
     return last_;
   }
 
@@ -56,6 +68,12 @@ class Spaces {
     if (spaces_[number].holdings.objects > 0) return;
     numbers_.erase(spaces_[number].name);
     unused_.push_back(number);
+  }
+
+  uint64_t objects() const {
+    uint64_t objects = 0;
+    for (const Space& space : spaces_) objects += space.holdings.objects;
+    return objects;
   }
 
   bool Has(NamespaceId id) const {

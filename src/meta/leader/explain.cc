@@ -34,7 +34,7 @@ std::string SummariseRecord(const Leader& leader, const Record& record) {
 }
 
 std::string SummariseMiss(const Leader& leader, const Key& key) {
-  if (leader.claims.Live(key) != nullptr) return "A writer has claimed it, but has not yet published it.";
+  if (leader.claims.Writing(key) != nullptr) return "A writer has claimed it, but has not yet published it.";
   if (const auto departure = leader.removals.Recall(key)) {
     return absl::StrFormat(
         "It was %s %s ago%s.", NameOf(departure->cause),
@@ -59,18 +59,23 @@ uint64_t HeldRecords(const Leadership& leadership) {
 
 void Explain(Leader& leader, const Address& from, const wire::Explain& request) {
   const Key key = FromWire(request.key());
-  const std::optional<Record> record = leader.removals.Find(key);
+  const std::optional<Removals::Found> found = leader.removals.FindKey(key);
   auto& explanation = leader.leadership.Say<wire::Explanation>(from);
-  if (!record) return explanation.set_summary(SummariseMiss(leader, key));
+  if (!found) return explanation.set_summary(SummariseMiss(leader, key));
 
   const Instant now = leader.leadership.now();
-  explanation.set_summary(SummariseRecord(leader, *record));
-  ToWire(record->object, explanation.mutable_object());
-  explanation.set_held(leader.leadership.IsHeld(record->object));
-  explanation.set_leased_for_us(ToMicros(record->leased_until - now));
-  if (record->used_at > kLongAgo)
-    explanation.set_idle_us(ToMicros(std::max<Duration>(now - record->used_at, 1us)));
-  for (const Replica& replica : record->replicas) {
+  const Record& record = found->record;
+  explanation.set_summary(SummariseRecord(leader, record));
+  if (record.object.is_run()) {
+    absl::StrAppendFormat(explanation.mutable_summary(), " It is key %d of the %d in run %s.", found->home.place + 1,
+                          record.object.member_count, ToString(record.object.key));
+  }
+  ToWire(record.object, explanation.mutable_object());
+  explanation.set_held(leader.leadership.IsHeld(record.object));
+  explanation.set_leased_for_us(ToMicros(record.leased_until - now));
+  if (record.used_at > kLongAgo)
+    explanation.set_idle_us(ToMicros(std::max<Duration>(now - record.used_at, 1us)));
+  for (const Replica& replica : record.replicas) {
     const Node& node = leader.sessions.NodeOf(replica.slot);
     wire::Explanation::Replica& out = *explanation.add_replicas();
     out.set_node_name(node.name);
@@ -98,7 +103,7 @@ void Describe(const Leader& leader, wire::MetaStatus::Shard& status) {
     if (away || !leader.leadership.fleet().IsFresh(node)) status.add_unreachable_holders(node.name);
     if (node.draining) status.add_draining_holders(node.name);
   }
-  const uint64_t records = index.records().size();
+  const uint64_t records = index.records().spaces().objects();
   const uint64_t objects = records - std::min(records, leader.sweeper.ClearedRecords() + index.fragments());
   const Racks& racks = leader.leadership.racks();
   status.set_racks_counted(racks.counted());

@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "wire/histogram.h"
+#include "wire/joint_lookups.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -45,7 +46,9 @@ void Defer(Outbox& outbox, const Address& peer, uint64_t tag, wire::Deferral::Re
 void HeldAnswers::Redirect(Outbox& outbox, absl::btree_set<Address>& redirected) {
   for (const Held& held : std::exchange(held_, {})) {
     if (const auto* lookup = std::get_if<wire::LookupAnswer*>(&held.item)) {
-      Defer(outbox, held.peer, (*lookup)->tag(), wire::Deferral::NOT_LEADER);
+      ForEachAnswer(**lookup, [&](const wire::LookupAnswer& answer) {
+        Defer(outbox, held.peer, answer.tag(), wire::Deferral::NOT_LEADER);
+      });
       redirected.insert(held.peer);
     } else if (const auto* claim = std::get_if<wire::ClaimAnswer*>(&held.item)) {
       Defer(outbox, held.peer, (*claim)->tag(), wire::Deferral::NOT_LEADER);

@@ -6,10 +6,14 @@
 namespace kvtarn::meta {
 namespace {
 
-// A record lists at least one replica, and is erased before its key is given another object.
+// A record lists at least one replica, and is erased before its key is given another object. A client's
+// key is live in one record at most.
 [[maybe_unused]] bool MaySet(const Index& index, const Record& record) {
   const std::optional<Record> earlier = index.Find(record.object.key);
-  return !record.replicas.empty() && (!earlier || earlier->object.id == record.object.id);
+  if (earlier) return !record.replicas.empty() && earlier->object.id == record.object.id;
+  bool vacant = record.object.has_list();
+  ForEachPlace(record.live(), [&](uint32_t place) { vacant = vacant && !index.records().HomeOf(record.object.KeyAt(place)); });
+  return !record.replicas.empty() && vacant;
 }
 
 }  // namespace
@@ -45,13 +49,13 @@ void Leadership::Commit(const Entry& entry) {
   encoded_.clear();
   Encode(now(), entry, encoded_);
   // A key's record is erased before it is given another object, so the counts change only with the number of
-  // records.
+  // records, or of their members.
   if (const auto* erase = std::get_if<EraseRecord>(&entry)) {
     const Record record = index_.Find(erase->key).value();
     const Object& object = record.object;
     if (record.leased_until > now() && !KVTARN_MUTANT("leased_space_not_charged"))
       ChargeUntil(record.leased_until, object.key, Charge::kLeaving, Raw(object.id), object.stored_bytes());
-    namespaces().Subtract(object.key.name_space, object.generation, Holdings::Of(object));
+    namespaces().Subtract(object.key.name_space, object.generation, Holdings::Of(record));
     if (Quota* quota = namespaces().QuotaOf(object.key.name_space)) {
       const RecordTable::Position position = index_.records().Locate(object.key).value();
       if (quotas().IsFiled(*quota, shard_, position)) CountInSpread(*quota, record, -1);
@@ -59,6 +63,9 @@ void Leadership::Commit(const Entry& entry) {
     }
   } else if (const auto* set = std::get_if<SetRecord>(&entry)) {
     MoveInSpread(set->record);
+  } else if (const auto* drop = std::get_if<DropMembers>(&entry)) {
+    const Object object = index_.Find(drop->key).value().object;
+    namespaces().Subtract(object.key.name_space, object.generation, Holdings::OfKeys(object, drop->members));
   }
   const uint64_t records = index_.records().size();
   racks_.Before(entry);
@@ -66,7 +73,7 @@ void Leadership::Commit(const Entry& entry) {
   racks_.After(entry);
   if (index_.records().size() > records) {
     const Record& record = std::get<SetRecord>(entry).record;
-    namespaces().Add(record.object.key.name_space, record.object.generation, Holdings::Of(record.object));
+    namespaces().Add(record.object.key.name_space, record.object.generation, Holdings::Of(record));
     if (!quotas().empty()) FileUnderQuota(index_.records().Locate(record.object.key).value(), record);
   }
   shared_state_.log.Append(shard_, encoded_);

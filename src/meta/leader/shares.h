@@ -20,13 +20,13 @@ class Shares {
     const size_t held = found == held_.end() ? 0 : found->second;
     return taken_ < 3 * most_ && held < (taken_ < 2 * most_ ? most_ : few_);
   }
-  void Take(uint64_t holder) {
-    ++held_[holder];
-    ++taken_;
+  void Take(uint64_t holder, size_t places = 1) {
+    held_[holder] += places;
+    taken_ += places;
   }
-  void GiveBack(uint64_t holder) {
-    if (--held_.at(holder) == 0) held_.erase(holder);
-    --taken_;
+  void GiveBack(uint64_t holder, size_t places = 1) {
+    if ((held_.at(holder) -= places) == 0) held_.erase(holder);
+    taken_ -= places;
   }
 
  private:

@@ -38,9 +38,9 @@ struct Activity {
   uint64_t evictions = 0;
   double eviction_age_s = 0;  // Summed over those.
 
-  void Evicted(Duration idle) {
-    ++evictions;
-    eviction_age_s += ToSeconds(idle);
+  void Evicted(Duration idle, uint32_t keys) {
+    evictions += keys;
+    eviction_age_s += keys * ToSeconds(idle);
   }
 };
 

@@ -65,7 +65,7 @@ struct Quota {
 
   bool EvictsForCopies(Instant now) const { return now >= read_only_demand_until; }
   // Until all its objects are in the order, nobody knows which is the coldest.
-  bool ordered() const { return order.size() == account.held.objects; }
+  bool ordered() const { return order.size() == account.held.records; }
 };
 
 class Quotas {

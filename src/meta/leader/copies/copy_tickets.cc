@@ -158,7 +158,7 @@ const CopyTickets::CopyTicket* CopyTickets::Find(const Name& name) const {
 
 void CopyTickets::Send(const Object& object, Slot target, const CopyTicket& ticket) {
   auto& order = sessions_.Tell<wire::CopyOrder>(target);
-  ToWire(object, order.mutable_object());
+  ToWire(leadership_.index().WithList(object), order.mutable_object());
   for (const Source& source : ticket.sources) {
     ToWire(source.replica, leadership_.fleet()[source.node].address,
            order.has_source() ? order.add_xor_with() : order.mutable_source());

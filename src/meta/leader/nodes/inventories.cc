@@ -98,7 +98,8 @@ bool Inventories::Withholds(const wire::Inventory::Replica& offered) {
   if (!offered.in_doubt()) return false;
   const Object object = FromWire(offered.object());
   const std::optional<Record> record = removals_.Find(object.key);
-  return (!record || record->object.birth() != object.birth()) && !bars_.Covers(object) &&
+  return (!record || record->object.birth() != object.birth()) &&
+         object.has_list() && Barred(object) != FirstMembers(object.key_count()) &&
          !leadership_.IsCleared(object);
 }
 
@@ -116,6 +117,7 @@ bool Inventories::Withholds(const wire::Inventory::Replica& offered) {
 //   4. The record has no room for it, or its node holds another piece of the object. It is refused.
 //   5. It is adopted, with any lease that its tombstone kept. A claim on the key ends, or its publish would
 //      replace an object that readers can now see.
+// Of a run, 2 and 3 apply to each member, and it is adopted with those that are left.
 // A refused replica is condemned, so its node is told to free it once no lease can remain.
 void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   const Object object = FromWire(offered.object());
@@ -147,43 +149,76 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   };
   const auto& tombstones = leadership_.index().tombstones();
   const Tombstone tombstone = tombstones.contains(replica.id) ? tombstones.at(replica.id) : Tombstone{};
-  if (bars_.Covers(object)) {
+  if (!object.IsValid() || !object.has_list()) return refuse(Cause::kSuperseded);
+  if (Barred(object) == FirstMembers(object.key_count())) {
     KVTARN_REACHED("offered_replica_was_removed");
     return refuse(Cause::kRemoved);
   }
   if (tombstone.stays == Tombstone::Until::kFreed) return refuse(Cause::kDamaged);
-  if (tombstone.IsCondemnedOn(node) || !object.IsValid() || leadership_.IsCleared(object))
+  if (tombstone.IsCondemnedOn(node) || leadership_.IsCleared(object))
     return refuse(Cause::kSuperseded);
 
-  // The order in which nodes report must not decide between two objects, however late the last of them is:
-  //   1. A node is away for so long that its object is given up, and the key is put again on other nodes.
-  //   2. Every copy of the shard is lost.
-  //   3. The node returns and is the first to report, so the old object is adopted.
-  //   4. The others offer the younger object, which is the one that a writer was last told is stored.
-  const bool younger = record && record->object.id != object.id &&
-                       leadership_.shared_state().log.eras().Before(record->object.birth(), object.birth()) !=
-                           KVTARN_MUTANT("older_object_wins");
-  if (younger && (leadership_.rebuilding() || !KVTARN_MUTANT("late_younger_freed"))) {
+  if (record && record->object.id != object.id && Supersedes(object, record->object)) {
     removals_.DropAll(*record, Cause::kSuperseded);
     record.reset();
   }
-  const bool foreign =
-      record && record->object != object && !(object.has_parity() && KVTARN_MUTANT("pieces_of_two_puts"));
-  if (foreign || (record && !sessions_.MayAdd(*record, replica))) {
+  const bool foreign = record && leadership_.index().WithList(record->object) != object &&
+                       !(object.has_parity() && KVTARN_MUTANT("pieces_of_two_puts"));
+  const bool fits = record ? !foreign && sessions_.MayAdd(*record, replica) : (record = MakeWayFor(object)).has_value();
+  if (!fits) {
     KVTARN_REACHED("offered_replica_displaced");
     return refuse(Cause::kSuperseded);
   }
 
   KVTARN_REACHED("replica_adopted");
   ++leadership_.counters().replicas_adopted;
-  if (!record) record = Record{.object = object};
   record->replicas.push_back(replica);
   record->leased_until = std::max(record->leased_until, tombstone.leased_until);
   leadership_.Commit(SetRecord{*record});
-  if (claims_.Live(object.key) != nullptr) {
+  EndClaimsOn(object, record->live());
+}
+
+MemberSet Inventories::Barred(const Object& object) const {
+  if (object.is_run() && KVTARN_MUTANT("barred_member_adopted")) return 0;
+  return KeysWhere(object, [&](const Key& key) { return bars_.Covers(object, key); });
+}
+
+// The order in which nodes report must not decide between two objects, however late the last of them is:
+//   1. A node is away for so long that its object is given up, and the key is put again on other nodes.
+//   2. Every copy of the shard is lost.
+//   3. The node returns and is the first to report, so the old object is adopted.
+//   4. The others offer the younger object, which is the one that a writer was last told is stored.
+bool Inventories::Supersedes(const Object& offered, const Object& listed) const {
+  const bool younger = leadership_.shared_state().log.eras().Before(listed.birth(), offered.birth()) !=
+                       KVTARN_MUTANT("older_object_wins");
+  return younger && (leadership_.rebuilding() || !KVTARN_MUTANT("late_younger_freed"));
+}
+
+// Takes the keys of an object that the index lacks from the older objects that have them. Returns its record,
+// without replicas, unless none of its keys is left to it.
+std::optional<Record> Inventories::MakeWayFor(const Object& object) {
+  if (!HasSoundList(object, leadership_.shared_state().shard_count)) return std::nullopt;
+  leadership_.index().records().PrefetchHomes(object);
+  Record record{.object = object, .dropped = Barred(object)};
+  ForEachPlace(record.live(), [&](uint32_t place) {
+    std::optional<Removals::Found> other = removals_.FindKey(object.KeyAt(place));
+    if (!other) return;
+    if (Supersedes(object, other->record.object) || KVTARN_MUTANT("offered_member_always_wins")) {
+      removals_.DropKey(other->record, Cause::kSuperseded, other->home.place);
+    } else {
+      record.dropped |= OnlyMember(place);
+    }
+  });
+  return record.live() != 0 ? std::optional(std::move(record)) : std::nullopt;
+}
+
+void Inventories::EndClaimsOn(const Object& object, MemberSet keys) {
+  ForEachPlace(keys, [&](uint32_t place) {
+    const Ticket* ticket = claims_.Writing(object.KeyAt(place));
+    if (ticket == nullptr) return;
     KVTARN_REACHED("adoption_ends_claim");
-    claims_.EndUnpublished(object.key);
-  }
+    claims_.EndUnpublished(Key(ticket->object.key));
+  });
 }
 
 Instant Inventories::Poll() {

@@ -55,6 +55,10 @@ class Inventories {
   void TellAttached(Slot slot);
   bool Withholds(const wire::Inventory::Replica& offered);
   void Adopt(Slot slot, const wire::Inventory::Replica& offered);
+  MemberSet Barred(const Object& object) const;
+  bool Supersedes(const Object& offered, const Object& listed) const;
+  std::optional<Record> MakeWayFor(const Object& object);
+  void EndClaimsOn(const Object& object, MemberSet keys);
 
   Leadership& leadership_;
   Sessions& sessions_;

@@ -44,6 +44,10 @@ void Racks::Before(const Entry& entry) {
 
 void Racks::After(const Entry& entry) {
   if (const auto* set = std::get_if<SetSession>(&entry)) return Update(set->slot);
+  if (const auto* drop = std::get_if<DropMembers>(&entry); drop != nullptr && exposed_ > 0) {
+    const RecordTable::Position position = index_.records().Locate(drop->key).value();
+    return Mark(position, Crowded(index_.records().At(position)) != nullptr);
+  }
   const auto* set = std::get_if<SetRecord>(&entry);
   if (set == nullptr || !fleet_.has_racks()) return;
   const bool exposed = Crowded(set->record) != nullptr && !KVTARN_MUTANT("changed_record_not_marked");
@@ -52,9 +56,9 @@ void Racks::After(const Entry& entry) {
 
 void Racks::Mark(RecordTable::Position position, bool exposed) {
   if (position >= marks_.size()) marks_.resize(index_.records().end());
-  exposed_ += exposed;
   exposed_ -= marks_[position];
-  marks_[position] = exposed;
+  marks_[position] = exposed ? index_.records().At(position).live_keys() : 0;
+  exposed_ += marks_[position];
 }
 
 void Racks::Step() {

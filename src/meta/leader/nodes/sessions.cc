@@ -101,6 +101,7 @@ wire::Verdict& Sessions::TellVerdict(Slot slot, const Object& object, ReplicaId 
   wire::Verdict& verdict = TellVerdict(slot, object.key, replica, wire::Verdict::PENDING);
   verdict.set_outcome(outcome);
   ToWire(object.checksum, verdict.mutable_checksum());
+  if (object.is_run()) verdict.set_members(MembersToWire(leadership_.index().WithList(object).members));
   return verdict;
 }
 

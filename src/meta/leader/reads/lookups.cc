@@ -2,6 +2,7 @@
 #include "base/probe.h"
 #include "meta/leader/leader.h"
 #include "meta/leader/wire_records.h"
+#include "wire/joint_lookups.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -71,64 +72,136 @@ void AddLocations(const Candidates& candidates, SpareLocations& spares, wire::Lo
   }
 }
 
+// The answering of one item's keys. Those that hit one run share a lease, a count of demand and an answer.
+class Answering {
+ public:
+  Answering(Leader& leader, const Address& from, const wire::Lookup& request, uint64_t sender_host)
+      : leader_(leader), from_(from), request_(request),
+        readers_node_(request.local_node().empty() ? leadership_.fleet().FindOn(sender_host)
+                                                   : leadership_.fleet().Find(request.local_node())) {}
+
+  void Answer(uint64_t tag, const Key& key) {
+    // Readers mostly ask for a run's members in order.
+    if (!runs_.empty() && records_.IsMemberAt(runs_.back().next, key) && Join(tag, runs_.back(), runs_.back().next)) return;
+    if (ShardOf(key, leadership_.shared_state().shard_count) != leadership_.shard()) return SendAway(tag);
+    const std::optional<Removals::Found> found = leader_.removals.FindKey(key);
+    if (!found) return Miss(tag, key, /*held=*/false);
+    for (Run& run : runs_) {
+      if (run.next.position == found->home.position && Join(tag, run, found->home)) return;
+    }
+    const Record& record = found->record;
+    const bool held = leadership_.IsHeld(record.object) && !KVTARN_MUTANT("held_object_served");
+    if (held || IsFragment(record)) return Miss(tag, key, held);
+    const Candidates candidates = Ranked(leader_, record, readers_node_);
+    if (MaySoonKnowBetter(leader_, record, candidates)) return SendAway(tag);
+    candidates.size() < record.object.data_pieces ? Unavailable(tag) : Hit(tag, *found, candidates);
+  }
+
+ private:
+  // One that has been hit.
+  struct Run {
+    RecordTable::Home next;  // The place after the latest member that was asked for.
+    MemberSet asked;
+    bool on_ssd;
+    wire::LookupAnswer* answer;
+  };
+
+  wire::LookupAnswer& Say(uint64_t tag, wire::LookupAnswer::Outcome outcome) {
+    auto& answer = leadership_.Say<wire::LookupAnswer>(from_);
+    answer.set_tag(tag);
+    answer.set_outcome(outcome);
+    return answer;
+  }
+
+  void AddTo(wire::LookupAnswer& answer, const OtherAnswer& other) const {
+    std::string& others = *answer.mutable_others();
+    if (others.empty()) others.reserve((KeysIn(request_) - 1) * sizeof other);
+    others.append(Packed(std::span(&other, 1)));
+  }
+
+  void SendAway(uint64_t tag) { Defer(leadership_.shared_state().outbox, from_, tag, wire::Deferral::NOT_LEADER); }
+
+  void Unavailable(uint64_t tag) {
+    KVTARN_REACHED("lookup_unavailable");
+    ++(leadership_.rebuilding() ? counters_.lookup_misses_rebuilding : counters_.lookup_misses_absent);
+    ++(leadership_.rebuilding() ? activity().misses_rebuilding : activity().misses_absent);
+    Say(tag, wire::LookupAnswer::UNAVAILABLE);
+  }
+
+  void Miss(uint64_t tag, const Key& key, bool held) {
+    if (leadership_.rebuilding()) return Unavailable(tag);
+    const bool writing = !held && leader_.claims.Writing(key) != nullptr;
+    if (held) {
+      KVTARN_REACHED("lookup_of_held_object");
+      ++counters_.lookup_misses_held;
+      ++activity().misses_held;
+    } else if (!request_.waiting()) {
+      ++(writing ? counters_.lookup_misses_writing : counters_.lookup_misses_unknown);
+      ++(writing ? activity().misses_writing : activity().misses_unknown);
+    }
+    if (miss_ != nullptr && miss_->being_written() == writing) return AddTo(*miss_, {.tag = tag});
+    miss_ = &Say(tag, wire::LookupAnswer::MISS);
+    miss_->set_being_written(writing);
+  }
+
+  void CountHit(bool on_ssd) {
+    ++counters_.lookup_hits;
+    ++activity().hits;
+    counters_.lookup_hits_on_ssd += on_ssd;
+  }
+
+  void Hit(uint64_t tag, const Removals::Found& found, const Candidates& candidates) {
+    const auto& [record, home] = found;
+    const auto needed = std::span(candidates).first(record.object.data_pieces);
+    const bool on_ssd = std::ranges::any_of(needed, [](const Candidate& each) { return each.replica->tier == Tier::kSsd; });
+    CountHit(on_ssd);
+    const Duration term = std::min(FromMicros(request_.term_us()), leadership_.timing().max_lease);
+    leadership_.Commit(Lease{record.object.key, leadership_.now() + (KVTARN_MUTANT("no_clock_margin") ? term : Guarded(term))});
+    wire::LookupAnswer& answer = Say(tag, wire::LookupAnswer::HIT);
+    ToWire(record.object, answer.mutable_object());
+    AddLocations(candidates, leadership_.shared_state().spare_locations, answer);
+    if (record.object.is_run()) {
+      answer.set_member(home.place);
+      ToWire(records_.MemberAt(home).checksum, answer.mutable_member_checksum());
+      runs_.push_back({{home.position, home.place + 1}, OnlyMember(home.place), on_ssd, &answer});
+    }
+    if (!request_.will_read()) return;
+    leader_.fan_out.Direct(record, request_, readers_node_, answer);
+    // A slow node is given nothing, so it evicts nothing, and what is popular would stay there for good.
+    if (const Candidate& worst = needed.back(); worst.node->slow && !worst.local) {
+      KVTARN_REACHED("object_wanted_from_a_slow_node");
+      leader_.repairs.TryToBypass(record.object.key, worst.replica->id);
+    }
+  }
+
+  // A member that is asked for again is for another reader, who counts as demand and may be sent elsewhere.
+  bool Join(uint64_t tag, Run& run, RecordTable::Home home) {
+    if ((run.asked & OnlyMember(home.place)) != 0) return false;
+    run.asked |= OnlyMember(home.place);
+    run.next.place = home.place + 1;
+    CountHit(run.on_ssd);
+    AddTo(*run.answer, {tag, home.place, records_.MemberAt(home).checksum});
+    return true;
+  }
+
+  Activity& activity() const { return leadership_.namespaces().ActivityOf(NamespaceId{request_.key().name_space()}); }
+
+  Leader& leader_;
+  Leadership& leadership_ = leader_.leadership;
+  Counters& counters_ = leadership_.counters();
+  const RecordTable& records_ = leadership_.index().records();
+  const Address& from_;
+  const wire::Lookup& request_;
+  const std::optional<NodeId> readers_node_;
+  absl::InlinedVector<Run, 4> runs_;
+  wire::LookupAnswer* miss_ = nullptr;  // The latest.
+};
+
 }  // namespace
 
 void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, uint64_t sender_host) {
-  Leadership& leadership = leader.leadership;
-  Counters& counters = leadership.counters();
-  const Key key = FromWire(request.key());
-  std::optional<Record> record = leader.removals.Find(key);
-  const bool held = record && leadership.IsHeld(record->object) && !KVTARN_MUTANT("held_object_served");
-  if (held || (record && IsFragment(*record))) record.reset();
-  const Fleet& fleet = leadership.fleet();
-  const std::optional<NodeId> readers_node =
-      request.local_node().empty() ? fleet.FindOn(sender_host) : fleet.Find(request.local_node());
-  const Candidates candidates = record ? Ranked(leader, *record, readers_node) : Candidates();
-  if (record && MaySoonKnowBetter(leader, *record, candidates)) {
-    return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::NOT_LEADER);
-  }
-  auto& answer = leadership.Say<wire::LookupAnswer>(from);
-  answer.set_tag(request.tag());
-  Activity& activity = leadership.namespaces().ActivityOf(key.name_space);
-
-  if (held && !leadership.rebuilding()) {
-    KVTARN_REACHED("lookup_of_held_object");
-    ++counters.lookup_misses_held;
-    ++activity.misses_held;
-    return answer.set_outcome(wire::LookupAnswer::MISS);
-  }
-  if (!record && !leadership.rebuilding()) {
-    const bool writing = leader.claims.Live(key) != nullptr;
-    answer.set_being_written(writing);
-    if (request.waiting()) return answer.set_outcome(wire::LookupAnswer::MISS);
-    ++(writing ? counters.lookup_misses_writing : counters.lookup_misses_unknown);
-    ++(writing ? activity.misses_writing : activity.misses_unknown);
-    return answer.set_outcome(wire::LookupAnswer::MISS);
-  }
-  if (!record || candidates.size() < record->object.data_pieces) {
-    KVTARN_REACHED("lookup_unavailable");
-    ++(leadership.rebuilding() ? counters.lookup_misses_rebuilding : counters.lookup_misses_absent);
-    ++(leadership.rebuilding() ? activity.misses_rebuilding : activity.misses_absent);
-    return answer.set_outcome(wire::LookupAnswer::UNAVAILABLE);
-  }
-
-  ++counters.lookup_hits;
-  ++activity.hits;
-  const auto needed = std::span(candidates).first(record->object.data_pieces);
-  counters.lookup_hits_on_ssd +=
-      std::ranges::any_of(needed, [](const Candidate& each) { return each.replica->tier == Tier::kSsd; });
-  const Duration term = std::min(FromMicros(request.term_us()), leadership.timing().max_lease);
-  leadership.Commit(Lease{key, leadership.now() + (KVTARN_MUTANT("no_clock_margin") ? term : Guarded(term))});
-  answer.set_outcome(wire::LookupAnswer::HIT);
-  ToWire(record->object, answer.mutable_object());
-  AddLocations(candidates, leadership.shared_state().spare_locations, answer);
-  if (!request.will_read()) return;
-  leader.fan_out.Direct(*record, request, readers_node, answer);
-  // A slow node is given nothing, so it evicts nothing, and what is popular would stay there for good.
-  if (const Candidate& worst = needed.back(); worst.node->slow && !worst.local) {
-    KVTARN_REACHED("object_wanted_from_a_slow_node");
-    leader.repairs.TryToBypass(key, worst.replica->id);
-  }
+  Answering answering(leader, from, request, sender_host);
+  ForEachLookup(request, [&](uint64_t tag, const Key& key) { answering.Answer(tag, key); });
 }
 
 }  // namespace kvtarn::meta

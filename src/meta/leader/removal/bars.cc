@@ -21,9 +21,9 @@ Bars::Bars(Leadership& leadership, Removals& removals, Succession succession)
   must_read_ = !known();
 }
 
-bool Bars::Covers(const Object& object) const {
+bool Bars::Covers(const Object& object, const Key& key) const {
   KVTARN_CHECK(known());
-  const Bar* bar = leadership_.index().bars().Find(object.key);
+  const Bar* bar = leadership_.index().bars().Find(key);
   return bar != nullptr && eras().Before(object.birth(), bar->cutoff) &&
          !KVTARN_MUTANT("barred_replica_adopted");
 }
@@ -124,8 +124,8 @@ bool Bars::TakeUp(const std::string& value) {
   for (Bar& bar : pack->bars) {
     if (pack->is_format_0) bar.generation = LatestGeneration(bar.key.name_space);
     Raise(bar, pack->names[bar.key.name_space]);
-    if (std::optional<Record> record = removals_.Find(bar.key); record && Covers(record->object))
-      removals_.DropAll(*record, Cause::kRemoved);
+    if (auto found = removals_.FindKey(bar.key); found && Covers(found->record.object, bar.key))
+      removals_.DropKey(found->record, Cause::kRemoved, found->home.place);
   }
   return true;
 }

@@ -30,7 +30,8 @@ class Bars {
   bool in_first_rebuild() const {
     return leadership_.rebuilding() && leadership_.index().bar_state()->format_unsaved;
   }
-  bool Covers(const Object& object) const;
+  // Whether a Remove has taken that key of the object.
+  bool Covers(const Object& object, const Key& key) const;
 
   bool HasRoomFor(const Key& key) const;
   // Whether one more Remove can wait for the archive.

@@ -29,11 +29,11 @@ Quotas::Review ReviewForQuota(Leader& leader, Quota& quota, const EvictionOrder:
   if (!leadership.quotas().MustEvict(quota, object.stored_bytes())) return Quotas::Review::kSpared;
 
   KVTARN_REACHED("evicted_for_quota");
-  ++quota.evictions;
+  quota.evictions += record.live_keys();
   // An object that was adopted from a node has no time of use.
   leadership.namespaces()
       .ActivityOf(object.key.name_space)
-      .Evicted(record.used_at > kLongAgo ? now - record.used_at : 0s);
+      .Evicted(record.used_at > kLongAgo ? now - record.used_at : 0s, record.live_keys());
   leader.removals.DropAll(record, Cause::kOverQuota);
   return Quotas::Review::kEvicted;
 }

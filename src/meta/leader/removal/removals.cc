@@ -57,6 +57,14 @@ std::optional<Record> Removals::Find(const Key& key) {
   return record;
 }
 
+std::optional<Removals::Found> Removals::FindKey(const Key& key) {
+  const RecordTable& records = leadership_.index().records();
+  std::optional<Found> found;
+  if (const std::optional<RecordTable::Home> home = records.HomeOf(key)) found = {records.At(home->position), *home};
+  if (found && !Tidy(found->record)) found.reset();
+  return found;
+}
+
 bool Removals::IsTidy(const Record& record) const {
   const auto lost = [&](const Replica& replica) { return sessions_.IsEnded(replica.slot); };
   return std::ranges::none_of(record.replicas, lost) && !leadership_.IsCleared(record.object);
@@ -91,15 +99,30 @@ void Removals::Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Re
   const bool was_fragment = IsFragment(record);
   record.replicas = std::move(staying);
   const Object& object = record.object;
+  // To its readers, an object has gone as soon as too few of its pieces are left.
+  if (!was_fragment && CountPieces(record) < object.data_pieces) NoteDepartures(record, record.live(), cause);
   record.replicas.empty() ? leadership_.Commit(EraseRecord{object.key})
                           : leadership_.Commit(SetRecord{record});
-  // To its readers, an object has gone as soon as too few of its pieces are left.
-  if (was_fragment || CountPieces(record) >= object.data_pieces) return;
+}
 
-  KVTARN_LOG(kDebug, "object dropped", {"key", ToString(object.key)}, {"object", object.id},
-             {"reason", NameOf(cause)});
-  if (departures_.size() == kDeparturesRemembered) departures_.pop_back();
-  departures_.push_front({object.key, cause, leadership_.now()});
+void Removals::DropKey(Record& record, Cause cause, uint32_t place) {
+  const MemberSet key = OnlyMember(place);
+  KVTARN_CHECK((record.live() & key) != 0);
+  if (record.live() == key || KVTARN_MUTANT("member_takes_its_run")) return DropAll(record, cause);
+  KVTARN_REACHED("member_dropped");
+  NoteDepartures(record, key, cause);
+  record.dropped |= key;
+  leadership_.Commit(DropMembers{record.object.key, key});
+}
+
+void Removals::NoteDepartures(const Record& record, MemberSet keys, Cause cause) {
+  const Object object = leadership_.index().WithList(record.object);
+  ForEachPlace(keys, [&](uint32_t place) {
+    KVTARN_LOG(kDebug, "object dropped", {"key", ToString(object.KeyAt(place))}, {"object", object.id},
+               {"reason", NameOf(cause)});
+    if (departures_.size() == kDeparturesRemembered) departures_.pop_back();
+    departures_.push_front({object.KeyAt(place), cause, leadership_.now()});
+  });
 }
 
 void Removals::Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed) {

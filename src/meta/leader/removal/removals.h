@@ -37,6 +37,12 @@ class Removals {
   // The key's record, once what is dead in it has been dropped: replicas of ended sessions, or all of an
   // object whose namespace has been cleared. Every decision starts here.
   std::optional<Record> Find(const Key& key);
+  // The same by a key that a client has put, which may be that of a run's member.
+  struct Found {
+    Record record;
+    RecordTable::Home home;
+  };
+  std::optional<Found> FindKey(const Key& key);
   // The same for a record in hand. Returns whether any of it is left.
   bool Tidy(Record& record);
   bool IsTidy(const Record& record) const;
@@ -48,6 +54,8 @@ class Removals {
             std::optional<ReplicaId> proposed = std::nullopt);
   void DropOne(Record& record, Cause cause, ReplicaId replica);
   void DropAll(Record& record, Cause cause);
+  // Takes one live key out of its object. The replicas go with the last.
+  void DropKey(Record& record, Cause cause, uint32_t place);
 
   // Has a replica that the index does not list on that node freed, as soon as that is safe.
   void Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
@@ -74,6 +82,8 @@ class Removals {
   Instant Poll();
 
  private:
+  // The index must still have the record.
+  void NoteDepartures(const Record& record, MemberSet keys, Cause cause);
   void Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed);
   // Logs the tombstone, keeping the nodes on which the replica is condemned already.
   void Bury(ReplicaId replica, Tombstone tombstone);

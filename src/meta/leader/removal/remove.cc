@@ -42,19 +42,19 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
 
   if (!leader.bars.known() || !leader.bars.HasPlaceFor(key, cutoff))
     return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
-  if (std::optional<Record> record = leader.removals.Find(key)) {
-    const Object& object = record->object;
+  if (std::optional<Removals::Found> found = leader.removals.FindKey(key)) {
+    const Object& object = found->record.object;
     if (eras.Before(object.birth(), cutoff) || KVTARN_MUTANT("remove_acts_twice")) {
-      leader.copies.CondemnDemotions(key);
-      leader.removals.DropAll(*record, Cause::kRemoved);
+      if (found->record.live_keys() == 1) leader.copies.CondemnDemotions(object.key);
+      leader.removals.DropKey(found->record, Cause::kRemoved, found->home.place);
     } else {
       KVTARN_REACHED("remove_spared_a_later_put");
     }
   }
-  if (const Ticket* ticket = leader.claims.Live(key);
+  if (const Ticket* ticket = KVTARN_MUTANT("remove_spares_claim_of_run") ? leader.claims.Live(key) : leader.claims.Writing(key);
       ticket != nullptr && eras.Before(ticket->object.birth(), cutoff)) {
     KVTARN_REACHED("remove_ends_claim");
-    leader.claims.EndUnpublished(key);
+    leader.claims.EndUnpublished(Key(ticket->object.key));
   }
   leader.bars.Add(key, cutoff, caller);
 }

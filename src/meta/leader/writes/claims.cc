@@ -43,11 +43,13 @@ void Claims::Claim(const Address& from, const wire::Claim& request) {
     Answer(caller, wire::ClaimAnswer::LAPSED);
     return;
   }
+  Object wanted{.key = key, .size_bytes = request.size_bytes(), .members = MembersFromWire(request.members())};
+  // A list that is malformed counts as one member, which no run may have.
+  wanted.member_count = std::max<uint32_t>(wanted.members.list().size(), !request.members().empty());
   Decide(
-      key,
       {.caller = std::move(caller),
        .attempt = request.attempt(),
-       .size_bytes = request.size_bytes(),
+       .wanted = std::move(wanted),
        .replicas = request.replicas() == 0 ? leadership_.shared_state().default_replicas : request.replicas(),
        .group = GroupId{request.group()},
        .avoid_nodes = NodesAt(leadership_.fleet(), request.avoid_nodes()),
@@ -57,118 +59,141 @@ void Claims::Claim(const Address& from, const wire::Claim& request) {
        .token = request.token()});
 }
 
-void Claims::Decide(const Key& key, Writer writer, bool called_up) {
+void Claims::Decide(Writer writer, bool called_up) {
+  const Key key = writer.wanted.key;
   const bool in_line = !quota_waiters_.empty() && quota_waiters_.erase({key, writer.attempt}) > 0;
+  const bool was_waiting = EraseWaiter({key, writer.attempt});
   Counters& counters = leadership_.counters();
-  const auto refuse = [&](uint64_t& counter) {
-    ++counter;
-    Answer(writer.caller, wire::ClaimAnswer::REFUSED);
-  };
-  if (!IsObjectSize(writer.size_bytes) || writer.replicas > kMaxWantedReplicas) {
-    return refuse(counters.claims_refused_invalid);
-  }
-  std::optional<Record> record = removals_.Find(key);
-  const bool exists =
-      record && !(KVTARN_MUTANT("held_object_exists") ? IsFragment(*record) : leadership_.Hides(*record));
-  if (exists && !KVTARN_MUTANT("two_winners")) return AnswerFromRecord(*record, writer.caller);
+  SharedState& shared_state = leadership_.shared_state();
+  if (!writer.wanted.HasValidSize() || !HasSoundList(writer.wanted, shared_state.shard_count) ||
+      writer.replicas > kMaxWantedReplicas)
+    return Refuse(writer, counters.claims_refused_invalid);
+  if (AnswerFromIndex(writer)) return;
   if (closed_) {
     KVTARN_REACHED("claim_left_to_the_heir");
-    leadership_.shared_state().misdirected.insert(writer.caller.peer);
-    return Defer(leadership_.shared_state().outbox, writer.caller.peer, writer.caller.tag,
-                 wire::Deferral::NOT_LEADER);
+    shared_state.misdirected.insert(writer.caller.peer);
+    return Defer(shared_state.outbox, writer.caller.peer, writer.caller.tag, wire::Deferral::NOT_LEADER);
   }
-  const Rebuild::Vacancy vacancy = rebuild_.VacancyOf(key);
-  if (vacancy == Rebuild::Vacancy::kAsked) return void(Answer(writer.caller, wire::ClaimAnswer::WAIT));
-  if (vacancy == Rebuild::Vacancy::kUnknown) {
-    KVTARN_REACHED("claim_refused_while_rebuilding");
-    return refuse(counters.claims_refused_rebuilding);
-  }
-  if (writer.in_doubt && MayHaveBeenErased(key, *writer.in_doubt) && !KVTARN_MUTANT("put_acts_twice")) {
+  if (AnswerFromRebuild(writer)) return;
+  const auto erased = [&](const Key& each) { return MayHaveBeenErased(KVTARN_MUTANT("doubt_by_runs_key") ? key : each, *writer.in_doubt); };
+  if (const MemberSet keys = writer.in_doubt ? KeysWhere(writer.wanted, erased) : 0; keys != 0 && !KVTARN_MUTANT("put_acts_twice")) {
     KVTARN_REACHED("claim_refused_lest_a_put_act_twice");
-    return refuse(counters.claims_refused_in_doubt);
+    return Refuse(writer, counters.claims_refused_in_doubt, keys);
   }
-  if (const auto live = claims_.find(key); live != claims_.end())
-    return Wait(live->second, std::move(writer));
+  if (AnswerFromClaims(writer, was_waiting)) return;
 
-  if (!leadership_.namespaces().HasRoomFor(key.name_space)) return refuse(counters.claims_refused_namespaces);
+  if (!leadership_.namespaces().HasRoomFor(key.name_space)) return Refuse(writer, counters.claims_refused_namespaces);
   Quota* quota = leadership_.namespaces().QuotaOf(key.name_space);
   if (quota != nullptr && !called_up && !leadership_.quotas().AdmitsAtOnce(leadership_.now(), *quota))
-    return WaitForQuota(*quota, key, std::move(writer), in_line);
+    return WaitForQuota(*quota, std::move(writer), in_line);
+  PlaceAndGrant(writer, quota);
+}
+
+Claims::Existing Claims::FindExisting(const Object& wanted) {
+  leadership_.index().records().PrefetchHomes(wanted);
+  const auto reachable = [&](const Replica& replica) { return sessions_.IsReachable(replica.slot); };
+  Existing existing;
+  for (uint32_t place = 0; place < wanted.key_count(); ++place) {
+    const std::optional<Removals::Found> found = removals_.FindKey(wanted.KeyAt(place));
+    if (!found) continue;
+    const Record& record = found->record;
+    if (KVTARN_MUTANT("held_object_exists") ? IsFragment(record) : leadership_.Hides(record)) continue;
+    const bool readable = CountPieces(record, reachable) >= record.object.data_pieces;
+    (readable ? existing.readable : existing.absent) |= OnlyMember(place);
+    if (readable && std::ranges::count(existing.objects, record.object.key, &Object::key) == 0)
+      existing.objects.push_back(record.object);
+  }
+  return existing;
+}
+
+// R3.
+bool Claims::AnswerFromIndex(const Writer& writer) {
+  if (KVTARN_MUTANT("two_winners")) return false;
+  Counters& counters = leadership_.counters();
+  const Existing existing = FindExisting(writer.wanted);
+  if (existing.readable != 0) {
+    counters.claims_exists += std::popcount(existing.readable);
+    // Somebody needed these chunks, which counts as a use: a lease of no length.
+    for (const Object& object : existing.objects) leadership_.Commit(Lease{object.key, kLongAgo});
+    const MemberSet keys = KVTARN_MUTANT("one_member_stands_for_all") ? ~MemberSet{0} : existing.readable;
+    ToWire(existing.objects.front(), Answer(writer, wire::ClaimAnswer::EXISTS, keys).mutable_object());
+    return true;
+  }
+  if (existing.absent != 0) {
+    if (PutOff(writer)) return true;
+    KVTARN_REACHED("claim_refused_while_holders_absent");
+    Refuse(writer, counters.claims_refused_absent, existing.absent);
+    return true;
+  }
+  // A run's own key is random, so only a faulty writer gives it to another object too.
+  const std::optional<Record> namesake = removals_.Find(writer.wanted.key);
+  if (!namesake || leadership_.Hides(*namesake)) return false;
+  Refuse(writer, counters.claims_refused_invalid);
+  return true;
+}
+
+bool Claims::AnswerFromRebuild(const Writer& writer) {
+  if (!leadership_.rebuilding()) return false;
+  bool asked = false;
+  const MemberSet unknown = KeysWhere(writer.wanted, [&](const Key& key) {
+    const Rebuild::Vacancy vacancy = rebuild_.VacancyOf(key);
+    asked |= vacancy == Rebuild::Vacancy::kAsked;
+    return vacancy == Rebuild::Vacancy::kUnknown;
+  });
+  if (unknown != 0) {
+    KVTARN_REACHED("claim_refused_while_rebuilding");
+    Refuse(writer, leadership_.counters().claims_refused_rebuilding, unknown);
+  } else if (asked) {
+    Answer(writer, wire::ClaimAnswer::WAIT);
+  }
+  return unknown != 0 || asked;
+}
+
+// A writer that has a claim waits for no other, so runs that overlap cannot wait for each other.
+bool Claims::AnswerFromClaims(Writer& writer, bool was_waiting) {
+  const Ticket* ahead = nullptr;
+  const MemberSet claimed = KeysWhere(writer.wanted, [&](const Key& key) {
+    const Ticket* ticket = Writing(key);
+    if (ticket != nullptr) ahead = ticket;
+    return ticket != nullptr;
+  });
+  if (ahead == nullptr) {
+    if (!claims_.contains(writer.wanted.key)) return false;
+    Refuse(writer, leadership_.counters().claims_refused_invalid);
+    return true;
+  }
+  Answer(writer, wire::ClaimAnswer::WAIT, claimed);
+  // Any other will split its run, and ask again.
+  if (claimed != FirstMembers(writer.wanted.key_count())) return true;
+  if (!was_waiting) leadership_.counters().claims_waited += writer.wanted.key_count();
+  AddWaiter(claims_.at(ahead->object.key), std::move(writer));
+  return true;
+}
+
+void Claims::PlaceAndGrant(const Writer& writer, Quota* quota) {
+  Counters& counters = leadership_.counters();
+  const Key& key = writer.wanted.key;
   const uint64_t tenant = leadership_.namespaces().TenantDigestOf(key.name_space);
-  if (!tenants_shares_.HasPlaceFor(tenant) ||
-      (writer.token != 0 && !tokens_shares_.HasPlaceFor(writer.token)))
-    return refuse(counters.claims_refused_placement);
-  const auto any_group = [&] { return static_cast<GroupId>(leadership_.shared_state().random.Next() | 1); };
-  GroupId group = writer.group != GroupId{} ? writer.group : any_group();
-
-  const auto place_for = [&](const Writer& who) {
-    return std::bind_front(&Claims::Place, this, std::cref(who), group);
-  };
-  std::optional<Placement::Layout> layout =
-      PlaceWhereRoomIs(leadership_.shared_state(), writer.size_bytes, place_for(writer));
-  // A writer rules out the nodes that have kept it waiting, as a lagging drive does. That is no cause to
-  // evict from a far smaller one. Once refused, the writer tries them again.
-  const bool rules_out = !writer.avoid_nodes.empty() || !writer.unreachable_nodes.empty();
-  if (layout && rules_out && !KVTARN_MUTANT("impatient_put_evicts")) {
-    Writer patient = writer;
-    patient.avoid_nodes.clear();
-    patient.unreachable_nodes.clear();
-    if (EvictsBesideAmpleRoom(leadership_.shared_state(), *layout, writer.size_bytes, place_for(patient)))
-      return refuse(counters.claims_refused_placement);
-  }
-
-  // A quota is for the whole pool, but it is a node that evicts. A long prompt goes to one group, and a
-  // writer can name nodes to avoid, so a tenant could fill a few nodes at others' cost and still be within
-  // its quota. So while the pool has room, its Puts go where the room is. When it has none, they go
-  // where the tenant has less than its share. If neither is to be had, only a writer that has ruled out no
-  // node may evict.
-  const auto has_room = [&](NodeId node) {
-    return HasRoomForPut(leadership_.shared_state(), node, writer.size_bytes);
-  };
-  const auto as_good_among = [&](Placement::Filter nodes, GroupId in) {
-    std::optional<Placement::Layout> other = Place(writer, in, nodes);
-    return other && other->data_pieces >= layout->data_pieces ? other : std::nullopt;
-  };
-  if (layout && quota != nullptr && leadership_.fleet().most_have_room() &&
-      !std::ranges::all_of(layout->nodes, has_room) && !KVTARN_MUTANT("quota_fills_one_group")) {
-    if (std::optional<Placement::Layout> roomy = as_good_among(has_room, group)) {
-      layout = std::move(roomy);
-    } else if (as_good_among(
-                   [&](NodeId node) {
-                     return HasRoomForPut(leadership_.shared_state(), node, writer.size_bytes,
-                                          /*after_heartbeat=*/true);
-                   },
-                   group)) {
-      Answer(writer.caller, wire::ClaimAnswer::WAIT);  // The next heartbeats will tell.
-      return;
-    } else if (rules_out) {
-      return refuse(counters.claims_refused_placement);
-    }
-  }
-  const auto may_take = [&](NodeId node) { return MayTake(node, writer, *quota); };
-  if (layout && quota != nullptr && !std::ranges::all_of(layout->nodes, may_take) &&
-      !KVTARN_MUTANT("quota_fills_one_group")) {
-    std::optional<Placement::Layout> fair = as_good_among(may_take, group);
-    // In a large pool, a group reaches only some of the nodes.
-    if (const GroupId other = any_group(); !fair && (fair = as_good_among(may_take, other))) group = other;
-    if (!fair && rules_out) return refuse(counters.claims_refused_placement);
-    if (fair) layout = std::move(fair);
-  }
-  if (!layout) {
-    leadership_.shared_state().unplaced[writer.replicas] = leadership_.now();
-    if (!PutOff(writer.caller)) refuse(counters.claims_refused_placement);
-    return;
-  }
-  Ticket ticket = Issue(key, writer, group, *layout);
+  if (!tenants_shares_.HasPlaceFor(tenant) || (writer.token != 0 && !tokens_shares_.HasPlaceFor(writer.token)))
+    return Refuse(writer, counters.claims_refused_placement);
+  GroupId group = writer.group;
+  const std::optional<Placement::Layout> layout = ChooseLayout(writer, quota, group);
+  if (!layout) return;
+  Ticket ticket = Issue(writer, group, *layout);
   if (quota != nullptr && ticket.object.stored_bytes() > quota->limit_bytes) {
     KVTARN_REACHED("claim_larger_than_its_quota");
-    return refuse(counters.claims_refused_quota);
+    return Refuse(writer, counters.claims_refused_quota);
   }
-  ++counters.claims_granted;
+  const uint32_t keys = writer.wanted.key_count();
+  counters.claims_granted += keys;
   LiveClaim& claim = claims_[key] = {
       .ticket = std::move(ticket), .attempt = writer.attempt, .tenant = tenant, .token = writer.token};
-  tenants_shares_.Take(tenant);
-  tokens_shares_.Take(writer.token);
+  for (const RunMember& member : writer.wanted.members.list()) {
+    const bool unclaimed = run_of_.emplace(member.KeyIn(key.name_space), key).second;
+    KVTARN_CHECK(unclaimed);
+  }
+  tenants_shares_.Take(tenant, keys);
+  tokens_shares_.Take(writer.token, keys);
   if (quota != nullptr) {
     for (const NodeId node : layout->nodes) claim.spread_on.push_back(leadership_.fleet()[node].name);
   }
@@ -177,10 +202,11 @@ void Claims::Decide(const Key& key, Writer writer, bool called_up) {
 }
 
 // A writer that finds no place in the line is considered whenever it asks again.
-void Claims::WaitForQuota(Quota& quota, const Key& key, Writer writer, bool in_line) {
+void Claims::WaitForQuota(Quota& quota, Writer writer, bool in_line) {
   KVTARN_REACHED("claim_waits_for_quota");
-  Answer(writer.caller, wire::ClaimAnswer::WAIT);
-  leadership_.counters().claims_waited_for_quota += !in_line;
+  Answer(writer, wire::ClaimAnswer::WAIT);
+  if (!in_line) leadership_.counters().claims_waited_for_quota += writer.wanted.key_count();
+  const Key key = writer.wanted.key;
   const Attempt attempt{key, writer.attempt};
   if (!in_line && (quota_waiters_.size() >= kMaxWaiters ||
                    !leadership_.quotas().JoinLine(quota, {leadership_.shard(), key, writer.attempt})))
@@ -213,37 +239,27 @@ bool Claims::MayHaveBeenErased(const Key& key, const Object& ticket) const {
          ticket.generation != leadership_.GenerationOf(key.name_space);
 }
 
-// R3.
-void Claims::AnswerFromRecord(const Record& record, const Caller& caller) {
-  const auto reachable = [&](const Replica& replica) { return sessions_.IsReachable(replica.slot); };
-  if (CountPieces(record, reachable) < record.object.data_pieces) {
-    if (PutOff(caller)) return;
-    KVTARN_REACHED("claim_refused_while_holders_absent");
-    ++leadership_.counters().claims_refused_absent;
-    Answer(caller, wire::ClaimAnswer::REFUSED);
-    return;
-  }
-  ++leadership_.counters().claims_exists;
-  // Somebody needed this chunk, which counts as a use: a lease of no length.
-  leadership_.Commit(Lease{record.object.key, kLongAgo});
-  ToWire(record.object, Answer(caller, wire::ClaimAnswer::EXISTS).mutable_object());
-}
-
 // Has the writer ask again, if what seems a lack of nodes may only be this server's youth, or a broken
 // connection.
-bool Claims::PutOff(const Caller& caller) {
+bool Claims::PutOff(const Writer& writer) {
   if (!leadership_.fleet().AwaitsFirstHeartbeats() && !leadership_.fleet().AwaitsReconnection()) return false;
-  Answer(caller, wire::ClaimAnswer::WAIT);
+  Answer(writer, wire::ClaimAnswer::WAIT);
   return true;
 }
 
-void Claims::Wait(LiveClaim& claim, Writer writer) {
-  Answer(writer.caller, wire::ClaimAnswer::WAIT);
-  const uint64_t attempt = writer.attempt;
-  const bool known = claim.waiters.contains(attempt);
-  leadership_.counters().claims_waited += !known;
-  if (known || (claim.waiters.size() < kMaxWaitersPerClaim && waiters_ < kMaxWaiters))
-    waiters_ += claim.waiters.insert_or_assign(attempt, std::move(writer)).second;
+void Claims::AddWaiter(LiveClaim& claim, Writer writer) {
+  if (claim.waiters.size() >= kMaxWaitersPerClaim || keys_awaited_ >= kMaxWaiters) return;
+  const Attempt attempt{writer.wanted.key, writer.attempt};
+  keys_awaited_ += writer.wanted.key_count();
+  waiting_behind_.emplace(attempt, claim.ticket.object.key);
+  claim.waiters.emplace(attempt, std::move(writer));
+}
+
+bool Claims::EraseWaiter(const Attempt& attempt) {
+  if (waiting_behind_.empty()) return false;
+  const auto behind = waiting_behind_.extract(attempt);
+  if (behind) keys_awaited_ -= claims_.at(behind.mapped()).waiters.extract(attempt).mapped().wanted.key_count();
+  return !behind.empty();
 }
 
 void Claims::CountOnNodes(const LiveClaim& claim, int sign) {
@@ -259,49 +275,20 @@ void Claims::CountOnNodes(const LiveClaim& claim, int sign) {
   }
 }
 
-bool Claims::MayTake(NodeId id, const Writer& writer, const Quota& quota) const {
-  const Node& node = leadership_.fleet()[id];
-  return HasRoomForPut(leadership_.shared_state(), id, writer.size_bytes) ||
-         leadership_.quotas().IsWithinShareOf(quota, node.name, node.capacity_bytes(),
-                                              leadership_.fleet().capacity_bytes());
-}
-
-std::optional<Placement::Layout> Claims::Place(const Writer& writer, GroupId group,
-                                               Placement::Filter admits) {
-  const auto suits = [&](NodeId node) {
-    return sessions_.OpenOf(node) && std::ranges::count(writer.avoid_nodes, node) == 0 &&
-           std::ranges::count(writer.unreachable_nodes, node) == 0;
-  };
-  // A node that this server hears and the writer cannot reach is probably behind a broken link, and its rack
-  // with it. The writer would need an attempt to find that out of each node, and a rack has many.
-  const auto in_sound_rack = [&](NodeId node) {
-    const auto beside = [&](NodeId unreachable) {
-      return leadership_.shared_state().placement.ShareRack(node, unreachable);
-    };
-    return suits(node) && std::ranges::none_of(writer.unreachable_nodes, beside);
-  };
-  const auto among = [&](Placement::Filter nodes) {
-    return leadership_.shared_state().placement.Place(
-        group, writer.size_bytes, writer.replicas, [&](NodeId node) { return nodes(node) && admits(node); });
-  };
-  std::optional<Placement::Layout> layout;
-  if (!writer.unreachable_nodes.empty() && !KVTARN_MUTANT("unreachable_rack_used"))
-    layout = among(in_sound_rack);
-  return layout ? layout : among(suits);
-}
-
-Ticket Claims::Issue(const Key& key, const Writer& writer, GroupId group, const Placement::Layout& layout) {
+Ticket Claims::Issue(const Writer& writer, GroupId group, const Placement::Layout& layout) {
   SharedState& shared_state = leadership_.shared_state();
-
+  const Key& key = writer.wanted.key;
   const Birth birth = NextBirth();
   Ticket ticket{.object = {.key = key,
                            .generation = leadership_.GenerationOf(key.name_space),
                            .epoch = birth.epoch,
                            .id = birth.id,
-                           .size_bytes = writer.size_bytes,
+                           .size_bytes = writer.wanted.size_bytes,
                            .wanted_replicas = static_cast<uint32_t>(layout.nodes.size()),
                            .data_pieces = layout.data_pieces,
-                           .group = group}};
+                           .group = group,
+.member_count = writer.wanted.member_count,
+.members = writer.wanted.members}};
   for (uint32_t i = 0; i < layout.nodes.size(); ++i) {
     ticket.targets.push_back(
         {layout.nodes[i],
@@ -338,13 +325,33 @@ wire::ClaimAnswer& Claims::Answer(const Caller& caller, wire::ClaimAnswer::Outco
   return answer;
 }
 
+wire::ClaimAnswer& Claims::Answer(const Writer& writer, wire::ClaimAnswer::Outcome outcome, MemberSet keys) {
+  wire::ClaimAnswer& answer = Answer(writer.caller, outcome);
+  answer.set_of_members(keys & FirstMembers(writer.wanted.member_count));
+  return answer;
+}
+
+void Claims::Refuse(const Writer& writer, uint64_t& counter, MemberSet keys) {
+  counter += std::popcount(keys & FirstMembers(writer.wanted.key_count()));
+  Answer(writer, wire::ClaimAnswer::REFUSED, keys);
+}
+
+void Claims::AskForShorterRuns(const Writer& writer) {
+  Answer(writer, wire::ClaimAnswer::REFUSED, KVTARN_MUTANT("large_run_refused") ? ~MemberSet{0} : 0);
+}
+
 void Claims::Abandon(const wire::Abandon& request) {
   const Key key = FromWire(request.key());
   quota_waiters_.erase({key, request.attempt()});
+  EraseWaiter({key, request.attempt()});
   const auto live = claims_.find(key);
-  if (live == claims_.end()) return;
-  if (live->second.attempt == request.attempt()) return EndUnpublished(key);
-  waiters_ -= live->second.waiters.erase(request.attempt());
+  if (live != claims_.end() && live->second.attempt == request.attempt()) EndUnpublished(key);
+}
+
+const Ticket* Claims::Writing(const Key& key) const {
+  if (const auto member = run_of_.find(key); member != run_of_.end()) return Live(member->second);
+  const Ticket* ticket = Live(key);
+  return ticket != nullptr && !ticket->object.is_run() ? ticket : nullptr;
 }
 
 const Ticket* Claims::Live(const Key& key) const {
@@ -394,30 +401,35 @@ void Claims::End(const Key& key) {
   const auto ended = claims_.extract(key);
   if (!ended) return;
   CountOnNodes(ended.mapped(), -1);
-  tenants_shares_.GiveBack(ended.mapped().tenant);
-  tokens_shares_.GiveBack(ended.mapped().token);
-  leadership_.quotas().TicketEnded(ended.mapped().ticket.object.id);
-  if (ended.mapped().waiters.empty()) return;
-  waiters_ -= ended.mapped().waiters.size();
+  const Object& object = ended.mapped().ticket.object;
+  for (const RunMember& member : object.members.list()) run_of_.erase(member.KeyIn(key.name_space));
+  tenants_shares_.GiveBack(ended.mapped().tenant, object.key_count());
+  tokens_shares_.GiveBack(ended.mapped().token, object.key_count());
+  leadership_.quotas().TicketEnded(object.id);
   std::vector<Writer> waiters;
   for (auto& [attempt, writer] : ended.mapped().waiters) {
+    waiting_behind_.erase(attempt);
+    keys_awaited_ -= writer.wanted.key_count();
     if (writer.heard_at + leadership_.timing().claim_term > leadership_.now())
       waiters.push_back(std::move(writer));
   }
   // The waiter heard last is the likeliest to be alive, so it inherits.
   std::ranges::stable_sort(waiters, std::greater(), &Writer::heard_at);
-  for (Writer& writer : waiters) {
-    if (const auto heir = claims_.find(key); heir != claims_.end()) {
-      const uint64_t attempt = writer.attempt;
-      waiters_ += heir->second.waiters.emplace(attempt, std::move(writer)).second;
-    } else {
-      Decide(key, std::move(writer));
-    }
+  for (Writer& writer : waiters) Reconsider(std::move(writer));
+}
+
+// One that would only be told to wait again is told nothing.
+void Claims::Reconsider(Writer waiter) {
+  const Key key = waiter.wanted.key;
+  const uint32_t keys = waiter.wanted.key_count();
+  if (KeysWhere(waiter.wanted, [&](const Key& each) { return Writing(each) == nullptr; }) == 0) {
+    LiveClaim& heir = claims_.at(Writing(waiter.wanted.KeyAt(0))->object.key);
+    return AddWaiter(heir, std::move(waiter));
   }
-  if (claims_.contains(key)) {
-    KVTARN_REACHED("claim_inherited");
-    ++leadership_.counters().claims_inherited;
-  }
+  Decide(std::move(waiter));
+  if (!claims_.contains(key)) return;
+  KVTARN_REACHED("claim_inherited");
+  leadership_.counters().claims_inherited += keys;
 }
 
 Instant Claims::Poll() {

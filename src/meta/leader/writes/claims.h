@@ -1,4 +1,5 @@
-// The right to write a key: one live claim on each, and the writers that wait behind it.
+// The right to write a key: one live claim on each, and the writers that wait behind it. A claim on
+// a run is one on each of its members, and goes by the run's own key.
 //
 // Claims are not in the log. They die with the leader, which is why only the issuer can publish a ticket
 // (R2).
@@ -45,6 +46,8 @@ class Claims {
   // next call that is not const.
   const Ticket* Live(const Key& key) const;
   const Ticket* Dead(const Key& key, ObjectId id) const;
+  // As Live, but by a key that a client is putting, which may be that of a run's member.
+  const Ticket* Writing(const Key& key) const;
 
   // These end the key's claim, if it has one, and answer its waiters as if they had just asked.
   void EndPublished(const Key& key);
@@ -73,7 +76,7 @@ class Claims {
   struct Writer {
     Caller caller;
     uint64_t attempt;
-    uint32_t size_bytes;
+    Object wanted;  // Only its keys and its size.
     uint32_t replicas;  // Whole copies, or zero for pieces.
     GroupId group;
     std::vector<NodeId> avoid_nodes;
@@ -82,6 +85,8 @@ class Claims {
     Instant heard_at;
     uint64_t token;  // Zero for the pool's own.
   };
+
+  using Attempt = std::pair<Key, uint64_t>;
 
   struct LiveClaim {
     Ticket ticket;
@@ -92,39 +97,61 @@ class Claims {
     // meanwhile.
     std::vector<std::string> spread_on;
     Instant lapses_at;
-    absl::btree_map<uint64_t, Writer> waiters;  // By attempt.
+    absl::btree_map<Attempt, Writer> waiters;
   };
 
-  using Attempt = std::pair<Key, uint64_t>;
+  // The keys that a writer wants and readers can see.
+  struct Existing {
+    MemberSet readable = 0;
+    MemberSet absent = 0;                    // Too many of their holders are.
+    absl::InlinedVector<Object, 1> objects;  // Of the readable ones.
+  };
 
-  void Decide(const Key& key, Writer writer, bool called_up = false);
-  void WaitForQuota(Quota& quota, const Key& key, Writer writer, bool in_line);
+  void Decide(Writer writer, bool called_up = false);
+  // Each of these returns whether it has answered the writer.
+  bool AnswerFromIndex(const Writer& writer);
+  bool AnswerFromRebuild(const Writer& writer);
+  bool AnswerFromClaims(Writer& writer, bool was_waiting);
+  Existing FindExisting(const Object& wanted);
+  void PlaceAndGrant(const Writer& writer, Quota* quota);
+  // If there is no layout, it has answered the writer. It may choose another group.
+  std::optional<Placement::Layout> ChooseLayout(const Writer& writer, const Quota* quota, GroupId& group);
+  bool IsUnwieldy(const Object& run, const Placement::Layout& layout, const Quota* quota) const;
+  void WaitForQuota(Quota& quota, Writer writer, bool in_line);
   bool MayHaveBeenErased(const Key& key, const Object& ticket) const;
-  void AnswerFromRecord(const Record& record, const Caller& caller);
-  bool PutOff(const Caller& caller);
-  void Wait(LiveClaim& claim, Writer writer);
+  bool PutOff(const Writer& writer);
+  void AddWaiter(LiveClaim& claim, Writer writer);
+  // Returns whether it was one.
+  bool EraseWaiter(const Attempt& attempt);
   std::optional<Placement::Layout> Place(const Writer& writer, GroupId group, Placement::Filter admits);
-  Ticket Issue(const Key& key, const Writer& writer, GroupId group, const Placement::Layout& layout);
+  Ticket Issue(const Writer& writer, GroupId group, const Placement::Layout& layout);
   // Whether the writer's replica would evict nothing there, or no more than its quota entitles it to.
   bool MayTake(NodeId node, const Writer& writer, const Quota& quota) const;
   // Adds the claim's replicas to its nodes' claimed_bytes and its quota's spread, or takes them off.
   void CountOnNodes(const LiveClaim& claim, int sign);
   void Grant(LiveClaim& claim, const Caller& caller);
   wire::ClaimAnswer& Answer(const Caller& caller, wire::ClaimAnswer::Outcome outcome);
+  // These speak of some of the writer's keys, and by default of them all.
+  wire::ClaimAnswer& Answer(const Writer& writer, wire::ClaimAnswer::Outcome outcome, MemberSet keys = ~MemberSet{0});
+  void Refuse(const Writer& writer, uint64_t& counter, MemberSet keys = ~MemberSet{0});
+  void AskForShorterRuns(const Writer& writer);
   void Revoke(const Ticket& ticket);
   void End(const Key& key);
+  void Reconsider(Writer waiter);
 
   Leadership& leadership_;
   Sessions& sessions_;
   Removals& removals_;
   Rebuild& rebuild_;
   absl::flat_hash_map<Key, LiveClaim> claims_;
+  absl::flat_hash_map<Key, Key> run_of_;  // For each member of those that are runs.
+  absl::flat_hash_map<Attempt, Key> waiting_behind_;  // For each of their waiters.
   // A writer can choose the shard of its keys. A tenant may have many tokens, and a token may make up
   // tenants, so a claim needs a place in both.
   Shares tenants_shares_{32'768, 1'024};
   Shares tokens_shares_ = tenants_shares_;
   bool closed_ = false;
-  size_t waiters_ = 0;  // Of all the claims.
+  size_t keys_awaited_ = 0;  // By the waiters of all the claims.
   Timers<Key> lapses_;
   absl::flat_hash_map<Attempt, Writer> quota_waiters_;  // Each has a place in its quota's line.
   Timers<Attempt> quota_waiter_lapses_;

@@ -30,8 +30,9 @@ void Groups::Answer(const Address& from, const wire::GroupRequest& request) {
 }
 
 std::optional<Object> Groups::ObjectOf(const Key& key) const {
-  if (const std::optional<Record> record = leadership_.index().Find(key)) return record->object;
-  const Ticket* ticket = claims_.Live(key);
+  const RecordTable& records = leadership_.index().records();
+  if (const auto home = records.HomeOf(key)) return records.At(home->position).object;
+  const Ticket* ticket = claims_.Writing(key);
   return ticket != nullptr ? std::optional(ticket->object) : std::nullopt;
 }
 

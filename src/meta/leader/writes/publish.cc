@@ -48,6 +48,47 @@ void Reject(Leader& leader, const Caller& caller, bool never_published) {
   answer.set_never_published(never_published);
 }
 
+// The writer adds only the checksums.
+bool IsOfTicket(const Object& claimed, Object ticket) {
+  const auto digest = [](const RunMember& member) { return std::pair(member.high, member.low); };
+  if (!std::ranges::equal(claimed.members.list(), ticket.members.list(), {}, digest, digest) &&
+      !KVTARN_MUTANT("publish_trusts_its_list"))
+    return false;
+  ticket.checksum = claimed.checksum;
+  ticket.members = claimed.members;
+  return claimed == ticket;
+}
+
+// A claim is granted only on keys that miss, and an adoption ends it. But a release does not:
+//   1. A writer is granted a key whose object is held.
+//   2. The hold ends. That object is read, and other writers are told that it exists.
+//   3. The writer's publish arrives, and would replace it.
+bool IsTaken(Leader& leader, const Object& object) {
+  // This guard also stops a second winner that a claim or a dead ticket lets through, so those bugs lift it too.
+  if (KVTARN_MUTANT("put_displaces_released_object") || KVTARN_MUTANT("two_winners") ||
+      KVTARN_MUTANT("late_publish_accepted"))
+    return false;
+  const std::optional<Record> namesake = leader.removals.Find(object.key);
+  if (namesake && !leader.leadership.Hides(*namesake)) return true;
+  leader.leadership.index().records().PrefetchHomes(object);
+  return std::ranges::any_of(object.members.list(), [&](const RunMember& member) {
+    const auto earlier = leader.removals.FindKey(member.KeyIn(object.key.name_space));
+    return earlier && !leader.leadership.Hides(earlier->record);
+  });
+}
+
+// A fragment or a held object has kept the keys until now, in case the Put failed.
+void Displace(Leader& leader, const Object& object) {
+  for (uint32_t place = 0; place < object.key_count(); ++place) {
+    std::optional<Removals::Found> earlier = leader.removals.FindKey(object.KeyAt(place));
+    if (!earlier) continue;
+    if (IsFragment(earlier->record)) KVTARN_REACHED("put_displaces_fragment");
+    leader.removals.DropKey(earlier->record, Cause::kSuperseded, earlier->home.place);
+  }
+  if (std::optional<Record> namesake = leader.removals.Find(object.key))
+    leader.removals.DropAll(*namesake, Cause::kSuperseded);
+}
+
 }  // namespace
 
 void Publish(Leader& leader, const Address& from, const wire::Publish& request) {
@@ -64,34 +105,17 @@ void Publish(Leader& leader, const Address& from, const wire::Publish& request) 
     }
   }
 
-  // All but the checksum is taken from the ticket.
-  Object object = ticket->object;
-  object.checksum = claimed.checksum;
   const std::optional<Replicas> replicas = SealedReplicas(leader, *ticket, request);
-  // A claim is granted only on a key that misses, and an adoption ends it. But a release does not:
-  //   1. A writer is granted a key whose object is held.
-  //   2. The hold ends. That object is read, and other writers are told that it exists.
-  //   3. The writer's publish arrives, and would replace it.
-  std::optional<Record> earlier = leader.removals.Find(key);
-  // This guard also stops a second winner that a claim or a dead ticket lets through, so those bugs lift it
-  // too.
-  const bool taken = earlier && !leader.leadership.Hides(*earlier) &&
-                     !KVTARN_MUTANT("put_displaces_released_object") && !KVTARN_MUTANT("two_winners") &&
-                     !KVTARN_MUTANT("late_publish_accepted");
-  if (!replicas || object != claimed || taken || leader.leadership.IsCleared(object) ||
-      leader.leadership.IsHeld(object)) {
+  if (!replicas || !IsOfTicket(claimed, ticket->object) || IsTaken(leader, claimed) ||
+      leader.leadership.IsCleared(claimed) || leader.leadership.IsHeld(claimed)) {
     leader.claims.EndUnpublished(key);
     return Reject(leader, caller, /*never_published=*/true);
   }
-  // A fragment or a held object has stayed until now, in case the Put failed.
-  if (earlier) {
-    if (IsFragment(*earlier)) KVTARN_REACHED("put_displaces_fragment");
-    leader.removals.DropAll(*earlier, Cause::kSuperseded);
-  }
-  ++leader.leadership.counters().publishes;
+  Displace(leader, claimed);
+  leader.leadership.counters().publishes += claimed.key_count();
   leader.leadership.Commit(
-      SetRecord{{.object = object, .replicas = *replicas, .used_at = leader.leadership.now()}});
-  leader.confirmations.Await(object, *replicas, caller);
+      SetRecord{{.object = claimed, .replicas = *replicas, .used_at = leader.leadership.now()}});
+  leader.confirmations.Await(claimed, *replicas, caller);
   leader.claims.EndPublished(key);
 }
 
