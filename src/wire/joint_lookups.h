@@ -1,5 +1,6 @@
-// Several lookups in one item, and several answers in one. Lookups of one shard travel together if they differ
-// only in their keys. The leader then gives one answer for all that hit the same run, and one for those that miss.
+// Several lookups in one item, and several answers in one. Lookups of one shard travel together if they
+// differ only in their keys. The leader then gives one answer for all that hit the same run, and one for
+// those that miss.
 #pragma once
 
 #include "wire/convert.h"
@@ -32,7 +33,9 @@ void ForEachLookup(const wire::Lookup& lookup, const auto& visit) {
   visit(lookup.tag(), first);
   ForEachPacked<OtherLookup>(
       std::string_view(lookup.others()).substr(0, kMostOtherLookups * sizeof(OtherLookup)),
-      [&](const OtherLookup& other) { visit(other.tag, Key{first.name_space, other.high, other.low}); });
+      [&](const OtherLookup& other) {
+        visit(other.tag, Key{first.name_space, other.high, other.low});
+      });
 }
 
 // Calls `visit` with the answer to each key, as it would be alone.

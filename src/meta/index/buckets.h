@@ -56,7 +56,8 @@ class Buckets {
 
   void Split(uint32_t bucket, const auto& hash_of) {
     const auto head_after = [&](uint32_t more) { return heads_[std::min(bucket + more, heads_.size() - 1)]; };
-    if (const uint32_t first = head_after(2 * kSplitsAhead); first != kNoRow) __builtin_prefetch(&rows_[first]);
+    if (const uint32_t first = head_after(2 * kSplitsAhead); first != kNoRow)
+      __builtin_prefetch(&rows_[first]);
     if (const uint32_t first = head_after(kSplitsAhead); first != kNoRow && rows_[first].next != kNoRow)
       __builtin_prefetch(&rows_[rows_[first].next]);
     for (uint32_t row = std::exchange(heads_[bucket], kNoRow); row != kNoRow;) {

@@ -119,8 +119,10 @@ void Layout(Io& io, Kind& entry) {
     io.Fields(entry.key);
     io.Deadline(entry.until);
   } else if constexpr (std::is_same_v<Bare, SetRecord>) {
-    auto& [key, generation, epoch, id, size, wanted, pieces, group, checksum, member_count, members] = entry.record.object;
-    io.Fields(key, generation, epoch, id, size, wanted, pieces, group, checksum, member_count, entry.record.uses);
+    auto& [key, generation, epoch, id, size, wanted, pieces, group, checksum, member_count, members] =
+        entry.record.object;
+    io.Fields(key, generation, epoch, id, size, wanted, pieces, group, checksum, member_count,
+              entry.record.uses);
     if (member_count > 0) {
       io.Fields(entry.record.dropped);
       io.List(members);

@@ -114,7 +114,8 @@ void Index::Do(Instant, const SetRecord& entry) {
     const Record before = Uncount(*position);
     if (keeps_list) keys = before.live_keys();
     records_.Replace(*position, record);
-    if (before.leased_until > record.leased_until) records_.SetTimes(*position, record.used_at, before.leased_until);
+    if (before.leased_until > record.leased_until)
+      records_.SetTimes(*position, record.used_at, before.leased_until);
   } else {
     position = records_.Insert(record);
   }

@@ -63,7 +63,9 @@ class MemberTable {
   static uint64_t SaltOf(NamespaceId name_space) { return SecretHash({.name_space = name_space}); }
   static Row RowOf(const Key& key) { return {.high = key.high ^ SaltOf(key.name_space), .low = key.low}; }
   static uint64_t HashOf(const Row& row) { return SecretHash({.high = row.high, .low = row.low}); }
-  static bool IsSameKey(const Row& one, const Row& other) { return one.high == other.high && one.low == other.low; }
+  static bool IsSameKey(const Row& one, const Row& other) {
+    return one.high == other.high && one.low == other.low;
+  }
 
   uint32_t Allocate(uint32_t count);
   void AddGap(uint32_t first, uint32_t count);
@@ -73,7 +75,7 @@ class MemberTable {
   PagedArray<Row> rows_;
   Buckets<Row> buckets_;
   // The stretches of vacant rows, no two of which touch.
-  absl::btree_map<uint32_t, uint32_t> gaps_;                      // From first row to length.
+  absl::btree_map<uint32_t, uint32_t> gaps_;                       // From first row to length.
   absl::btree_set<std::pair<uint32_t, uint32_t>> gaps_by_length_;  // Length and first row.
   uint64_t live_ = 0;
 };

@@ -39,7 +39,7 @@ inline constexpr Instant kLongAgo = Instant{} - 24h * 365 * 20;
 inline constexpr uint8_t kMostUses = 15;
 
 struct Record {
-  Object object;  // The index gives a run without its list, unless it is asked for that.
+  Object object;                    // The index gives a run without its list, unless it is asked for that.
   Replicas replicas;                // Never empty in the index.
   Instant used_at = kLongAgo;       // The latest lookup, or else its publish.
   Instant leased_until = kLongAgo;  // Covers all the replicas.

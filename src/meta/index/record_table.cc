@@ -39,7 +39,8 @@ std::optional<RecordTable::Position> RecordTable::Locate(const Key& key) const {
 
 std::optional<RecordTable::Home> RecordTable::HomeOf(const Key& key) const {
   if (const auto plain = Locate(key); plain && rows_[*plain].member_count == 0) return Home{*plain, 0};
-  const uint32_t member = members_.Find(key, [&](Position run) { return NamespaceOf(rows_[run]) == key.name_space; });
+  const uint32_t member =
+      members_.Find(key, [&](Position run) { return NamespaceOf(rows_[run]) == key.name_space; });
   if (member == kNoRow) return std::nullopt;
   const Position run = members_.RunOf(member);
   return Home{run, member - rows_[run].first_member};
@@ -47,7 +48,8 @@ std::optional<RecordTable::Home> RecordTable::HomeOf(const Key& key) const {
 
 void RecordTable::PrefetchHomes(const Object& run) const {
   Prefetcher prefetcher;
-  for (const RunMember& member : run.members.list()) prefetcher.AddHome(*this, member.KeyIn(run.key.name_space));
+  for (const RunMember& member : run.members.list())
+    prefetcher.AddHome(*this, member.KeyIn(run.key.name_space));
   prefetcher.Finish();
 }
 
@@ -97,11 +99,11 @@ Record RecordTable::At(Position position) const {
                            .data_pieces = row.data_pieces,
                            .group = row.group,
                            .checksum = row.checksum,
- .member_count = row.member_count},
+                           .member_count = row.member_count},
                 .used_at = Instant(milliseconds(row.used_ms)),
                 .leased_until = LeasedUntil(position),
                 .uses = static_cast<uint8_t>(row.uses),
- .dropped = DroppedOf(row)};
+                .dropped = DroppedOf(row)};
   for (size_t i = 0; i < kInlineReplicas && row.places[i].bits != kNoPlace; ++i) {
     record.replicas.push_back(ReplicaAt(row.replicas[i], row.places[i].bits));
   }
@@ -227,7 +229,8 @@ void Prefetcher::AddHome(const RecordTable& table, const Key& key) {
   if (table.members_.empty()) return;
   if (count_ == searches_.size()) Finish();
   const MemberTable::Row sought = MemberTable::RowOf(key);
-  searches_[count_] = {&table, sought.high, &table.members_.buckets_.Head(MemberTable::HashOf(sought)), /*of_member=*/true};
+  searches_[count_] = {&table, sought.high, &table.members_.buckets_.Head(MemberTable::HashOf(sought)),
+                       /*of_member=*/true};
   __builtin_prefetch(searches_[count_++].link);
 }
 

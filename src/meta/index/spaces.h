@@ -13,7 +13,7 @@ namespace kvtarn::meta {
 
 // What some objects come to.
 struct Holdings {
-  uint64_t objects = 0;  // As users count them: each live member of a run is one.
+  uint64_t objects = 0;       // As users count them: each live member of a run is one.
   uint64_t bytes = 0;         // Their own.
   uint64_t stored_bytes = 0;  // With all the replicas that they want, and the dropped members of runs.
   uint64_t records = 0;

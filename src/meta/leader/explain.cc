@@ -67,8 +67,8 @@ void Explain(Leader& leader, const Address& from, const wire::Explain& request) 
   const Record& record = found->record;
   explanation.set_summary(SummariseRecord(leader, record));
   if (record.object.is_run()) {
-    absl::StrAppendFormat(explanation.mutable_summary(), " It is key %d of the %d in run %s.", found->home.place + 1,
-                          record.object.member_count, ToString(record.object.key));
+    absl::StrAppendFormat(explanation.mutable_summary(), " It is key %d of the %d in run %s.",
+                          found->home.place + 1, record.object.member_count, ToString(record.object.key));
   }
   ToWire(record.object, explanation.mutable_object());
   explanation.set_held(leader.leadership.IsHeld(record.object));

@@ -12,7 +12,9 @@ namespace {
   const std::optional<Record> earlier = index.Find(record.object.key);
   if (earlier) return !record.replicas.empty() && earlier->object.id == record.object.id;
   bool vacant = record.object.has_list();
-  ForEachPlace(record.live(), [&](uint32_t place) { vacant = vacant && !index.records().HomeOf(record.object.KeyAt(place)); });
+  ForEachPlace(record.live(), [&](uint32_t place) {
+    vacant = vacant && !index.records().HomeOf(record.object.KeyAt(place));
+  });
   return !record.replicas.empty() && vacant;
 }
 

@@ -15,8 +15,11 @@ inline bool HasSoundList(const Object& object, uint32_t shard_count) {
   absl::InlinedVector<Key, kMaxRunMembers + 1> keys = {object.key};
   for (const RunMember& member : object.members.list()) keys.push_back(member.KeyIn(object.key.name_space));
   std::ranges::sort(keys);
-  const auto in_shard = [&](const Key& key) { return ShardOf(key, shard_count) == ShardOf(object.key, shard_count); };
-  return object.has_list() && std::ranges::adjacent_find(keys) == keys.end() && std::ranges::all_of(keys, in_shard);
+  const auto in_shard = [&](const Key& key) {
+    return ShardOf(key, shard_count) == ShardOf(object.key, shard_count);
+  };
+  return object.has_list() && std::ranges::adjacent_find(keys) == keys.end() &&
+         std::ranges::all_of(keys, in_shard);
 }
 
 // The object's keys that `matches` accepts. A run must have its list.

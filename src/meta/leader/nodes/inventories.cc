@@ -98,9 +98,8 @@ bool Inventories::Withholds(const wire::Inventory::Replica& offered) {
   if (!offered.in_doubt()) return false;
   const Object object = FromWire(offered.object());
   const std::optional<Record> record = removals_.Find(object.key);
-  return (!record || record->object.birth() != object.birth()) &&
-         object.has_list() && Barred(object) != FirstMembers(object.key_count()) &&
-         !leadership_.IsCleared(object);
+  return (!record || record->object.birth() != object.birth()) && object.has_list() &&
+         Barred(object) != FirstMembers(object.key_count()) && !leadership_.IsCleared(object);
 }
 
 // What a node offers may be old news, since it may have been away for any length of time. The first of these
@@ -155,8 +154,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
     return refuse(Cause::kRemoved);
   }
   if (tombstone.stays == Tombstone::Until::kFreed) return refuse(Cause::kDamaged);
-  if (tombstone.IsCondemnedOn(node) || leadership_.IsCleared(object))
-    return refuse(Cause::kSuperseded);
+  if (tombstone.IsCondemnedOn(node) || leadership_.IsCleared(object)) return refuse(Cause::kSuperseded);
 
   if (record && record->object.id != object.id && Supersedes(object, record->object)) {
     removals_.DropAll(*record, Cause::kSuperseded);
@@ -164,7 +162,8 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   }
   const bool foreign = record && leadership_.index().WithList(record->object) != object &&
                        !(object.has_parity() && KVTARN_MUTANT("pieces_of_two_puts"));
-  const bool fits = record ? !foreign && sessions_.MayAdd(*record, replica) : (record = MakeWayFor(object)).has_value();
+  const bool fits =
+      record ? !foreign && sessions_.MayAdd(*record, replica) : (record = MakeWayFor(object)).has_value();
   if (!fits) {
     KVTARN_REACHED("offered_replica_displaced");
     return refuse(Cause::kSuperseded);

@@ -60,7 +60,7 @@ class Racks {
   const Index& index_;
   const Fleet& fleet_;
   std::vector<Holder> by_slot_;
-  uint64_t racks_version_;   // The fleet's, as of by_slot_.
+  uint64_t racks_version_;      // The fleet's, as of by_slot_.
   std::vector<uint8_t> marks_;  // By position: how many keys are exposed.
   uint64_t exposed_ = 0;
   std::optional<RecordTable::Position> cursor_;

@@ -67,7 +67,8 @@ bool AddUp(Leader& leader, const Record& record, const Replica& accused, const w
     if (latest->live_keys() > 1) return leader.removals.DropKey(*latest, Cause::kDamaged, place);
     DropWrongReplica(leader, *latest, Replica(*replica));
   };
-  return leader.readers_rechecks.Begin(object, summands, compare, object.is_run() ? std::optional(place) : std::nullopt);
+  return leader.readers_rechecks.Begin(object, summands, compare,
+                                       object.is_run() ? std::optional(place) : std::nullopt);
 }
 
 }  // namespace

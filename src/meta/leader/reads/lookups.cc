@@ -76,13 +76,17 @@ void AddLocations(const Candidates& candidates, SpareLocations& spares, wire::Lo
 class Answering {
  public:
   Answering(Leader& leader, const Address& from, const wire::Lookup& request, uint64_t sender_host)
-      : leader_(leader), from_(from), request_(request),
+      : leader_(leader),
+        from_(from),
+        request_(request),
         readers_node_(request.local_node().empty() ? leadership_.fleet().FindOn(sender_host)
                                                    : leadership_.fleet().Find(request.local_node())) {}
 
   void Answer(uint64_t tag, const Key& key) {
     // Readers mostly ask for a run's members in order.
-    if (!runs_.empty() && records_.IsMemberAt(runs_.back().next, key) && Join(tag, runs_.back(), runs_.back().next)) return;
+    if (!runs_.empty() && records_.IsMemberAt(runs_.back().next, key) &&
+        Join(tag, runs_.back(), runs_.back().next))
+      return;
     if (ShardOf(key, leadership_.shared_state().shard_count) != leadership_.shard()) return SendAway(tag);
     const std::optional<Removals::Found> found = leader_.removals.FindKey(key);
     if (!found) return Miss(tag, key, /*held=*/false);
@@ -119,7 +123,9 @@ class Answering {
     others.append(Packed(std::span(&other, 1)));
   }
 
-  void SendAway(uint64_t tag) { Defer(leadership_.shared_state().outbox, from_, tag, wire::Deferral::NOT_LEADER); }
+  void SendAway(uint64_t tag) {
+    Defer(leadership_.shared_state().outbox, from_, tag, wire::Deferral::NOT_LEADER);
+  }
 
   void Unavailable(uint64_t tag) {
     KVTARN_REACHED("lookup_unavailable");
@@ -153,10 +159,12 @@ class Answering {
   void Hit(uint64_t tag, const Removals::Found& found, const Candidates& candidates) {
     const auto& [record, home] = found;
     const auto needed = std::span(candidates).first(record.object.data_pieces);
-    const bool on_ssd = std::ranges::any_of(needed, [](const Candidate& each) { return each.replica->tier == Tier::kSsd; });
+    const bool on_ssd =
+        std::ranges::any_of(needed, [](const Candidate& each) { return each.replica->tier == Tier::kSsd; });
     CountHit(on_ssd);
     const Duration term = std::min(FromMicros(request_.term_us()), leadership_.timing().max_lease);
-    leadership_.Commit(Lease{record.object.key, leadership_.now() + (KVTARN_MUTANT("no_clock_margin") ? term : Guarded(term))});
+    leadership_.Commit(Lease{record.object.key,
+                             leadership_.now() + (KVTARN_MUTANT("no_clock_margin") ? term : Guarded(term))});
     wire::LookupAnswer& answer = Say(tag, wire::LookupAnswer::HIT);
     ToWire(record.object, answer.mutable_object());
     AddLocations(candidates, leadership_.shared_state().spare_locations, answer);
@@ -184,7 +192,9 @@ class Answering {
     return true;
   }
 
-  Activity& activity() const { return leadership_.namespaces().ActivityOf(NamespaceId{request_.key().name_space()}); }
+  Activity& activity() const {
+    return leadership_.namespaces().ActivityOf(NamespaceId{request_.key().name_space()});
+  }
 
   Leader& leader_;
   Leadership& leadership_ = leader_.leadership;

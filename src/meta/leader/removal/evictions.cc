@@ -169,7 +169,9 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
   if (!alone && !lost && !IsFragment(record)) {
     counters.evictions += record.live_keys();
     Observe(counters.eviction_age, proposal.idle);
-    leader.leadership.namespaces().ActivityOf(proposal.key.name_space).Evicted(proposal.idle, record.live_keys());
+    leader.leadership.namespaces()
+        .ActivityOf(proposal.key.name_space)
+        .Evicted(proposal.idle, record.live_keys());
   }
   leader.removals.Drop(record, lost ? Cause::kDamaged : Cause::kEvicted, goes, proposal.replica);
 }

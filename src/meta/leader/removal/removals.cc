@@ -60,7 +60,8 @@ std::optional<Record> Removals::Find(const Key& key) {
 std::optional<Removals::Found> Removals::FindKey(const Key& key) {
   const RecordTable& records = leadership_.index().records();
   std::optional<Found> found;
-  if (const std::optional<RecordTable::Home> home = records.HomeOf(key)) found = {records.At(home->position), *home};
+  if (const std::optional<RecordTable::Home> home = records.HomeOf(key))
+    found = {records.At(home->position), *home};
   if (found && !Tidy(found->record)) found.reset();
   return found;
 }

@@ -51,7 +51,8 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
       KVTARN_REACHED("remove_spared_a_later_put");
     }
   }
-  if (const Ticket* ticket = KVTARN_MUTANT("remove_spares_claim_of_run") ? leader.claims.Live(key) : leader.claims.Writing(key);
+  if (const Ticket* ticket =
+          KVTARN_MUTANT("remove_spares_claim_of_run") ? leader.claims.Live(key) : leader.claims.Writing(key);
       ticket != nullptr && eras.Before(ticket->object.birth(), cutoff)) {
     KVTARN_REACHED("remove_ends_claim");
     leader.claims.EndUnpublished(Key(ticket->object.key));

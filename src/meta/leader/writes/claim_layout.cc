@@ -11,7 +11,8 @@ constexpr uint64_t kLeastRunsThatFit = 4;
 
 }  // namespace
 
-std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, const Quota* quota, GroupId& group) {
+std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, const Quota* quota,
+                                                      GroupId& group) {
   const auto refuse = [&] {
     Refuse(writer, leadership_.counters().claims_refused_placement);
     return std::nullopt;
@@ -31,7 +32,8 @@ std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, cons
     Writer patient = writer;
     patient.avoid_nodes.clear();
     patient.unreachable_nodes.clear();
-    if (EvictsBesideAmpleRoom(leadership_.shared_state(), *layout, writer.wanted.size_bytes, place_for(patient)))
+    if (EvictsBesideAmpleRoom(leadership_.shared_state(), *layout, writer.wanted.size_bytes,
+                              place_for(patient)))
       return refuse();
   }
 
@@ -84,7 +86,8 @@ std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, cons
 bool Claims::IsUnwieldy(const Object& run, const Placement::Layout& layout, const Quota* quota) const {
   const uint64_t room = kLeastRunsThatFit * ReplicaSpace(PieceBytes(run.size_bytes, layout.data_pieces));
   const auto too_small = [&](NodeId node) { return leadership_.fleet()[node].stats.memory_bytes() < room; };
-  return std::ranges::any_of(layout.nodes, too_small) || (quota != nullptr && quota->limit_bytes < room * layout.nodes.size());
+  return std::ranges::any_of(layout.nodes, too_small) ||
+         (quota != nullptr && quota->limit_bytes < room * layout.nodes.size());
 }
 
 bool Claims::MayTake(NodeId id, const Writer& writer, const Quota& quota) const {
@@ -110,7 +113,8 @@ std::optional<Placement::Layout> Claims::Place(const Writer& writer, GroupId gro
   };
   const auto among = [&](Placement::Filter nodes) {
     return leadership_.shared_state().placement.Place(
-        group, writer.wanted.size_bytes, writer.replicas, [&](NodeId node) { return nodes(node) && admits(node); });
+        group, writer.wanted.size_bytes, writer.replicas,
+        [&](NodeId node) { return nodes(node) && admits(node); });
   };
   std::optional<Placement::Layout> layout;
   if (!writer.unreachable_nodes.empty() && !KVTARN_MUTANT("unreachable_rack_used"))

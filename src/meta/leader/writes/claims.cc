@@ -43,7 +43,8 @@ void Claims::Claim(const Address& from, const wire::Claim& request) {
     Answer(caller, wire::ClaimAnswer::LAPSED);
     return;
   }
-  Object wanted{.key = key, .size_bytes = request.size_bytes(), .members = MembersFromWire(request.members())};
+  Object wanted{
+      .key = key, .size_bytes = request.size_bytes(), .members = MembersFromWire(request.members())};
   // A list that is malformed counts as one member, which no run may have.
   wanted.member_count = std::max<uint32_t>(wanted.members.list().size(), !request.members().empty());
   Decide(
@@ -75,14 +76,18 @@ void Claims::Decide(Writer writer, bool called_up) {
     return Defer(shared_state.outbox, writer.caller.peer, writer.caller.tag, wire::Deferral::NOT_LEADER);
   }
   if (AnswerFromRebuild(writer)) return;
-  const auto erased = [&](const Key& each) { return MayHaveBeenErased(KVTARN_MUTANT("doubt_by_runs_key") ? key : each, *writer.in_doubt); };
-  if (const MemberSet keys = writer.in_doubt ? KeysWhere(writer.wanted, erased) : 0; keys != 0 && !KVTARN_MUTANT("put_acts_twice")) {
+  const auto erased = [&](const Key& each) {
+    return MayHaveBeenErased(KVTARN_MUTANT("doubt_by_runs_key") ? key : each, *writer.in_doubt);
+  };
+  if (const MemberSet keys = writer.in_doubt ? KeysWhere(writer.wanted, erased) : 0;
+      keys != 0 && !KVTARN_MUTANT("put_acts_twice")) {
     KVTARN_REACHED("claim_refused_lest_a_put_act_twice");
     return Refuse(writer, counters.claims_refused_in_doubt, keys);
   }
   if (AnswerFromClaims(writer, was_waiting)) return;
 
-  if (!leadership_.namespaces().HasRoomFor(key.name_space)) return Refuse(writer, counters.claims_refused_namespaces);
+  if (!leadership_.namespaces().HasRoomFor(key.name_space))
+    return Refuse(writer, counters.claims_refused_namespaces);
   Quota* quota = leadership_.namespaces().QuotaOf(key.name_space);
   if (quota != nullptr && !called_up && !leadership_.quotas().AdmitsAtOnce(leadership_.now(), *quota))
     return WaitForQuota(*quota, std::move(writer), in_line);
@@ -174,7 +179,8 @@ void Claims::PlaceAndGrant(const Writer& writer, Quota* quota) {
   Counters& counters = leadership_.counters();
   const Key& key = writer.wanted.key;
   const uint64_t tenant = leadership_.namespaces().TenantDigestOf(key.name_space);
-  if (!tenants_shares_.HasPlaceFor(tenant) || (writer.token != 0 && !tokens_shares_.HasPlaceFor(writer.token)))
+  if (!tenants_shares_.HasPlaceFor(tenant) ||
+      (writer.token != 0 && !tokens_shares_.HasPlaceFor(writer.token)))
     return Refuse(writer, counters.claims_refused_placement);
   GroupId group = writer.group;
   const std::optional<Placement::Layout> layout = ChooseLayout(writer, quota, group);
@@ -258,7 +264,8 @@ void Claims::AddWaiter(LiveClaim& claim, Writer writer) {
 bool Claims::EraseWaiter(const Attempt& attempt) {
   if (waiting_behind_.empty()) return false;
   const auto behind = waiting_behind_.extract(attempt);
-  if (behind) keys_awaited_ -= claims_.at(behind.mapped()).waiters.extract(attempt).mapped().wanted.key_count();
+  if (behind)
+    keys_awaited_ -= claims_.at(behind.mapped()).waiters.extract(attempt).mapped().wanted.key_count();
   return !behind.empty();
 }
 
@@ -287,8 +294,8 @@ Ticket Claims::Issue(const Writer& writer, GroupId group, const Placement::Layou
                            .wanted_replicas = static_cast<uint32_t>(layout.nodes.size()),
                            .data_pieces = layout.data_pieces,
                            .group = group,
-.member_count = writer.wanted.member_count,
-.members = writer.wanted.members}};
+                           .member_count = writer.wanted.member_count,
+                           .members = writer.wanted.members}};
   for (uint32_t i = 0; i < layout.nodes.size(); ++i) {
     ticket.targets.push_back(
         {layout.nodes[i],

@@ -76,7 +76,7 @@ class Claims {
   struct Writer {
     Caller caller;
     uint64_t attempt;
-    Object wanted;  // Only its keys and its size.
+    Object wanted;      // Only its keys and its size.
     uint32_t replicas;  // Whole copies, or zero for pieces.
     GroupId group;
     std::vector<NodeId> avoid_nodes;
@@ -132,7 +132,8 @@ class Claims {
   void Grant(LiveClaim& claim, const Caller& caller);
   wire::ClaimAnswer& Answer(const Caller& caller, wire::ClaimAnswer::Outcome outcome);
   // These speak of some of the writer's keys, and by default of them all.
-  wire::ClaimAnswer& Answer(const Writer& writer, wire::ClaimAnswer::Outcome outcome, MemberSet keys = ~MemberSet{0});
+  wire::ClaimAnswer& Answer(const Writer& writer, wire::ClaimAnswer::Outcome outcome,
+                            MemberSet keys = ~MemberSet{0});
   void Refuse(const Writer& writer, uint64_t& counter, MemberSet keys = ~MemberSet{0});
   void AskForShorterRuns(const Writer& writer);
   void Revoke(const Ticket& ticket);
@@ -144,7 +145,7 @@ class Claims {
   Removals& removals_;
   Rebuild& rebuild_;
   absl::flat_hash_map<Key, LiveClaim> claims_;
-  absl::flat_hash_map<Key, Key> run_of_;  // For each member of those that are runs.
+  absl::flat_hash_map<Key, Key> run_of_;              // For each member of those that are runs.
   absl::flat_hash_map<Attempt, Key> waiting_behind_;  // For each of their waiters.
   // A writer can choose the shard of its keys. A tenant may have many tokens, and a token may make up
   // tenants, so a claim needs a place in both.

@@ -64,7 +64,8 @@ bool IsOfTicket(const Object& claimed, Object ticket) {
 //   2. The hold ends. That object is read, and other writers are told that it exists.
 //   3. The writer's publish arrives, and would replace it.
 bool IsTaken(Leader& leader, const Object& object) {
-  // This guard also stops a second winner that a claim or a dead ticket lets through, so those bugs lift it too.
+  // This guard also stops a second winner that a claim or a dead ticket lets through, so those bugs lift it
+  // too.
   if (KVTARN_MUTANT("put_displaces_released_object") || KVTARN_MUTANT("two_winners") ||
       KVTARN_MUTANT("late_publish_accepted"))
     return false;
