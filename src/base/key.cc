@@ -18,10 +18,9 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "digests are read as little-endian words");
 
 // A grouped key begins with this mark and then its tag. The mark was drawn at random, so no plain key has it.
-// Stored objects depend on all three values (docs/formats.md).
+// Stored objects depend on both values, and on kShardBits (docs/formats.md).
 constexpr std::string_view kGroupMark = "\xf9\x3c\xa1\x5e\x87\xd2\x0b\x64\xee\x19\xb7\x42\xc8\x7d\x95\x2a";
 constexpr size_t kTagBytes = sizeof(uint64_t);
-constexpr uint64_t kShardBits = 0xffff;
 
 // Of the namespace's length as eight little-endian bytes, the namespace, and the key.
 std::array<uint64_t, 4> Sha256(std::string_view name_space, std::string_view key) {
@@ -46,12 +45,13 @@ NamespaceId HashNamespace(std::string_view name_space) { return NamespaceId{Sha2
 HashedKey HashKey(std::string_view name_space, std::string_view key) {
   const NamespaceId id = HashNamespace(name_space);
   auto words = Sha256(name_space, key);
-  if (key.starts_with(kGroupMark) && key.size() >= kGroupMark.size() + kTagBytes) {
+  const bool grouped = key.starts_with(kGroupMark) && key.size() >= kGroupMark.size() + kTagBytes;
+  if (grouped) {
     uint64_t tag = 0;
     std::memcpy(&tag, &key[kGroupMark.size()], kTagBytes);
     words[0] = (words[0] & ~kShardBits) | ((tag ^ Raw(id)) & kShardBits);
   }
-  return {.key = {id, words[0], words[1]}, .binding = {words[2], words[3]}};
+  return {.key = {id, words[0], words[1]}, .binding = {words[2], words[3]}, .grouped = grouped};
 }
 
 std::vector<std::string> GroupKeys(std::span<const std::string> keys) {

@@ -35,7 +35,11 @@ struct HashedKey {
   // The second half of the SHA-256. Servers do not keep it: it goes into an object's checksum
   // (base/parity.h), so even two keys with one digest cannot pass for each other.
   Checksum binding;
+  bool grouped = false;
 };
+
+// The bits of `high` that the keys of one group share.
+inline constexpr uint64_t kShardBits = 0xffff;
 
 NamespaceId HashNamespace(std::string_view name_space);
 HashedKey HashKey(std::string_view name_space, std::string_view key);

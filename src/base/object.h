@@ -80,6 +80,7 @@ struct Object {
   // The length of one key's bytes, and of their share of each replica.
   uint32_t member_bytes() const { return size_bytes / key_count(); }
   uint32_t stride() const { return PieceBytes(member_bytes(), data_pieces); }
+  BlockGrid grid() const { return is_run() ? BlockGrid(stride()) : BlockGrid(); }
   // The length of each of its replicas.
   uint32_t piece_bytes() const { return stride() * key_count(); }
   // The space that it takes with all the replicas that it wants.

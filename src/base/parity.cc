@@ -57,13 +57,13 @@ bool MatchesPieces(const Checksum& checksum, std::span<const Checksum> piece_sum
   return checksum.high == SumOfSums(piece_sums).high;
 }
 
-XorFilter::XorFilter(std::vector<ConstPieces> others, uint64_t offset, bool sum_inputs)
+XorFilter::XorFilter(std::vector<ConstPieces> others, uint64_t offset, bool sum_inputs, BlockGrid grid)
     : others_(std::move(others)),
       rest_(others_.begin(), others_.end()),
-      summer_(offset, SizeOf(others_.at(0))) {
+      summer_(offset, SizeOf(others_.at(0)), grid) {
   KVTARN_CHECK(others_.size() <= kMaxDataPieces);
   for (size_t i = 0; sum_inputs && i <= others_.size(); ++i)
-    input_summers_.emplace_back(offset, SizeOf(others_[0]));
+    input_summers_.emplace_back(offset, SizeOf(others_[0]), grid);
 }
 
 std::span<const std::byte> XorFilter::Apply(const ConstPieces& bytes) {
@@ -98,6 +98,13 @@ std::span<const std::byte> XorFilter::Apply(const ConstPieces& bytes) {
 std::vector<Checksum> XorFilter::input_sums() const {
   std::vector<Checksum> sums;
   for (const PayloadSummer& summer : input_summers_) sums.push_back(summer.sum());
+  return sums;
+}
+
+StrideSums XorFilter::input_stride_sums() const {
+  StrideSums sums;
+  for (const PayloadSummer& summer : input_summers_)
+    sums.insert(sums.end(), summer.stride_sums().begin(), summer.stride_sums().end());
   return sums;
 }
 

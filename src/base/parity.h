@@ -55,7 +55,7 @@ class XorFilter {
  public:
   // The range is one that a PayloadSummer takes. Each of `others` is as long as it, and may be where the
   // results are put. With `sum_inputs` it also sums what goes in.
-  XorFilter(std::vector<ConstPieces> others, uint64_t offset, bool sum_inputs = false);
+  XorFilter(std::vector<ConstPieces> others, uint64_t offset, bool sum_inputs = false, BlockGrid grid = {});
   XorFilter(const XorFilter&) = delete;
 
   // The next bytes of the range, XORed. The result is good until the next call.
@@ -65,6 +65,9 @@ class XorFilter {
   // `others`.
   Checksum sum() const { return summer_.sum(); }
   std::vector<Checksum> input_sums() const;
+  // The same by stride. Those of the inputs are end to end.
+  const StrideSums& stride_sums() const { return summer_.stride_sums(); }
+  StrideSums input_stride_sums() const;
 
  private:
   std::vector<ConstPieces> others_;

@@ -19,11 +19,10 @@ uint64_t SizeOf(const std::vector<std::span<Byte>>& pieces) {
   return size;
 }
 
-// The `length` bytes from `offset` on, or as many of them as there are. No piece of the result is empty.
+// Appends the `length` bytes from `offset` on, or as many of them as there are. It adds no empty piece.
 template <typename Byte>
-std::vector<std::span<Byte>> Slice(const std::vector<std::span<Byte>>& pieces, uint64_t offset,
-                                   uint64_t length) {
-  std::vector<std::span<Byte>> slice;
+void AppendSlice(const std::vector<std::span<Byte>>& pieces, uint64_t offset, uint64_t length,
+                 std::vector<std::span<Byte>>& slice) {
   for (const auto& piece : pieces) {
     if (length == 0) break;
     if (offset >= piece.size()) {
@@ -34,6 +33,13 @@ std::vector<std::span<Byte>> Slice(const std::vector<std::span<Byte>>& pieces, u
     length -= slice.back().size();
     offset = 0;
   }
+}
+
+template <typename Byte>
+std::vector<std::span<Byte>> Slice(const std::vector<std::span<Byte>>& pieces, uint64_t offset,
+                                   uint64_t length) {
+  std::vector<std::span<Byte>> slice;
+  AppendSlice(pieces, offset, length, slice);
   return slice;
 }
 

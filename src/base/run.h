@@ -16,6 +16,8 @@
 namespace kvtarn {
 
 inline constexpr uint32_t kMaxRunMembers = 64;
+// A run's own key is no caller's, so its checksum is bound to nothing.
+inline constexpr Checksum kRunBinding{};
 
 // Some of a run's members, as a bit for each place. The one key of a plain object is place 0.
 using MemberSet = uint64_t;

@@ -12,33 +12,35 @@ constexpr int kMaxFailures = 3;
 constexpr int kMaxRestarts = 4;
 constexpr int kMaxRedirections = 3;
 
-uint32_t BlocksIn(uint64_t bytes) { return static_cast<uint32_t>((bytes + BlockBytes() - 1) / BlockBytes()); }
-
-[[maybe_unused]] bool AllAre(const auto& blocks, auto state) {
+bool AllAre(const auto& blocks, auto state) {
   return std::ranges::all_of(blocks, [&](auto block) { return block == state; });
 }
 
 }  // namespace
 
-ChunkRead::ChunkRead(Context& context, const HashedKey& key, uint32_t depth, BufferFor buffer_for)
-    : context_(context), key_(key), depth_(depth), buffer_for_(std::move(buffer_for)) {}
-
 // ---- What the leader says ----
 
-void ChunkRead::Found(const wire::LookupAnswer& answer, Instant lease_until) {
-  if (outcome_) return;
-  const Object object = FromWire(answer.object());
-  if (!object.HasValidSize()) return NotFound(StopReason::kUnavailable);
-  if (object_ && object_->id != object.id) {
-    // The key was evicted and published again. Bytes of two Puts must never share the buffer.
-    KVTARN_REACHED("client_saw_another_object_in_mid_read");
-    if (ranges_out_ > 0) return NotFound(StopReason::kMiss);
-    sources_.clear();
-    object_.reset();
+bool ChunkRead::HasPlaceFor(const wire::LookupAnswer& answer) const {
+  return !ended() && object_->id == ObjectId{answer.object().id()} && object_->key == FromWire(answer.object().key()) &&
+         answer.member() < members_.size() && members_[answer.member()] == nullptr;
+}
+
+void ChunkRead::Found(Chunk& chunk, const wire::LookupAnswer& answer, Instant lease_until) {
+  if (chunk.outcome) return;
+  if (!object_ || object_->id != ObjectId{answer.object().id()}) {
+    const Object object = FromWire(answer.object());
+    if (!object.HasValidSize() || answer.member() >= object.key_count()) return NotFound(chunk, StopReason::kUnavailable);
+    if (object_) {
+      // The key was evicted and published again. Bytes of two Puts must never share the buffer.
+      KVTARN_REACHED("client_saw_another_object_in_mid_read");
+      if (ranges_out_ > 0 || chunks_.size() > 1) return NotFound(chunk, StopReason::kMiss);
+      if (restarts_++ >= kMaxRestarts) return Fail(chunk, last_failure_);
+    }
+    Begin(object);
   }
-  if (!object_) Begin(object);
-  if (outcome_) return;
-  lost_.reset();
+  if (!chunk.found || chunks_.empty()) Join(chunk, answer);
+  if (chunk.outcome) return;
+  chunk.lost.reset();
 
   for (Source& source : sources_) source.listed = source.listed && source.location.relay();
   for (const wire::Location& location : answer.locations()) {
@@ -54,22 +56,53 @@ void ChunkRead::Found(const wire::LookupAnswer& answer, Instant lease_until) {
     if (!location.relay()) source->lease_until = lease_until;
     if (location.relay()) source->plan = answer.plan();
   }
-  looked_since_failure_ = true;
+  chunk.looked_since_failure = true;
   if (!Readable()) GiveLastTries();
   Reconsider();
 }
 
-void ChunkRead::NotFound(StopReason why) {
-  if (!object_) return Fail(why);
-  if (why != StopReason::kOverloaded) lost_ = why;
-  looked_since_failure_ = true;
+void ChunkRead::NotFound(Chunk& chunk, StopReason why) {
+  if (!chunk.found) return Fail(chunk, why);
+  if (why != StopReason::kOverloaded) chunk.lost = why;
+  chunk.looked_since_failure = true;
   Reconsider();
+}
+
+void ChunkRead::Admit(const Chunk& chunk) {
+  if (!chunk.found || chunk.outcome) return;
+  if (pieces_.front().blocks[size_t{chunk.member} * grid_.blocks_per_stride()] == Block::kDeferred) Mark(chunk, Block::kWanted);
+}
+
+void ChunkRead::Fail(Chunk& chunk, StopReason why) {
+  if (chunk.outcome) return;
+  chunk.outcome = why;
+  if (!chunk.found) return;
+  --open_chunks_;
+  Mark(chunk, Block::kUnneeded);
+}
+
+void ChunkRead::Fail(StopReason why) {
+  for (Chunk* chunk : chunks_) Fail(*chunk, why);
+}
+
+bool ChunkRead::FailLost() {
+  const size_t open = open_chunks_;
+  for (Chunk* chunk : chunks_) {
+    if (chunk->lost) Fail(*chunk, *chunk->lost);
+  }
+  return open_chunks_ < open;
+}
+
+ReplicaId ChunkRead::RelayToReport(const Chunk& chunk) const {
+  if (failed_relay_ == ReplicaId{} || chunk.outcome) return {};
+  const auto is_open = [](const Chunk* each) { return !each->outcome; };
+  return *std::ranges::find_if(chunks_, is_open) == &chunk ? failed_relay_ : ReplicaId{};
 }
 
 // If a holder is what has failed, every relay of its piece will. So the parity's relay is tried first.
 void ChunkRead::Redirected(const wire::LookupAnswer* answer) {
   failed_relay_ = {};
-  if (outcome_ || answer == nullptr) return;
+  if (ended() || answer == nullptr) return;
   KVTARN_REACHED("client_redirected_from_a_relay");
   const auto parity = std::ranges::find_if(sources_, [&](const Source& source) {
     return source.piece == pieces_.size() && source.location.relay() && source.usable();
@@ -79,22 +112,36 @@ void ChunkRead::Redirected(const wire::LookupAnswer* answer) {
 
 void ChunkRead::LeaveRelaysAt(const KnownNode& node) {
   for (Source& source : sources_) {
-    if (source.node == &node && source.location.relay() && source.usable() && !outcome_) LeaveRelay(source);
+    if (source.node == &node && source.location.relay() && source.usable() && !ended()) LeaveRelay(source);
   }
 }
 
 void ChunkRead::Begin(const Object& object) {
   KVTARN_INVARIANT(ranges_out_ == 0);
-  if (restarts_++ > kMaxRestarts) return Fail(last_failure_);
-  if (!object_) buffer_ = buffer_for_(object.size_bytes);
-  if (SizeOf(buffer_) != object.size_bytes) return Fail(StopReason::kSize);
   object_ = object;
-  pieces_.clear();
-  for (Pieces& memory : CutInto(buffer_, object.data_pieces, padding_)) {
-    pieces_.push_back({std::move(memory), std::vector(BlocksIn(object.piece_bytes()), Block::kWanted)});
-  }
-  wanted_bytes_ = uint64_t{object.piece_bytes()} * object.data_pieces;
-  for (Source& source : sources_) source.bytes_given = 0, source.sum_given = {};
+  grid_ = BlockGrid(object.stride());
+  chunks_.clear();
+  chunks_.reserve(object.key_count());
+  members_.assign(object.key_count(), nullptr);
+  pieces_.assign(object.data_pieces, {});
+  for (Piece& piece : pieces_) piece.blocks.assign(grid_.BlockAt(object.piece_bytes()), Block::kUnneeded);
+  sources_.clear();
+  sources_.reserve(object.piece_count());
+  open_chunks_ = wanted_bytes_ = 0;
+}
+
+void ChunkRead::Join(Chunk& chunk, const wire::LookupAnswer& answer) {
+  chunk.found = true;
+  chunk.member = answer.member();
+  chunks_.push_back(members_[chunk.member] = &chunk);
+  ++open_chunks_;
+  chunk.memory = chunk.buffer_for(object_->member_bytes());
+  if (SizeOf(chunk.memory) != object_->member_bytes()) return Fail(chunk, StopReason::kSize);
+  if (object_->member_bytes() % object_->data_pieces != 0) chunk.memory.emplace_back(chunk.padding);
+  chunk.checksum = object_->is_run() ? FromWire(answer.member_checksum()) : object_->checksum;
+  chunk.sums = {};
+  chunk.spoiled = false;
+  Mark(chunk, Block::kDeferred);
 }
 
 // ---- Whom to ask ----
@@ -174,7 +221,7 @@ const ChunkRead::Source* ChunkRead::WeakestForParity(Instant now, const Range& r
   const Source* weakest = BestSource(now, object_->data_pieces, range.replica);
   for (uint32_t piece = 0; piece < pieces_.size(); ++piece) {
     const Block block = pieces_[piece].blocks[range.first_block];
-    if (piece == range.piece || block == Block::kLanded) continue;
+    if (piece == range.piece || !IsLacking(block)) continue;
     const Source* source = block == Block::kAsked ? nullptr : BestSource(now, piece);
     if (badness(source) > badness(weakest)) weakest = source;
   }
@@ -185,7 +232,7 @@ const ChunkRead::Source* ChunkRead::WeakestForParity(Instant now, const Range& r
 // busy then, so it gets another try once this one has stalled. But each such move waits twice as long as the
 // last, because when all are swamped, moving only loses a place in their lines.
 bool ChunkRead::ShouldMove(Instant now, const Range& range, Duration stalled) {
-  if (outcome_) return false;
+  if (ended()) return false;
   const Source* other = BestSource(now, range.piece, range.replica);
   if (object_->has_parity()) {
     const Source* parity = WeakestForParity(now, range);
@@ -204,15 +251,41 @@ bool ChunkRead::ShouldMove(Instant now, const Range& range, Duration stalled) {
 // ---- Ranges ----
 
 uint64_t ChunkRead::BytesOf(const Range& range) const {
-  return std::min(range.blocks * BlockBytes(), object_->piece_bytes() - range.first_block * BlockBytes());
+  return grid_.OffsetOf(range.first_block + range.blocks) - grid_.OffsetOf(range.first_block);
 }
 
+void ChunkRead::Set(Block& block, uint64_t bytes, Block state) {
+  const auto unasked = [](Block each) { return each == Block::kDeferred || each == Block::kWanted; };
+  if (unasked(std::exchange(block, state))) wanted_bytes_ -= bytes;
+  if (unasked(state)) wanted_bytes_ += bytes;
+}
+
+// A chunk may have failed while its blocks were on their way.
 void ChunkRead::Mark(const Range& range, uint32_t from_block, Block state) {
-  for (uint32_t block = range.first_block + from_block; block < range.first_block + range.blocks; ++block) {
-    const uint64_t bytes = BytesOf({.first_block = block, .blocks = 1});
-    if (std::exchange(pieces_[range.piece].blocks[block], state) == Block::kWanted) wanted_bytes_ -= bytes;
-    if (state == Block::kWanted) wanted_bytes_ += bytes;
+  for (uint32_t index = from_block; index < range.first_block + range.blocks; ++index) {
+    Block& block = pieces_[range.piece].blocks[index];
+    if (block != Block::kUnneeded) Set(block, BytesOf({.first_block = index, .blocks = 1}), state);
   }
+}
+
+void ChunkRead::Mark(const Chunk& chunk, Block state) {
+  const uint32_t blocks = grid_.blocks_per_stride();
+  for (uint32_t index = chunk.member * blocks; index < (chunk.member + 1) * blocks; ++index) {
+    const uint64_t bytes = BytesOf({.first_block = index, .blocks = 1});
+    for (Piece& piece : pieces_) Set(piece.blocks[index], bytes, state);
+  }
+}
+
+Pieces ChunkRead::MemoryOf(uint32_t piece, uint64_t offset, uint64_t length) const {
+  const uint64_t stride = grid_.stride();
+  Pieces memory;
+  memory.reserve(length / stride + 1);
+  for (uint64_t member = offset / stride, within = offset % stride; length > 0; ++member, within = 0) {
+    const uint64_t bytes = std::min(length, stride - within);
+    AppendSlice(members_[member]->memory, piece * stride + within, bytes, memory);
+    length -= bytes;
+  }
+  return memory;
 }
 
 ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
@@ -222,24 +295,23 @@ ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
   range.blocks = static_cast<uint32_t>((range.blocks + shares - 1) / shares);
   KVTARN_INVARIANT(AllAre(std::span(pieces_[range.piece].blocks).subspan(range.first_block, range.blocks),
                           Block::kWanted));
-  Mark(range, 0, Block::kAsked);
+  Mark(range, range.first_block, Block::kAsked);
   ++ranges_out_;
 
   const Source& source = *FindSource(range.replica);
-  const uint64_t offset = range.first_block * BlockBytes();
+  const uint64_t offset = grid_.OffsetOf(range.first_block);
   const uint64_t length = BytesOf(range);
-  ReadPart part{.into = Slice(pieces_[range.piece].memory, offset, length)};
+  ReadPart part{.into = MemoryOf(range.piece, offset, length), .grid = grid_};
   if (source.piece != range.piece) {
     KVTARN_REACHED("client_rebuilt_a_range_from_parity");
     KVTARN_INVARIANT(OthersLanded(range.piece, range.first_block) &&
                      OthersLanded(range.piece, range.first_block + range.blocks - 1));
     context_.counters.bytes_rebuilt += length;
-    for (const Piece& other : pieces_) {
-      if (&other != &pieces_[range.piece])
-        part.xor_with.push_back(AsConst(Slice(other.memory, offset, length)));
+    for (uint32_t other = 0; other < pieces_.size(); ++other) {
+      if (other != range.piece) part.xor_with.push_back(AsConst(MemoryOf(other, offset, length)));
     }
   }
-  ToWire(key_.key, part.request.mutable_key());
+  ToWire(object_->key, part.request.mutable_key());
   part.request.set_replica(Raw(range.replica));
   part.request.set_offset(offset);
   part.request.set_length(length);
@@ -252,26 +324,54 @@ ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
 
 void ChunkRead::Finish(Instant now, const Range& range, const PartResult& result, bool cancelled) {
   --ranges_out_;
-  if (outcome_) return;
-  KVTARN_INVARIANT(
-      AllAre(std::span(pieces_[range.piece].blocks).subspan(range.first_block, range.blocks), Block::kAsked));
+  if (ended()) return;
+  KVTARN_INVARIANT(std::ranges::all_of(std::span(pieces_[range.piece].blocks).subspan(range.first_block, range.blocks),
+      [](Block block) { return block == Block::kAsked || block == Block::kUnneeded; }));
   Source& source = *FindSource(range.replica);
   if (result.bytes > 0) {
-    pieces_[range.piece].sum += source.piece == range.piece ? result.sum : result.xored_sum;
     source.bytes_given += result.bytes;
     source.sum_given += result.sum;
     source.stored_sum = result.stored_sum;
     for (Source& each : sources_) each.had_last_try = false;
   }
-  Mark(range, 0, Block::kLanded);
+  Mark(range, range.first_block, Block::kLanded);
   if (result.status == wire::OK) source.was_left = false;
   if (result.bytes < BytesOf(range)) {
     if (result.bytes > 0) KVTARN_REACHED("client_resumed_a_broken_range");
-    Mark(range, BlocksIn(result.bytes), Block::kWanted);
+    Mark(range, grid_.BlockAt(grid_.OffsetOf(range.first_block) + result.bytes), Block::kWanted);
     if (!cancelled || result.status != wire::BROKEN) Blame(now, source, result);
   }
-  if (wanted_bytes_ == 0 && ranges_out_ == 0) Verify(now);
+  AddSums(range, result.stride_sums);
+  StartOverIfStuck(now);
   Reconsider();
+}
+
+void ChunkRead::AddSums(const Range& range, const StrideSums& sums) {
+  size_t member = range.first_block / grid_.blocks_per_stride();
+  for (const Checksum& sum : sums) {
+    Chunk& chunk = *members_[member++];
+    chunk.sums[range.piece] += sum;
+    Verify(chunk);
+  }
+}
+
+void ChunkRead::Verify(Chunk& chunk) {
+  const size_t blocks = grid_.blocks_per_stride();
+  const auto landed = [&](const Piece& piece) {
+    return AllAre(std::span(piece.blocks).subspan(chunk.member * blocks, blocks), Block::kLanded);
+  };
+  if (!std::ranges::all_of(pieces_, landed)) return;
+  const bool unchecked = KVTARN_MUTANT("no_checksum") || (chunk.member > 0 && KVTARN_MUTANT("only_first_member_checked"));
+  if (ChecksumOf(std::span(chunk.sums).first(pieces_.size()), chunk.key.binding) != chunk.checksum && !unchecked) {
+    KVTARN_REACHED("client_checksum_failed");
+    ++context_.counters.checksum_failures;
+    chunk.spoiled = true;
+    return;
+  }
+  chunk.outcome = StopReason::kNone;
+  --open_chunks_;
+  ++context_.counters.chunks_restored;
+  context_.counters.bytes_restored += object_->member_bytes();
 }
 
 // ---- What went wrong ----
@@ -296,7 +396,11 @@ void ChunkRead::Blame(Instant now, Source& source, const PartResult& result) {
     source.rest_until = now + context_.random.Jitter(context_.settings.timing.resend / 10 * source.failures);
     last_failure_ = status == wire::BUSY ? StopReason::kOverloaded : StopReason::kUnavailable;
   }
-  looked_since_failure_ = false;
+  NoteFailure();
+}
+
+void ChunkRead::NoteFailure() {
+  for (Chunk* chunk : chunks_) chunk->looked_since_failure = false;
 }
 
 void ChunkRead::GiveUp(Source& source) {
@@ -319,29 +423,28 @@ void ChunkRead::LeaveRelay(Source& source) {
     failed_relay_ = ReplicaId{source.location.replica()};
 }
 
-void ChunkRead::Verify(Instant now) {
-  KVTARN_INVARIANT(
-      std::ranges::all_of(pieces_, [](const Piece& piece) { return AllAre(piece.blocks, Block::kLanded); }));
-  absl::InlinedVector<Checksum, kMaxDataPieces> sums;
-  for (const Piece& piece : pieces_) sums.push_back(piece.sum);
-  if (ChecksumOf(sums, key_.binding) == object_->checksum || KVTARN_MUTANT("no_checksum")) {
-    outcome_ = StopReason::kNone;
-    ++context_.counters.chunks_restored;
-    context_.counters.bytes_restored += object_->size_bytes;
-    return;
-  }
-  KVTARN_REACHED("client_checksum_failed");
-  ++context_.counters.checksum_failures;
+void ChunkRead::StartOverIfStuck(Instant now) {
+  const auto spoiled = [](const Chunk* chunk) { return chunk->spoiled && !chunk->outcome; };
+  const auto wants = [](const Piece& piece) { return std::ranges::count(piece.blocks, Block::kWanted) > 0; };
+  if (ranges_out_ > 0 || std::ranges::none_of(chunks_, spoiled) || std::ranges::any_of(pieces_, wants)) return;
   last_failure_ = StopReason::kCorrupt;
-  looked_since_failure_ = false;
+  NoteFailure();
   FindFault(now);
-  Begin(*object_);
+  if (restarts_++ >= kMaxRestarts) return Fail(last_failure_);
+  for (Source& source : sources_) source.bytes_given = 0, source.sum_given = {};
+  for (Chunk* chunk : chunks_) {
+    if (chunk->outcome || !std::exchange(chunk->spoiled, false)) continue;
+    chunk->sums = {};
+    Mark(*chunk, Block::kWanted);
+  }
 }
 
 // A replica that sent all its bytes shows by its own sum whether they were the ones that it was given. One
-// that sent only some may be at fault or not: its node rechecks it, and the next try tells.
+// that sent only some may be at fault or not: its node rechecks it, and the next tries do without
+// each such replica in turn.
 void ChunkRead::FindFault(Instant now) {
   Source* last_sound = nullptr;  // By piece, so the parity if that was used.
+  Source* first_in_doubt = nullptr;
   bool suspected = false;
   for (Source& source : sources_) {
     if (source.bytes_given == 0) continue;
@@ -354,9 +457,12 @@ void ChunkRead::FindFault(Instant now) {
     } else {
       Complain(now, source, false);
       if (whole) GiveUp(source);
+      if (!whole && first_in_doubt == nullptr) first_in_doubt = &source;
     }
     suspected = true;
   }
+  if (first_in_doubt != nullptr && !KVTARN_MUTANT("doubted_replica_asked_again"))
+    std::rotate(first_in_doubt, first_in_doubt + 1, std::to_address(sources_.end()));
   if (suspected || last_sound == nullptr) return;
   // Each replica is what its node says, yet together they are not the object. Either its writer was at fault,
   // or something else is writing to this buffer, and so to the pieces from which a range was rebuilt.
@@ -366,11 +472,11 @@ void ChunkRead::FindFault(Instant now) {
 
 void ChunkRead::Complain(Instant now, const Source& source, bool does_not_add_up) {
   if (now < source.lease_until) ++context_.counters.guards_fired_under_lease;
-  wire::Complaint& complaint = *context_.pending_requests.ToLeaderOf(key_.key).add_complaints();
-  ToWire(key_.key, complaint.mutable_key());
+  wire::Complaint& complaint = *context_.pending_requests.ToLeaderOf(object_->key).add_complaints();
+  ToWire(object_->key, complaint.mutable_key());
   complaint.set_replica(source.location.replica());
   complaint.set_does_not_add_up(does_not_add_up);
-  if (does_not_add_up && !object_->has_parity()) ToWire(key_.binding, complaint.mutable_binding());
+  if (does_not_add_up && !object_->has_parity()) ToWire(object_->is_run() ? kRunBinding : chunks_.front()->key.binding, complaint.mutable_binding());
 }
 
 // Whether the sources that are left can supply every block that has not landed.
@@ -380,20 +486,22 @@ bool ChunkRead::Readable() const {
   const size_t k = pieces_.size();
   size_t unsupplied = 0;
   for (size_t piece = 0; piece < k; ++piece) {
-    const auto landed = [](Block block) { return block == Block::kLanded; };
-    unsupplied += !supplied[piece] && !std::ranges::all_of(pieces_[piece].blocks, landed);
+    unsupplied += !supplied[piece] && std::ranges::any_of(pieces_[piece].blocks, IsLacking);
   }
   return unsupplied <= (supplied[k] ? 1 : 0);
 }
 
 void ChunkRead::Reconsider() {
-  if (outcome_ || ranges_out_ > 0 || !looked_since_failure_ || Readable()) return;
-  Fail(last_failure_ == StopReason::kCorrupt ? last_failure_ : lost_.value_or(last_failure_));
+  if (ended() || ranges_out_ > 0 || Readable()) return;
+  for (Chunk* chunk : chunks_) {
+    if (!chunk->looked_since_failure) continue;
+    Fail(*chunk, last_failure_ == StopReason::kCorrupt ? last_failure_ : chunk->lost.value_or(last_failure_));
+  }
 }
 
-bool ChunkRead::WantsLookup() const {
-  if (failed_relay_ != ReplicaId{}) return true;
-  return object_ && !outcome_ && !looked_since_failure_ && !Readable();
+bool ChunkRead::WantsLookup(const Chunk& chunk) const {
+  if (RelayToReport(chunk) != ReplicaId{}) return true;
+  return chunk.found && !chunk.outcome && !chunk.looked_since_failure && !Readable();
 }
 
 Instant ChunkRead::RestedAt(Instant now) const {

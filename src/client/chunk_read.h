@@ -1,12 +1,13 @@
-// Reading one chunk: which of its bytes are still wanted, which replicas to ask, and whether what came adds
-// up to the writer's checksum. This is the client's only way from a replica to a caller's buffer (R4).
+// Reading the chunks that one object holds, which are several if it is a run: which bytes are still wanted,
+// which replicas to ask, and whether what came adds up to each chunk's checksum. This is the client's only way
+// from a replica to a caller's buffer (R4).
 //
-// The chunk is k data pieces (base/parity.h), of which a whole copy is the case k = 1, and each piece is a
-// row of blocks. A block can come from any replica of its piece. If the chunk has parity, it can also come
+// The object is k data pieces (base/parity.h), of which a whole copy is the case k = 1, and each piece is a
+// row of blocks. A block can come from any replica of its piece. If there is parity, it can also come
 // from the same block of that, once the same block of every other data piece has landed.
 //
 // No block is ever asked of two sources at once, since a bad one could overwrite bytes that had already been
-// summed. A block that has landed stays as it is until the whole chunk starts over, with nothing on its way.
+// summed. A block that has landed stays as it is until its whole chunk starts over, with nothing on its way.
 //
 // The reason is that bytes are summed as they land, and the buffer is not read again to verify it. If a late
 // range were simply asked of a second source as well:
@@ -14,8 +15,9 @@
 //   2. The first, whose replica is damaged, wakes up and writes its own bytes over them.
 //   3. The sum matches the writer's checksum, and the caller gets wrong bytes.
 // So a late range is first cancelled, and its blocks are wanted again only when it has come back through
-// Finish. A block goes from wanted to asked (Take), and from there to landed or back to wanted (Finish). When
-// all have landed, Verify either ends the read, or finds whom to blame and starts over.
+// Finish. A block goes from wanted to asked (Take), and from there to landed or back to wanted (Finish). A
+// chunk is verified as soon as all its blocks have landed. If that fails, it waits for the other chunks, and
+// then the read finds whom to blame and starts it over.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -27,11 +29,29 @@
 
 namespace kvtarn::client {
 
-class ChunkRead {
- public:
-  // Gives the memory for an object of this size. Any other length of it fails the read.
+// One key of a restore. Transfers point into it, so it must not move.
+struct Chunk {
+  // Gives the memory for a chunk of this size. Any other length of it fails the read.
   using BufferFor = std::function<Pieces(size_t size_bytes)>;
 
+  HashedKey key;
+  BufferFor buffer_for;
+  std::optional<StopReason> outcome = {};  // kNone once it is verified.
+  bool found = false;
+
+  // The rest belong to its ChunkRead.
+  uint32_t member = 0;
+  Checksum checksum = {};
+  Pieces memory = {};  // Its buffer, and then its padding.
+  Padding padding = {};
+  std::array<Checksum, kMaxDataPieces> sums = {};  // Of the blocks that have landed, by piece.
+  bool spoiled = false;  // All have, and they do not add up.
+  bool looked_since_failure = false;
+  std::optional<StopReason> lost = {};  // Why the leader no longer offers it.
+};
+
+class ChunkRead {
+ public:
   // Blocks of one data piece, and the replica that can supply them.
   struct Range {
     ReplicaId replica;
@@ -45,13 +65,20 @@ class ChunkRead {
   };
   using Ranges = absl::InlinedVector<Range, kMaxDataPieces>;
 
-  ChunkRead(Context& context, const HashedKey& key, uint32_t depth, BufferFor buffer_for);
+  ChunkRead(Context& context, uint32_t depth) : context_(context), depth_(depth) {}
 
-  // A hit, from the first lookup or a renewal.
-  void Found(const wire::LookupAnswer& answer, Instant lease_until);
-  // The latest lookup was no hit. The read goes on while the replicas that it knows of may still answer.
-  void NotFound(StopReason why);
-  void Fail(StopReason why) { outcome_ = outcome_.value_or(why); }
+  // Whether a hit is for one more member of the run that this is still reading.
+  bool HasPlaceFor(const wire::LookupAnswer& answer) const;
+  // A hit, from the chunk's first lookup or a renewal.
+  void Found(Chunk& chunk, const wire::LookupAnswer& answer, Instant lease_until);
+  // Its latest lookup was no hit. The read goes on while the replicas that it knows of may still answer.
+  void NotFound(Chunk& chunk, StopReason why);
+  // None of a chunk's bytes is asked for before this.
+  void Admit(const Chunk& chunk);
+  void Fail(Chunk& chunk, StopReason why);
+  void Fail(StopReason why);
+  // Fails the chunks that the leader no longer offers. Returns whether there were any.
+  bool FailLost();
 
   // What can be asked for now: the next wanted blocks of each piece, from its best source.
   Ranges Offers(Instant now) const;
@@ -60,35 +87,36 @@ class ChunkRead {
   ReadPart Take(Range& range, uint64_t target_bytes);
   // `cancelled`: the transfer was stopped on purpose, so its breaking is no news about the replica.
   void Finish(Instant now, const Range& range, const PartResult& result, bool cancelled);
+  // Starts over the chunks that did not add up, if no other has bytes to come. Call it after a chunk has failed.
+  void StartOverIfStuck(Instant now);
 
   // Whether a range that is late, and has brought nothing for `stalled`, should be taken from its source.
   bool ShouldMove(Instant now, const Range& range, Duration stalled);
   // Too many of the replicas that it knows of have failed, and only a new lookup can help; or a relay has.
-  bool WantsLookup() const;
-  // A relay's readers are too many to fall on the replicas. Each reports it in a lookup, and reads nothing
-  // until it has been Redirected by the answer, which is null unless it was a hit.
-  ReplicaId failed_relay() const { return failed_relay_; }
+  bool WantsLookup(const Chunk& chunk) const;
+  // A relay's readers are too many to fall on the replicas. Each reports it in one chunk's lookup, and reads
+  // nothing until it has been Redirected by the answer, which is null unless it was a hit.
+  ReplicaId RelayToReport(const Chunk& chunk) const;
   void Redirected(const wire::LookupAnswer* answer);
   // This node has failed as a relay, for this chunk or another.
   void LeaveRelaysAt(const KnownNode& node);
   // When a replica that is being rested may be asked again.
   Instant RestedAt(Instant now) const;
 
-  const Key& key() const { return key_.key; }
-  bool found() const { return object_.has_value(); }
-  std::optional<StopReason> lost() const { return lost_; }
-  // kNone once it is verified.
-  std::optional<StopReason> outcome() const { return outcome_; }
+  // Those that have been found, in that order.
+  std::span<Chunk* const> chunks() const { return chunks_; }
+  // None of them lacks its outcome.
+  bool ended() const { return open_chunks_ == 0; }
+  bool has_unneeded_ranges() const { return ended() && ranges_out_ > 0; }
   // Not yet asked for.
-  uint64_t wanted_bytes() const { return outcome_ ? 0 : wanted_bytes_; }
+  uint64_t wanted_bytes() const { return wanted_bytes_; }
 
  private:
-  enum class Block : uint8_t { kWanted, kAsked, kLanded };
+  // A block is unneeded if no chunk lacks it, and deferred until its chunk is admitted.
+  enum class Block : uint8_t { kUnneeded, kDeferred, kWanted, kAsked, kLanded };
 
   struct Piece {
-    Pieces memory;
-    std::vector<Block> blocks;
-    Checksum sum;  // Of those that have landed.
+    absl::InlinedVector<Block, 16> blocks;
   };
 
   struct Source {
@@ -120,25 +148,32 @@ class ChunkRead {
   bool Readable() const;
   Source* FindSource(ReplicaId replica);
   void Mark(const Range& range, uint32_t from_block, Block state);
+  void Mark(const Chunk& chunk, Block state);
+  void Set(Block& block, uint64_t bytes, Block state);
+  static bool IsLacking(Block block) { return block != Block::kUnneeded && block != Block::kLanded; }
+  Pieces MemoryOf(uint32_t piece, uint64_t offset, uint64_t length) const;
 
   void Begin(const Object& object);
+  void Join(Chunk& chunk, const wire::LookupAnswer& answer);
+  void AddSums(const Range& range, const StrideSums& sums);
+  void NoteFailure();
   void Blame(Instant now, Source& source, const PartResult& result);
   void GiveUp(Source& source);
   void GiveLastTries();
   void LeaveRelay(Source& source);
-  void Verify(Instant now);
+  void Verify(Chunk& chunk);
   void FindFault(Instant now);
   void Complain(Instant now, const Source& source, bool does_not_add_up);
   void Reconsider();
 
   Context& context_;
-  HashedKey key_;
   uint32_t depth_;
-  BufferFor buffer_for_;
 
   std::optional<Object> object_;
-  Pieces buffer_;
-  Padding padding_;              // Transfers point into this, so a ChunkRead must not move once it is found.
+  BlockGrid grid_;
+  std::vector<Chunk*> chunks_;
+  std::vector<Chunk*> members_;  // The same by their places in the object. The other places are null.
+  size_t open_chunks_ = 0;
   std::vector<Piece> pieces_;    // The data pieces.
   std::vector<Source> sources_;  // In the leader's order of preference.
   uint64_t wanted_bytes_ = 0;
@@ -149,10 +184,7 @@ class ChunkRead {
   int redirections_ = 0;
   bool in_a_crowd_ = false;
   ReplicaId failed_relay_{};
-  bool looked_since_failure_ = false;
   StopReason last_failure_ = StopReason::kUnavailable;
-  std::optional<StopReason> lost_;  // Why the leader no longer offers this object.
-  std::optional<StopReason> outcome_;
 };
 
 }  // namespace kvtarn::client

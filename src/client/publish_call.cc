@@ -1,6 +1,6 @@
 #include "client/publish_call.h"
 
-#include <numeric>
+#include "base/check.h"
 
 namespace kvtarn::client {
 namespace {
@@ -30,21 +30,50 @@ PublishCall::PublishCall(Context& context, PromptMemory& prompts, Instant now, I
               request.keys.empty() ? Key{} : request.keys.back().key, now,
               now + std::min(timing().resend, (deadline - now) / 10), [this] { Wake(); }),
       shed_from_(request.keys.size()) {
-  for (size_t i = 0; i < request.keys.size(); ++i) {
-    const auto depth = static_cast<uint32_t>(request.position.depth + i);
-    accounts_.push_back({SizeOf(request.buffers[i])});
-    unoffered_bytes_ += accounts_.back().unoffered_bytes;
-    puts_.emplace_back(context, request.keys[i], depth, search_.group(), std::move(request.buffers[i]),
-                       [this, i] {
-                         agenda_.Add(i);
-                         Wake();
-                       });
-  }
+  keys_.reserve(request.keys.size());
+  for (uint32_t i = 0; i < request.keys.size(); ++i)
+    keys_.push_back({request.keys[i], std::move(request.buffers[i]), request.position.depth + i});
+  for (Put::Keys& run : FormRuns()) Add(std::move(run), nullptr);
 }
 
+// A run's keys are of one group and one size, and all different. Any other key is alone in its list.
+std::vector<Put::Keys> PublishCall::FormRuns() {
+  std::vector<Put::Keys> runs;
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, size_t> latest;
+  for (PutKey& key : keys_) {
+    size_t run = runs.size();
+    if (key.key.grouped) {
+      const uint64_t bytes = SizeOf(key.bytes);
+      const uint64_t most = std::min<uint64_t>(kMaxRunMembers, context_.settings.most_run_bytes / bytes);
+      const auto same = [&](const PutKey* other) { return other->key.key == key.key.key; };
+      size_t& open = latest.try_emplace({key.key.key.high & kShardBits, bytes}, run).first->second;
+      if (open < run && runs[open].size() >= most) open = run;
+      if (open < run && (std::ranges::none_of(runs[open], same) || KVTARN_MUTANT("key_twice_in_a_run"))) run = open;
+    }
+    if (run == runs.size()) runs.emplace_back();
+    runs[run].push_back(&key);
+  }
+  return runs;
+}
+
+void PublishCall::Add(Put::Keys keys, const Put* parent) {
+  const size_t place = keys.front() - keys_.data();
+  const auto wake = [this, place] {
+    agenda_.Add(place);
+    Wake();
+  };
+  Put put = parent != nullptr ? Put(*parent, std::move(keys), wake) : Put(context_, std::move(keys), search_.group(), wake);
+  const uint64_t bytes = put.size_bytes();
+  KVTARN_CHECK(accounts_.emplace(place, Account{std::move(put), bytes}).second);
+  unoffered_bytes_ += bytes;
+  unopened_.insert(place);
+  if (place > shed_from_) agenda_.Add(place);
+}
+
+// A Put that parts from another has a later place, so this meets it too.
 void PublishCall::Expire(StopReason /*why*/) {
-  for (size_t put = settled_; put < puts_.size(); ++put) {
-    puts_[put].GiveUp();
+  for (auto& [put, account] : accounts_) {
+    account.put.GiveUp();
     Review(put);
   }
 }
@@ -56,20 +85,22 @@ Instant PublishCall::Advance(Instant now) {
   std::vector<size_t> changed;
   while (const std::optional<size_t> put = agenda_.Take(now)) Review(changed.emplace_back(*put));
   Settle();
-  while (search_.group() && opened_ < std::min(puts_.size(), ended_count_ + kMostOpenPuts))
-    changed.push_back(opened_++);
+  for (; search_.group() && !unopened_.empty() && open_count_ < kMostOpenPuts; ++open_count_)
+    accounts_.at(changed.emplace_back(unopened_.extract(unopened_.begin()).value())).opened = true;
   MakeOffers(now);
   if (std::exchange(advancing_, live_offers_ > 0) != (live_offers_ > 0)) {
-    changed.resize(opened_ - std::min(settled_, opened_));
-    std::iota(changed.begin(), changed.end(), settled_);
+    changed.clear();
+    for (auto it = accounts_.lower_bound(settled_); it != accounts_.end(); ++it) changed.push_back(it->first);
   }
-  for (const size_t put : changed)
-    agenda_.Add(put, puts_[put].Poll(now, advancing_, deadline() - timing().claim_term));
+  for (const size_t put : changed) {
+    Account& account = accounts_.at(put);
+    if (account.opened) agenda_.Add(put, account.put.Poll(now, advancing_, deadline() - timing().claim_term));
+  }
 
-  if (settled_ == puts_.size() && offers_.empty()) {
+  if (settled_ == keys_.size() && offers_.empty()) {
     std::vector<PutResult> results;
-    results.reserve(puts_.size());
-    for (const Put& put : puts_) results.push_back(*put.result());
+    results.reserve(keys_.size());
+    for (const PutKey& key : keys_) results.push_back(*key.result);
     End();
     done_(std::move(results));
   }
@@ -77,27 +108,34 @@ Instant PublishCall::Advance(Instant now) {
 }
 
 void PublishCall::Review(size_t put) {
+  Account& account = accounts_.at(put);
+  for (Put::Keys& keys : account.put.TakeParted()) Add(std::move(keys), &account.put);
   // The chunks behind a hole are of no use to anybody.
-  if (put > shed_from_) puts_[put].GiveUpIfUnsent();
-  while (puts_[put].shed() && shed_from_ > put) agenda_.Add(--shed_from_);
+  if (put > shed_from_) account.put.GiveUpIfUnsent();
+  while (account.put.shed() && shed_from_ > put) {
+    if (accounts_.contains(--shed_from_)) agenda_.Add(shed_from_);
+  }
 
-  Account& account = accounts_[put];
-  const auto wanted = [&](const Part& part) { return puts_[part.put].Wants(part.copy); };
+  const auto wanted = [&](const Part& part) { return PutAt(part.put).Wants(part.copy); };
   for (Offer* offer : account.offers) {
     if (std::ranges::none_of(offer->parts, wanted)) Cancel(*offer);
   }
-  if (!puts_[put].UnsentCopies().empty()) offering_.insert(put);
-  if (!puts_[put].result() || std::exchange(account.ended, true)) return;
-  ++ended_count_;
-  unoffered_bytes_ -= std::exchange(account.unoffered_bytes, 0);
+  if (!account.put.UnsentCopies().empty()) offering_.insert(put);
+  const uint64_t left = std::min(account.unoffered_bytes, account.put.size_bytes());
+  unoffered_bytes_ -= std::exchange(account.unoffered_bytes, left) - left;
+  if (!account.put.ended() || std::exchange(account.ended, true)) return;
+  open_count_ -= account.opened;
+  unopened_.erase(put);
 }
 
 void PublishCall::Settle() {
-  for (; settled_ < puts_.size() && accounts_[settled_].ended; ++settled_) {
+  auto next = accounts_.lower_bound(settled_);
+  for (; next != accounts_.end() && next->second.ended; ++next) {
     // The rest would each wait as long to learn that the pool is out of reach.
-    unanswered_in_a_row_ = puts_[settled_].unanswered() ? unanswered_in_a_row_ + 1 : 0;
+    unanswered_in_a_row_ = next->second.put.unanswered() ? unanswered_in_a_row_ + 1 : 0;
     if (unanswered_in_a_row_ == kMostOpenPuts) Expire(StopReason::kUnavailable);
   }
+  settled_ = next == accounts_.end() ? keys_.size() : next->first;
 }
 
 void PublishCall::Cancel(Offer& offer) {
@@ -118,8 +156,9 @@ void PublishCall::Watch(Instant now) {
     if (Judge(now, offer.transfer.history, {.patience = patience}, timing()) != Lateness::kDead) continue;
     met_stall_ = true;
     context_.nodes.NoteFailure(now, node);
-    for (size_t put = settled_; put < opened_; ++put) {
-      puts_[put].Avoid(now, node.address);
+    for (auto& [put, account] : accounts_) {
+      if (!account.opened || account.ended) continue;
+      account.put.Avoid(now, node.address);
       agenda_.Add(put);
     }
     for (Offer& other : offers_) {
@@ -153,9 +192,9 @@ void PublishCall::MakeOffers(Instant now) {
 
 // An object's pieces share their sums (StripeSums), so all are taken at once.
 void PublishCall::TakeCopies(size_t put, Draft& draft) {
-  for (const auto& [address, copy] : puts_[put].UnsentCopies()) {
+  for (const auto& [address, copy] : PutAt(put).UnsentCopies()) {
     KnownNode* node = &context_.nodes[address];
-    WritePart part = puts_[put].Take(copy);
+    WritePart part = PutAt(put).Take(copy);
     const uint64_t bytes = SizeOf(part.from);
     Offer*& offer = draft.shared[node];
     if (offer == nullptr || offer->transfer.history.bytes + bytes > kMostSharedBytes ||
@@ -165,8 +204,8 @@ void PublishCall::TakeCopies(size_t put, Draft& draft) {
     offer->unstarted.push_back(std::move(part));
     offer->transfer.history.bytes += bytes;
     backlog_.Add(bytes);
-    accounts_[put].offers.push_back(offer);
-    unoffered_bytes_ -= std::exchange(accounts_[put].unoffered_bytes, 0);
+    accounts_.at(put).offers.push_back(offer);
+    unoffered_bytes_ -= std::exchange(accounts_.at(put).unoffered_bytes, 0);
   }
 }
 
@@ -174,11 +213,11 @@ void PublishCall::Finish(Instant now, Offers::iterator offer, const std::vector<
   const bool has_time = now - job_.began_at < deadline() - now;
   for (size_t i = 0; i < results.size(); ++i) {
     const Part& part = offer->parts[i];
-    puts_[part.put].Finish(now, part.copy, results[i], /*may_retry=*/has_time && !results[i].by_own_link);
+    PutAt(part.put).Finish(now, part.copy, results[i], /*may_retry=*/has_time && !results[i].by_own_link);
     context_.counters.bytes_written += results[i].bytes;
     written_bytes_ += results[i].bytes;
     backlog_.Remove(part.bytes);
-    std::erase(accounts_[part.put].offers, &*offer);
+    std::erase(accounts_.at(part.put).offers, &*offer);
     agenda_.Add(part.put);
   }
   if (!offer->transfer.cancelled && std::ranges::count(results, wire::BROKEN, &PartResult::status) > 0) {

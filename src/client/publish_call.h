@@ -4,8 +4,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <list>
+#include <map>
 
 #include "client/agenda.h"
 #include "client/backlog.h"
@@ -49,14 +49,19 @@ class PublishCall final : public Call {
 
   // What the call keeps for each Put.
   struct Account {
-    uint64_t unoffered_bytes;  // Its size, until it is first offered or ends.
+    Put put;
+    uint64_t unoffered_bytes = 0;  // Its size, until it is first offered or ends.
     std::vector<Offer*> offers = {};
+    bool opened = false;  // It may claim its keys.
     bool ended = false;
   };
 
   void Expire(StopReason why) override;
   Instant Advance(Instant now) override;
 
+  std::vector<Put::Keys> FormRuns();
+  void Add(Put::Keys keys, const Put* parent);
+  Put& PutAt(size_t put) { return accounts_.at(put).put; }
   void Watch(Instant now);
   void Review(size_t put);
   void Settle();
@@ -68,13 +73,13 @@ class PublishCall final : public Call {
   std::function<void(std::vector<PutResult>)> done_;
   const Job job_;
   GroupSearch search_;
-  std::deque<Put> puts_;
-  std::vector<Account> accounts_;
+  std::vector<PutKey> keys_;
+  std::map<size_t, Account> accounts_;  // A Put is known by the place of the key that it began with.
   Agenda agenda_;  // Whoever changes a Put adds it here.
 
-  size_t opened_ = 0;               // The Puts before this one may claim their keys.
-  size_t settled_ = 0;              // The Puts before this one have their result.
-  size_t ended_count_ = 0;          // So many have, in all.
+  absl::btree_set<size_t> unopened_;
+  size_t open_count_ = 0;  // Of the Puts that have been opened, and have not ended.
+  size_t settled_ = 0;  // The Puts before this place have ended.
   size_t unanswered_in_a_row_ = 0;  // Of the last that were settled.
   size_t shed_from_;                // The pool had no time for this one.
 

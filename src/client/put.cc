@@ -1,5 +1,6 @@
 #include "client/put.h"
 
+#include "base/check.h"
 #include "base/parity.h"
 #include "base/probe.h"
 #include "wire/convert.h"
@@ -10,30 +11,18 @@ namespace {
 constexpr int kMaxAttempts = 6;
 constexpr Padding kZeros{};
 
-// Whether a ticket is one for so many bytes, with a target for each replica, in the order of their pieces.
-bool IsTicketFor(uint64_t size_bytes, const wire::ClaimAnswer& answer) {
-  const Object object = FromWire(answer.object());
-  bool sound = object.IsValid() && object.size_bytes == size_bytes &&
-               std::cmp_equal(answer.targets_size(), object.wanted_replicas);
-  for (int i = 0; sound && i < answer.targets_size(); ++i) {
-    sound = object.PieceOf(ReplicaId{answer.targets(i).replica()}) == i % object.piece_count();
-  }
-  return sound;
-}
-
 }  // namespace
 
-Put::Put(Context& context, const HashedKey& key, uint32_t depth, const std::optional<GroupId>& group,
-         ConstPieces bytes, std::function<void()> wake)
-    : context_(context),
-      key_(key),
-      depth_(depth),
-      group_(group),
-      bytes_(std::move(bytes)),
-      size_bytes_(SizeOf(bytes_)),
+Put::Put(Context& context, Keys keys, const std::optional<GroupId>& group, std::function<void()> wake)
+    : context_(context), keys_(std::move(keys)), group_(group), member_bytes_(SizeOf(keys_.front()->bytes)),
       wake_(std::move(wake)) {
-  ++context_.open_puts[key_.key];
+  for (const PutKey* key : keys_) ++context_.open_puts[key->key.key];
 }
+
+Put::Put(const Put& parent, Keys keys, std::function<void()> wake)
+    : context_(parent.context_), keys_(std::move(keys)), group_(parent.group_), member_bytes_(parent.member_bytes_),
+      wake_(std::move(wake)), attempts_(parent.attempts_), avoid_(parent.avoid_), any_node_(parent.any_node_),
+      in_doubt_(KVTARN_MUTANT("parted_keys_forget_doubt") ? std::nullopt : parent.in_doubt_) {}
 
 Instant Put::Poll(Instant now, bool advancing, Instant publish_by) {
   if (phase_ == Phase::kResting) {
@@ -41,6 +30,8 @@ Instant Put::Poll(Instant now, bool advancing, Instant publish_by) {
     if (now < due_at_) return due_at_;
     phase_ = Phase::kClaiming;
     attempt_ = context_.random.Next() | 1;
+    key_ = keys_.front()->key.key;
+    if (is_run()) key_.low = context_.random.Next();
     if (attempts_++ == 0) avoid_ = context_.nodes.Failed(now);
     AskForClaim(now, false);
   }
@@ -58,9 +49,10 @@ void Put::AskForClaim(Instant now, bool renewal) {
   const auto write = [this, renewal](uint64_t tag, wire::Message& batch) {
     wire::Claim& claim = *batch.add_claims();
     claim.set_tag(tag);
-    ToWire(key_.key, claim.mutable_key());
+    ToWire(key_, claim.mutable_key());
     claim.set_attempt(attempt_);
-    claim.set_size_bytes(size_bytes_);
+    claim.set_size_bytes(size_bytes());
+    if (is_run()) ToWire(Members(), claim.mutable_members());
     claim.set_replicas(context_.settings.replicas);
     for (const Address& node : avoid_) claim.add_avoid_nodes(node);
     for (const KnownNode* node : context_.nodes.failed()) {
@@ -70,7 +62,7 @@ void Put::AskForClaim(Instant now, bool renewal) {
     claim.set_renewal(renewal);
     if (in_doubt_) *claim.mutable_in_doubt() = *in_doubt_;
   };
-  pending_request_ = context_.pending_requests.Ask(now, key_.key, write, [this](Instant then, Answer answer) {
+  pending_request_ = context_.pending_requests.Ask(now, key_, write, [this](Instant then, Answer answer) {
     if (const auto* claim = std::get_if<const wire::ClaimAnswer*>(&answer)) {
       OnClaimAnswer(then, **claim);
     } else if (phase_ == Phase::kClaiming || answer == Answer(NoAnswer::kUnreachable)) {
@@ -81,7 +73,31 @@ void Put::AskForClaim(Instant now, bool renewal) {
   });
 }
 
+// `stride_sums` has each data piece's in turn. Without them the checksums are zero.
+RunMembers Put::Members(std::span<const Checksum> stride_sums) const {
+  std::vector<RunMember> members;
+  members.reserve(keys_.size());
+  for (const PutKey* key : keys_) {
+    absl::InlinedVector<Checksum, kMaxDataPieces> sums;
+    for (size_t i = members.size(); i < stride_sums.size(); i += keys_.size()) sums.push_back(stride_sums[i]);
+    members.push_back({key->key.key.high, key->key.key.low, sums.empty() ? Checksum{} : ChecksumOf(sums, key->key.binding)});
+  }
+  return RunMembers(std::move(members));
+}
+
+// Whether it is one for these keys, with a target for each replica, in the order of their pieces.
+bool Put::IsOwnTicket(const wire::ClaimAnswer& answer) const {
+  const Object object = FromWire(answer.object());
+  bool sound = object.IsValid() && object.size_bytes == size_bytes() && object.key_count() == keys_.size() &&
+               std::cmp_equal(answer.targets_size(), object.wanted_replicas);
+  for (int i = 0; sound && i < answer.targets_size(); ++i) {
+    sound = object.PieceOf(ReplicaId{answer.targets(i).replica()}) == i % object.piece_count();
+  }
+  return sound;
+}
+
 void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
+  if (is_run() && Divide(now, answer)) return;
   const Duration repeat = context_.settings.timing.claim_term / 4;
   if (answer.outcome() == wire::ClaimAnswer::WAIT && phase_ == Phase::kClaiming) {
     return context_.pending_requests.RepeatAt(pending_request_, now + repeat);
@@ -91,12 +107,8 @@ void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
   if (answer.outcome() == wire::ClaimAnswer::EXISTS) {
     End(in_doubt_ ? PutResult::kUnknown : PutResult::kExists);
   } else if (answer.outcome() == wire::ClaimAnswer::REFUSED && phase_ == Phase::kClaiming) {
-    const bool unreachable = std::ranges::any_of(context_.nodes.failed(), &KnownNode::unreachable);
-    if ((avoid_.empty() && (any_node_ || !unreachable)) || turned_away_) return GiveUp();
-    avoid_.clear();  // The pool may be too small to do without them.
-    any_node_ = true;
-    StartOver(now);
-  } else if (answer.outcome() != wire::ClaimAnswer::GRANTED || !IsTicketFor(size_bytes_, answer)) {
+    OnRefusal(now);
+  } else if (answer.outcome() != wire::ClaimAnswer::GRANTED || !IsOwnTicket(answer)) {
     KVTARN_REACHED("client_lost_its_claim");
     StartOver(now);
   } else {
@@ -107,6 +119,49 @@ void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
     stripe_ = FromWire(object_).has_parity() ? std::make_shared<StripeSums>() : nullptr;
     for (const wire::Target& target : answer.targets()) targets_.push_back({target});
   }
+}
+
+// If the answer is about only some of a run's keys, they part from the rest.
+bool Put::Divide(Instant now, const wire::ClaimAnswer& answer) {
+  if (answer.of_members() == 0 || KVTARN_MUTANT("one_member_answers_for_its_run")) return false;
+  Keys named;
+  Keys others;
+  for (size_t i = 0; i < keys_.size(); ++i) ((answer.of_members() >> i & 1) != 0 ? named : others).push_back(keys_[i]);
+  if (named.empty() || others.empty()) return false;
+  if (answer.outcome() == wire::ClaimAnswer::EXISTS) {
+    KVTARN_REACHED("client_found_part_of_its_run");
+    for (PutKey* key : named) Settle(*key, in_doubt_ ? PutResult::kUnknown : PutResult::kExists);
+  } else {
+    KVTARN_REACHED("client_divided_its_run");
+    if (named.front() == keys_.front()) std::swap(named, others);
+    parted_.push_back(std::move(named));
+  }
+  ClaimAnew(now, std::move(others));
+  return true;
+}
+
+void Put::OnRefusal(Instant now) {
+  if (turned_away_) return GiveUp();
+  const bool unreachable = std::ranges::any_of(context_.nodes.failed(), &KnownNode::unreachable);
+  if (!avoid_.empty() || (unreachable && !any_node_)) {
+    avoid_.clear();  // The pool may be too small to do without them.
+    any_node_ = true;
+    return StartOver(now);
+  }
+  if (!is_run() || KVTARN_MUTANT("refused_run_refuses_its_keys")) return GiveUp();
+  // A node or a quota that is too small for the run may have room for each key.
+  KVTARN_REACHED("client_claims_a_refused_run_singly");
+  for (PutKey* key : std::span(keys_).subspan(1)) parted_.push_back({key});
+  ClaimAnew(now, {keys_.front()});
+}
+
+// This costs no attempt, since there are fewer keys each time.
+void Put::ClaimAnew(Instant now, Keys keys) {
+  KVTARN_INVARIANT(!keys.empty() && keys.size() < keys_.size());
+  DropAttempt();
+  keys_ = std::move(keys);
+  --attempts_;
+  due_at_ = now;
 }
 
 // A renewal brings newer stamps, which spare the nodes from asking the leader whether the claim is live.
@@ -126,16 +181,29 @@ std::vector<std::pair<Address, Put::Copy>> Put::UnsentCopies() const {
   return copies;
 }
 
+// That piece of each key, end to end.
+ConstPieces Put::BytesOf(uint32_t piece, uint64_t stride) const {
+  const uint64_t offset = std::min(piece * stride, member_bytes_);
+  const uint64_t length = std::min(stride, member_bytes_ - offset);
+  ConstPieces bytes;
+  bytes.reserve(keys_.size());
+  for (const PutKey* key : keys_) {
+    AppendSlice(key->bytes, offset, length, bytes);
+    if (length < stride) bytes.push_back(std::span(kZeros).first(stride - length));
+  }
+  return bytes;
+}
+
 WritePart Put::Take(const Copy& copy) {
   targets_[copy.target].taken = true;
   const Object object = FromWire(object_);
-  std::vector<ConstPieces> pieces = CutInto(bytes_, object.data_pieces, kZeros);
   const uint32_t piece = copy.target % object.piece_count();
-  WritePart part{.from = pieces[piece % object.data_pieces], .stripe = stripe_, .piece = piece};
-  if (piece == object.data_pieces) part.xor_with.assign(pieces.begin() + 1, pieces.end());
+  WritePart part{.from = BytesOf(piece % object.data_pieces, object.stride()), .stripe = stripe_, .piece = piece};
+  for (uint32_t other = 1; piece == object.data_pieces && other < piece; ++other)
+    part.xor_with.push_back(BytesOf(other, object.stride()));
   *part.request.mutable_object() = object_;
   *part.request.mutable_target() = targets_[copy.target].target;
-  part.request.set_depth(depth_);
+  part.request.set_depth(keys_.front()->depth);
   return part;
 }
 
@@ -164,7 +232,9 @@ void Put::Finish(Instant now, const Copy& copy, const PartResult& result, bool m
       return GiveUp();
     }
   }
-  ToWire(ChecksumOf(sums, key_.binding), object_.mutable_checksum());
+  ToWire(ChecksumOf(sums, is_run() ? kRunBinding : keys_.front()->key.binding), object_.mutable_checksum());
+  // The last target has the parity or a whole copy, so its write has summed every byte.
+  if (is_run()) ToWire(Members(targets_.back().seal->stride_sums), object_.mutable_members());
   if (!unhurried_ || pending_request_ != Tag{}) return AskToPublish(now);
   KVTARN_REACHED("publish_waits_for_its_call");
   phase_ = Phase::kSealed;
@@ -194,7 +264,7 @@ void Put::AskToPublish(Instant now) {
     }
     wake_();
   };
-  pending_request_ = context_.pending_requests.Ask(now, key_.key, write, listen, Epoch{object_.epoch()});
+  pending_request_ = context_.pending_requests.Ask(now, key_, write, listen, Epoch{object_.epoch()});
 }
 
 void Put::OnPublishAnswer(Instant now, const wire::PublishAnswer& answer) {
@@ -233,8 +303,8 @@ void Put::Avoid(Instant now, const Address& node) {
 
 void Put::DropAttempt() {
   if (phase_ == Phase::kClaiming || phase_ == Phase::kCopying || phase_ == Phase::kSealed) {
-    wire::Abandon& abandon = *context_.pending_requests.ToLeaderOf(key_.key).add_abandons();
-    ToWire(key_.key, abandon.mutable_key());
+    wire::Abandon& abandon = *context_.pending_requests.ToLeaderOf(key_).add_abandons();
+    ToWire(key_, abandon.mutable_key());
     abandon.set_attempt(attempt_);
   }
   context_.pending_requests.Withdraw(pending_request_);
@@ -242,13 +312,20 @@ void Put::DropAttempt() {
   phase_ = Phase::kResting;
 }
 
+void Put::Settle(PutKey& key, PutResult result) {
+  KVTARN_INVARIANT(!key.result);
+  key.result = result;
+  const auto open = context_.open_puts.find(key.key.key);
+  if (--open->second == 0) context_.open_puts.erase(open);
+  ++context_.counters.puts[static_cast<size_t>(result)];
+}
+
 void Put::End(PutResult result) {
-  if (!result_ && --context_.open_puts[key_.key] == 0) context_.open_puts.erase(key_.key);
+  for (PutKey* key : std::exchange(keys_, {})) Settle(*key, result);
   context_.pending_requests.Withdraw(pending_request_);
   targets_.clear();
   phase_ = Phase::kEnded;
   result_ = result;
-  ++context_.counters.puts[static_cast<size_t>(result)];
 }
 
 }  // namespace kvtarn::client

@@ -1,4 +1,5 @@
-// One key of a publish: claim, copy, publish, and start over if an attempt fails.
+// One object of a publish, which is a key or a run of them: claim, copy, publish, and start over if an attempt
+// fails. A run that cannot be had whole falls apart into smaller Puts.
 #pragma once
 
 #include <optional>
@@ -8,8 +9,19 @@
 
 namespace kvtarn::client {
 
+// One key of a publish.
+struct PutKey {
+  HashedKey key;
+  ConstPieces bytes;
+  uint32_t depth;
+  std::optional<PutResult> result = {};
+};
+
 class Put {
  public:
+  // Of one size. They must outlive the Put.
+  using Keys = std::vector<PutKey*>;
+
   // One replica of one attempt.
   struct Copy {
     uint64_t attempt;
@@ -18,8 +30,12 @@ class Put {
 
   // It claims nothing until it has a `group`. `wake` is called when an answer has given it something to do. A
   // Put must not move once polled.
-  Put(Context& context, const HashedKey& key, uint32_t depth, const std::optional<GroupId>& group,
-      ConstPieces bytes, std::function<void()> wake);
+  Put(Context& context, Keys keys, const std::optional<GroupId>& group, std::function<void()> wake);
+  // For keys that `parent` has let go. It has that one's doubts, and what is left of its attempts.
+  Put(const Put& parent, Keys keys, std::function<void()> wake);
+
+  // The keys that it has let go, each list for a Put of its own. It never lets its first key go.
+  std::vector<Keys> TakeParted() { return std::exchange(parted_, {}); }
 
   // Asks whatever is due. A claim is renewed only while `advancing`, so a stuck writer yields to a waiter.
   // While the call's other bytes advance, one that is sealed may wait for them, so that a leader gets the
@@ -40,13 +56,13 @@ class Put {
   void Finish(Instant now, const Copy& copy, const PartResult& result, bool may_retry);
   bool Wants(const Copy& copy) const { return phase_ == Phase::kCopying && copy.attempt == attempt_; }
 
-  // What each of its targets is sent.
-  uint64_t copy_bytes() const { return PieceBytesOf(object_); }
+  // Of the keys that it has yet to settle.
+  uint64_t size_bytes() const { return member_bytes_ * keys_.size(); }
   // It was refused because the pool had no time for it.
   bool shed() const { return turned_away_ && result_ == PutResult::kRefused; }
   // Whether it ended because its claim could not be asked for.
   bool unanswered() const { return unanswered_; }
-  std::optional<PutResult> result() const { return result_; }
+  bool ended() const { return phase_ == Phase::kEnded; }
 
  private:
   enum class Phase { kResting, kClaiming, kCopying, kSealed, kPublishing, kEnded };
@@ -58,6 +74,14 @@ class Put {
 
   void AskForClaim(Instant now, bool renewal);
   void OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer);
+  bool Divide(Instant now, const wire::ClaimAnswer& answer);
+  void OnRefusal(Instant now);
+  void ClaimAnew(Instant now, Keys keys);
+  bool IsOwnTicket(const wire::ClaimAnswer& answer) const;
+  RunMembers Members(std::span<const Checksum> stride_sums = {}) const;
+  ConstPieces BytesOf(uint32_t piece, uint64_t stride) const;
+  void Settle(PutKey& key, PutResult result);
+  bool is_run() const { return keys_.size() > 1; }
   void RefreshTargets(const wire::ClaimAnswer& answer);
   void AskToPublish(Instant now);
   void OnPublishAnswer(Instant now, const wire::PublishAnswer& answer);
@@ -66,11 +90,10 @@ class Put {
   void End(PutResult result);
 
   Context& context_;
-  HashedKey key_;
-  uint32_t depth_;
+  Keys keys_;
+  std::vector<Keys> parted_;
   const std::optional<GroupId>& group_;
-  ConstPieces bytes_;
-  uint64_t size_bytes_;
+  uint64_t member_bytes_;
   std::function<void()> wake_;
 
   Phase phase_ = Phase::kResting;
@@ -79,6 +102,7 @@ class Put {
   int attempts_ = 0;
   bool unhurried_ = false;  // As the leader last said.
   uint64_t attempt_ = 0;
+  Key key_;  // Of the attempt's object.
   std::vector<Address> avoid_;
   bool any_node_ = false;  // The pool could not do without those that are to be avoided.
   bool unanswered_ = false;

@@ -32,7 +32,7 @@ struct RangeReads::Draft {
 void RangeReads::Review(size_t chunk) {
   Recount(chunk);
   if (wanted_by_chunk_[chunk] > 0) offering_.insert(chunk);
-  some_failed_ |= chunk < begun_ && chunks_[chunk].outcome().value_or(StopReason::kNone) != StopReason::kNone;
+  some_failed_ |= chunks_[chunk].has_unneeded_ranges();
 }
 
 void RangeReads::Recount(size_t chunk) {
@@ -42,7 +42,7 @@ void RangeReads::Recount(size_t chunk) {
 }
 
 void RangeReads::CancelUnneeded() {
-  const auto settled = [&](const Part& part) { return chunks_[part.chunk].outcome().has_value(); };
+  const auto settled = [&](const Part& part) { return chunks_[part.chunk].ended(); };
   for (Request& request : requests_) {
     if (std::ranges::all_of(request.parts, settled)) request.transfer.Cancel(context_.mover);
   }
@@ -164,10 +164,7 @@ void RangeReads::Watch(Instant now, Request& request, const InboundLink& link) {
 
 void RangeReads::FailLostChunks(const Request& request) {
   for (const Part& part : request.parts) {
-    ChunkRead& read = chunks_[part.chunk];
-    if (!read.lost() || read.outcome()) continue;
-    read.Fail(*read.lost());
-    changed_(part.chunk);
+    if (chunks_[part.chunk].FailLost()) changed_(part.chunk);
   }
 }
 
@@ -217,7 +214,7 @@ void RangeReads::Finish(Instant now, Requests::iterator position, const std::vec
 void RangeReads::LeaveRelaysAt(const KnownNode& node) {
   ++relays_given_up_;
   for (size_t chunk = 0; chunk < chunks_.size(); ++chunk) {
-    if (chunks_[chunk].outcome()) continue;
+    if (chunks_[chunk].ended()) continue;
     chunks_[chunk].LeaveRelaysAt(node);
     changed_(chunk);
   }

@@ -17,7 +17,7 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
       on_ready_(std::move(request.on_ready)),
       lookups_(request.keys.size()),
       reads_(
-          context, chunks_,
+          context, chunk_reads_,
           {.id = context.random.Next(), .began_at = now, .deadline = deadline, .optional = request.optional},
           [this](size_t chunk) {
             agenda_.Add(chunk);
@@ -25,15 +25,21 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
           }),
       failed_from_(request.keys.size()) {
   chunks_.reserve(request.keys.size());
+  chunk_reads_.reserve(request.keys.size());
   for (uint32_t i = 0; i < request.keys.size(); ++i) {
-    chunks_.emplace_back(context, request.keys[i], i, std::move(request.buffers[i]));
+    chunks_.push_back({request.keys[i], std::move(request.buffers[i])});
+    chunk_reads_.emplace_back(context, i);
+    lookups_[i].read = i;
   }
 }
 
 void RestoreCall::Expire(StopReason why) {
   // Those behind a gap stop for the gap's reason.
   while (const std::optional<size_t> chunk = agenda_.Take(deadline())) {
-    if (chunks_[*chunk].outcome()) Review(deadline(), *chunk);
+    if (chunks_[*chunk].outcome) ReviewOne(deadline(), *chunk);
+    for (const Chunk* each : chunk_reads_[*chunk].chunks()) {
+      if (each->outcome) ReviewOne(deadline(), each - chunks_.data());
+    }
   }
   FailFrom(settled_, why);
 }
@@ -53,32 +59,41 @@ Instant RestoreCall::Advance(Instant now) {
 }
 
 void RestoreCall::Review(Instant now, size_t chunk) {
-  const ChunkRead& read = chunks_[chunk];
+  ChunkRead& read = chunk_reads_[chunk];
+  read.StartOverIfStuck(now);
   reads_.Review(chunk);
-  if (const std::optional<StopReason> outcome = read.outcome()) {
-    context_.pending_requests.Withdraw(lookups_[chunk].unanswered);
+  if (read.chunks().empty()) ReviewOne(now, chunk);
+  for (const Chunk* each : read.chunks()) ReviewOne(now, each - chunks_.data());
+  if (!read.ended()) agenda_.Add(chunk, read.RestedAt(now));
+}
+
+void RestoreCall::ReviewOne(Instant now, size_t chunk) {
+  Lookup& lookup = lookups_[chunk];
+  if (const std::optional<StopReason> outcome = chunks_[chunk].outcome) {
+    context_.pending_requests.Withdraw(lookup.unanswered);
     if (outcome != StopReason::kNone && !past_gaps_) FailFrom(chunk, *outcome);
-    return;
-  }
-  agenda_.Add(chunk, read.RestedAt(now));
-  const Lookup& lookup = lookups_[chunk];
-  if (lookup.unanswered == Tag{} && (read.WantsLookup() || now >= lookup.again_at))
+  } else if (lookup.unanswered == Tag{} && (ReadOf(chunk).WantsLookup(chunks_[chunk]) || now >= lookup.again_at)) {
     LookUp(now, chunk, LeaseTerm(now));
+  }
 }
 
 void RestoreCall::FailFrom(size_t first, StopReason why) {
   while (failed_from_ > first) {
-    chunks_[--failed_from_].Fail(why);
-    reads_.Review(failed_from_);
+    Chunk& chunk = chunks_[--failed_from_];
+    if (chunk.found && !chunk.outcome) agenda_.Add(lookups_[failed_from_].read);
+    ReadOf(failed_from_).Fail(chunk, why);
     context_.pending_requests.Withdraw(lookups_[failed_from_].unanswered);
   }
 }
 
 void RestoreCall::Settle() {
-  while (readable_ < chunks_.size() && (past_gaps_ || chunks_[readable_].found())) ++readable_;
-  while (settled_ < chunks_.size() && chunks_[settled_].outcome()) ++settled_;
+  for (; readable_ < chunks_.size() && (past_gaps_ || chunks_[readable_].found); ++readable_) {
+    ReadOf(readable_).Admit(chunks_[readable_]);
+    reads_.Review(lookups_[readable_].read);
+  }
+  while (settled_ < chunks_.size() && chunks_[settled_].outcome) ++settled_;
   const size_t announced = ready_;
-  while (ready_ < settled_ && chunks_[ready_].outcome() == StopReason::kNone) ++ready_;
+  while (ready_ < settled_ && chunks_[ready_].outcome == StopReason::kNone) ++ready_;
   if (ready_ > announced && on_ready_) on_ready_(ready_);
 }
 
@@ -86,7 +101,7 @@ void RestoreCall::Report(Instant now) {
   KVTARN_INVARIANT(std::ranges::count(lookups_, Tag{}, &Lookup::unanswered) == std::ssize(lookups_));
   std::vector<StopReason> outcomes;
   outcomes.reserve(chunks_.size());
-  for (const ChunkRead& read : chunks_) outcomes.push_back(*read.outcome());
+  for (const Chunk& chunk : chunks_) outcomes.push_back(*chunk.outcome);
   ReadResult result = Summarise(outcomes);
   ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
   context_.counters.restore_microseconds += ToMicros(now - started_at_);
@@ -102,7 +117,7 @@ void RestoreCall::RenewLeases(Instant now) {
   if (settled_ == chunks_.size()) return;
   const Duration term = LeaseTerm(now);
   for (size_t chunk = settled_; chunk < failed_from_; ++chunk) {
-    if (!chunks_[chunk].outcome() && lookups_[chunk].unanswered == Tag{}) LookUp(now, chunk, term);
+    if (!chunks_[chunk].outcome && lookups_[chunk].unanswered == Tag{}) LookUp(now, chunk, term);
   }
   // The last lookups are still unanswered.
   if (renew_at_ == kNever) renew_at_ = now + timing().restore_lease / 2;
@@ -111,7 +126,7 @@ void RestoreCall::RenewLeases(Instant now) {
 // A term that most restores do not outlast: twice what the link needs for this one. If it is slower than
 // that, each renewal lasts as long as it has taken so far, so that a slow pool is not asked ever more.
 Duration RestoreCall::LeaseTerm(Instant now) const {
-  const uint64_t bytes = chunks_[settled_].found() ? reads_.lacking_bytes() : buffer_bytes_;
+  const uint64_t bytes = chunks_[settled_].found ? reads_.lacking_bytes() : buffer_bytes_;
   const uint64_t rate = context_.mover.inbound().bytes_per_s;
   const Duration alone = rate == 0 ? 0s : FromMicros(bytes * 1'000'000 / rate);
   const Duration expected = std::min(std::max(2 * alone, now - started_at_), deadline() - now);
@@ -119,39 +134,50 @@ Duration RestoreCall::LeaseTerm(Instant now) const {
 }
 
 void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
-  ChunkRead& read = chunks_[chunk];
-  const ReplicaId failed_relay = read.failed_relay();
-  const auto write = [this, &read, chunk, failed_relay, term](uint64_t tag, wire::Message& batch) {
+  const Key& key = chunks_[chunk].key.key;
+  const ReplicaId failed_relay = ReadOf(chunk).RelayToReport(chunks_[chunk]);
+  const auto write = [this, &key, chunk, failed_relay, term](uint64_t tag, wire::Message& batch) {
     batch.set_lookups_under_way(true);
     wire::Lookup& lookup = *batch.add_lookups();
     lookup.set_tag(tag);
-    ToWire(read.key(), lookup.mutable_key());
+    ToWire(key, lookup.mutable_key());
     lookup.set_term_us(ToMicros(term));
-    lookup.set_will_read(!read.found() || failed_relay != ReplicaId{});
+    lookup.set_will_read(!chunks_[chunk].found || failed_relay != ReplicaId{});
     lookup.set_failed_relay(Raw(failed_relay));
     lookup.set_local_node(context_.settings.local_node);
     lookup.set_waiting(lookups_[chunk].again_at != kNever);
   };
   // A lookup can reach the leader before the claim of a Put that this client began earlier.
-  const bool own_put = context_.open_puts.contains(read.key());
+  const bool own_put = context_.open_puts.contains(key);
   // The lease counts from before we asked (R5).
-  const auto listen = [this, &read, chunk, own_put, failed_relay, lease_until = now + term](Instant then,
+  const auto listen = [this, &key, chunk, own_put, failed_relay, lease_until = now + term](Instant then,
                                                                                             Answer answer) {
     context_.pending_requests.Withdraw(lookups_[chunk].unanswered);
     if (WaitsForWriter(then, chunk, answer, own_put)) return Wake();
-    const StopReason outcome = OutcomeOf(read.key(), answer);
+    const StopReason outcome = OutcomeOf(key, answer);
     const auto* hit = outcome == StopReason::kNone ? std::get<const wire::LookupAnswer*>(answer) : nullptr;
     if (hit != nullptr) {
-      read.Found(*hit, lease_until);
+      Found(chunk, *hit, lease_until);
     } else {
-      read.NotFound(outcome);
+      ReadOf(chunk).NotFound(chunks_[chunk], outcome);
     }
-    if (failed_relay != ReplicaId{}) read.Redirected(hit);
-    agenda_.Add(chunk);
+    if (failed_relay != ReplicaId{}) ReadOf(chunk).Redirected(hit);
+    agenda_.Add(lookups_[chunk].read);
     Wake();
   };
-  lookups_[chunk].unanswered = context_.pending_requests.Ask(now, read.key(), write, listen);
+  lookups_[chunk].unanswered = context_.pending_requests.Ask(now, key, write, listen);
   renew_at_ = std::min(renew_at_, now + term * 2 / 3);
+}
+
+// Reads go in the order of their places, so a chunk never joins that of a later one.
+void RestoreCall::Found(size_t chunk, const wire::LookupAnswer& hit, Instant lease_until) {
+  if (!chunks_[chunk].found && hit.object().member_count() > 0) {
+    size_t& read = run_reads_.try_emplace(ObjectId{hit.object().id()}, chunk).first->second;
+    if (read > chunk || !chunk_reads_[read].HasPlaceFor(hit)) read = chunk;
+    lookups_[chunk].read = read;
+  }
+  ReadOf(chunk).Found(chunks_[chunk], hit, lease_until);
+  if (chunk < readable_) ReadOf(chunk).Admit(chunks_[chunk]);
 }
 
 // It asks again ever less often. The chunks that one frame has answered for are asked for again in one.
@@ -160,8 +186,8 @@ bool RestoreCall::WaitsForWriter(Instant now, size_t chunk, const Answer& answer
   Instant& again_at = lookups_[chunk].again_at = kNever;
   const bool being_written =
       found != nullptr && ((*found)->being_written() ||
-                           (own_put && OutcomeOf(chunks_[chunk].key(), answer) == StopReason::kMiss));
-  if (!being_written || chunks_[chunk].found() || now >= wait_until_) return false;
+                           (own_put && OutcomeOf(chunks_[chunk].key.key, answer) == StopReason::kMiss));
+  if (!being_written || chunks_[chunk].found || now >= wait_until_) return false;
   KVTARN_REACHED("restore_waits_for_a_put");
   const Duration pause = std::clamp((now - started_at_) / 4, timing().resend / 20, timing().resend);
   again_at = std::min(now + pause, wait_until_);

@@ -2,13 +2,15 @@
 // report the chunks as they become ready, in order.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "client/range_reads.h"
 
 namespace kvtarn::client {
 
 struct RestoreRequest {
   std::vector<HashedKey> keys;
-  std::vector<ChunkRead::BufferFor> buffers;
+  std::vector<Chunk::BufferFor> buffers;
   uint64_t buffer_bytes = 0;  // In all, if known.
   bool past_gaps = false;
   bool optional = false;  // The caller can compute the chunks, so it would rather stop short than wait long.
@@ -25,12 +27,16 @@ class RestoreCall final : public Call {
   struct Lookup {
     Tag unanswered{};
     Instant again_at = kNever;  // Set while the chunk is being written, and the restore waits for it.
+    size_t read = 0;  // Its own place, or that of an earlier chunk of the same run.
   };
 
   void Expire(StopReason why) override;
   Instant Advance(Instant now) override;
 
   void Review(Instant now, size_t chunk);
+  void ReviewOne(Instant now, size_t chunk);
+  ChunkRead& ReadOf(size_t chunk) { return chunk_reads_[lookups_[chunk].read]; }
+  void Found(size_t chunk, const wire::LookupAnswer& hit, Instant lease_until);
   void FailFrom(size_t first, StopReason why);
   void Settle();
   void RenewLeases(Instant now);
@@ -46,9 +52,12 @@ class RestoreCall final : public Call {
   std::function<void(ReadResult)> done_;
   std::function<void(size_t count)> on_ready_;
 
-  std::vector<ChunkRead> chunks_;
-  std::vector<Lookup> lookups_;  // For each chunk.
-  Agenda agenda_;                // Whoever changes a chunk adds it here.
+  // These three have an entry for each chunk. One that is read with an earlier chunk leaves its own read empty.
+  std::vector<Chunk> chunks_;
+  std::vector<Lookup> lookups_;
+  std::vector<ChunkRead> chunk_reads_;
+  absl::flat_hash_map<ObjectId, size_t> run_reads_;  // The latest read of each run.
+  Agenda agenda_;                // Whoever changes a read adds it here.
   RangeReads reads_;
 
   size_t ready_ = 0;     // The chunks before this one are verified.

@@ -67,13 +67,15 @@ std::unique_ptr<Source> StorageNode::OpenRead(Instant now, const wire::Read& req
   if (request.trial()) return ReadSample(request);
   const Key key = FromWire(request.key());
   if (!sessions_.ServesReads(key)) return RefuseRead(wire::BUSY);
-  if (request.length() == 0 || request.offset() % BlockBytes() != 0) return RefuseRead(wire::NO_REPLICA);
+  if (request.length() == 0) return RefuseRead(wire::NO_REPLICA);
 
   Replica* replica = table_.Find(key, ReplicaId{request.replica()});
   if (replica == nullptr && KVTARN_MUTANT("no_replica_check")) replica = table_.FirstAfter(ReplicaId{});
   // A failed drive's replicas are dropped a step at a time.
   if (replica != nullptr && replica->tier == wire::SSD && ssd_.store(replica->drive).failed())
     replica = nullptr;
+  if (replica != nullptr && replica->object.grid().Floor(request.offset()) != request.offset())
+    return RefuseRead(wire::NO_REPLICA);
   const bool sealed = replica != nullptr && replica->state >= ReplicaState::kSealed;
   if (request.relay() && !request.local()) counters_.set_relayed_reads(counters_.relayed_reads() + 1);
   if (!sealed && request.relay()) return relays_.Open(now, request, std::move(wake));

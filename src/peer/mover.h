@@ -54,6 +54,7 @@ struct ReadPart {
   // has ended.
   std::vector<ConstPieces> xor_with = {};
   bool on_ssd = false;  // Its node is then told at once, so that the drive works ahead of the pulls.
+  BlockGrid grid = {};
 };
 
 struct WritePart {
@@ -91,6 +92,8 @@ struct PartResult {
   bool unreadable = false;                // Read, with DAMAGED: as in wire::End.
   bool orphaned = false;                  // Write, with BUSY: its node is not to blame. See StripeSums.
   bool by_own_link = false;               // With BEHIND: this process turned it away, so no node would do.
+  // Of the bytes in memory: what a read has landed, or a write's `from` and then each of its `xor_with`.
+  StrideSums stride_sums = {};
 };
 
 struct TransferProgress {

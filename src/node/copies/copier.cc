@@ -157,7 +157,7 @@ void Copier::Fetch(Copy& copy) {
   const wire::CopyOrder& order = copy.order;
   const ReplicaId id{order.replica()};
   const wire::Location& source = SourceOf(order, copy.fetched_sums.size());
-  ReadPart part{.into = copy.reservation->bytes()};
+  ReadPart part{.into = copy.reservation->bytes(), .grid = FromWire(order.object()).grid()};
   if (!copy.fetched_sums.empty()) part.xor_with = {AsConst(part.into)};
   *part.request.mutable_key() = order.object().key();
   part.request.set_replica(source.replica());

@@ -19,11 +19,10 @@ bool Rechecker::Step(Instant now) {
   if (replica != nullptr && replica->tier == wire::MEMORY && replica->state >= ReplicaState::kSealed) {
     if (!check_) check_.emplace(table_, *replica);
     PayloadSummer& summer = check_->summer;
-    const uint64_t left = replica->object.piece_bytes() - summer.summed_bytes();
-    for (const auto piece : check_->pin.bytes(summer.summed_bytes(), std::min(left, BlockBytes()))) {
-      summer.Add(piece);
-    }
-    if (left > BlockBytes()) return true;
+    const uint64_t begin = summer.summed_bytes();
+    const uint64_t end = replica->object.grid().Next(begin);
+    for (const auto piece : check_->pin.bytes(begin, end - begin)) summer.Add(piece);
+    if (end < replica->object.piece_bytes()) return true;
     checked_(now, *replica, summer.sum() == replica->payload_sum);
   }
   check_.reset();

@@ -24,7 +24,7 @@ class Rechecker {
  private:
   struct Check {
     Check(ReplicaTable& table, Replica& replica)
-        : pin(table, replica), summer(0, replica.object.piece_bytes()) {}
+        : pin(table, replica), summer(0, replica.object.piece_bytes(), replica.object.grid()) {}
 
     Pin pin;
     PayloadSummer summer;

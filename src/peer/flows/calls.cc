@@ -107,7 +107,7 @@ void ReadCall::OnGrant(Instant now, uint64_t until) {
     Ask(now, *chosen);
   }
   ReadPart& read = part_.read();
-  if (landing() == nullptr) LandIn(std::move(read.into), read.request.offset(), std::move(read.xor_with));
+  if (landing() == nullptr) LandIn(std::move(read.into), read.grid, read.request.offset(), std::move(read.xor_with));
   Pull(now, until);
   connection()->OfferPing(now);
 }
@@ -148,6 +148,7 @@ void ReadCall::Finish(Instant now, wire::TransferStatus status) {
     result.bytes = landing()->summer().summed_bytes();
     result.sum = landing()->summer().sum();
     result.xored_sum = landing()->xored_sum();
+    result.stride_sums = landing()->landed_sums();
   }
   // Its last byte may have come in a frame that broke off later.
   result.status = result.bytes == size() ? wire::OK : status;
@@ -190,10 +191,11 @@ void WriteCall::Resume(Instant now) {
 }
 
 void WriteCall::PrepareSums() {
+  const BlockGrid grid = GridOf(part_.write().request);
   if (is_parity_) {
-    supply_->parity.emplace(std::move(part_.write().xor_with), 0, /*sum_inputs=*/true);
+    supply_->parity.emplace(std::move(part_.write().xor_with), 0, /*sum_inputs=*/true, grid);
   } else if (!stripe_ || !stripe_->promised) {
-    supply_->summer.emplace(0, size());
+    supply_->summer.emplace(0, size(), grid);
   }
 }
 
@@ -219,10 +221,12 @@ void WriteCall::SendSumIfKnown(Instant now) {
   if (supply_->parity) {
     result.sum = supply_->parity->sum();
     result.input_sums = supply_->parity->input_sums();
+    result.stride_sums = supply_->parity->input_stride_sums();
     if (stripe_) stripe_->of_data_pieces = result.input_sums;
     WakeStripe();
   } else {
     result.sum = supply_->summer ? supply_->summer->sum() : stripe_->of_data_pieces.at(part_.write().piece);
+    if (supply_->summer) result.stride_sums = supply_->summer->stride_sums();
   }
   wire::Sum& sum = *connection()->Out().Frame().add_sums();
   sum.set_flow(number());

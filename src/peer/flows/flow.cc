@@ -2,8 +2,13 @@
 
 #include "base/check.h"
 #include "base/probe.h"
+#include "wire/convert.h"
 
 namespace kvtarn::flows {
+
+BlockGrid GridOf(const wire::Write& write) {
+  return write.trial() == 0 && write.object().member_count() > 0 ? FromWire(write.object()).grid() : BlockGrid();
+}
 
 void Flow::Open(Instant now, Connection& connection, uint64_t number) {
   KVTARN_CHECK(connection_ == nullptr);
@@ -82,9 +87,9 @@ void Flow::End(Instant now) {
   Retire();
 }
 
-void Inflow::LandIn(Pieces into, uint64_t offset, std::vector<ConstPieces> xor_with) {
+void Inflow::LandIn(Pieces into, BlockGrid grid, uint64_t offset, std::vector<ConstPieces> xor_with) {
   KVTARN_CHECK(!landing_ && SizeOf(into) == size());
-  landing_ = std::make_shared<Landing>(std::move(into), offset, std::move(xor_with));
+  landing_ = std::make_shared<Landing>(std::move(into), grid, offset, std::move(xor_with));
 }
 
 void Inflow::Pull(Instant now, uint64_t until) {

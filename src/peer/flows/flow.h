@@ -6,6 +6,9 @@
 
 namespace kvtarn::flows {
 
+// Of the replica that a write brings.
+BlockGrid GridOf(const wire::Write& write);
+
 class Flow {
  public:
   Flow(Hub& hub, LinkSchedule& schedule, uint64_t size) : hub_(hub), schedule_(schedule), size_(size) {}
@@ -105,7 +108,7 @@ class Inflow : public Flow {
   void Release() override;
 
   // Call before the first Pull.
-  void LandIn(Pieces into, uint64_t offset = 0, std::vector<ConstPieces> xor_with = {});
+  void LandIn(Pieces into, BlockGrid grid, uint64_t offset = 0, std::vector<ConstPieces> xor_with = {});
   void Pull(Instant now, uint64_t until);
   // For a flow that is to be opened again. Nothing has come.
   void ForgetPulls() { pulled_ = 0; }

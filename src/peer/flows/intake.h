@@ -14,7 +14,7 @@ namespace kvtarn::flows {
 class Landing {
  public:
   // `offset` is that of `into` in its replica. `xor_with` is as in ReadPart.
-  Landing(Pieces into, uint64_t offset, std::vector<ConstPieces> xor_with);
+  Landing(Pieces into, BlockGrid grid, uint64_t offset, std::vector<ConstPieces> xor_with);
 
   // The flow's next bytes. They are dropped after Stop.
   void Take(std::span<const std::byte> bytes);
@@ -24,6 +24,7 @@ class Landing {
   // These are for after Stop, or between intakes.
   const PayloadSummer& summer() const { return summer_; }
   Checksum xored_sum() const { return filter_ ? filter_->sum() : Checksum{}; }
+  const StrideSums& landed_sums() const { return filter_ ? filter_->stride_sums() : summer_.stride_sums(); }
 
  private:
   Gate gate_;

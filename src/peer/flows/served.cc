@@ -117,7 +117,7 @@ void ServedWrite::OnGrant(Instant now, uint64_t until) {
   if (!space_) space_ = visit_.store().BeginWrite(now, request_, visit_.visitor(), WakeFor(hub(), id()));
   if (!space_) return Stop(now, wire::BUSY);
   if (!SpaceIs(SpaceState::kOpen)) return Resume(now);
-  if (landing() == nullptr) LandIn(space_->bytes());
+  if (landing() == nullptr) LandIn(space_->bytes(), GridOf(request_));
   if (!awaits_peer()) space_->Advanced(now);
   Pull(now, until);
   // A narrow token could delay its pong, and so widen everybody's window.

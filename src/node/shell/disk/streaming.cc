@@ -51,7 +51,7 @@ Staging::Buffer FetchStretch(Segments& segments, Staging& own, Staging& shared, 
 absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
                           const ConstPieces& payload) {
   const uint64_t size = entry.object.piece_bytes();
-  PayloadSummer summer(0, size);
+  PayloadSummer summer(0, size, entry.object.grid());
   std::deque<std::pair<Staging::Buffer, std::future<absl::Status>>> flights;
   absl::Status status;
   const auto land = [&] {
@@ -85,7 +85,7 @@ absl::Status ReadPayload(Segments& segments, Staging& buffers, Staging& shared, 
     buffers.Forget(entry.replica);
   }
   const auto length_at = [&](uint64_t offset) { return std::min(Staging::kBufferBytes, size - offset); };
-  PayloadSummer summer(0, size);
+  PayloadSummer summer(0, size, entry.object.grid());
   std::deque<Staging::Buffer> flights;
   for (uint64_t offset = 0, asked = 0; offset < size; offset += Staging::kBufferBytes, flights.pop_front()) {
     for (; asked < size && flights.size() < kBuffersInFlight; asked += Staging::kBufferBytes) {
