@@ -476,7 +476,7 @@ void ChunkRead::Complain(Instant now, const Source& source, bool does_not_add_up
   ToWire(object_->key, complaint.mutable_key());
   complaint.set_replica(source.location.replica());
   complaint.set_does_not_add_up(does_not_add_up);
-  if (does_not_add_up && !object_->has_parity()) ToWire(object_->is_run() ? kRunBinding : chunks_.front()->key.binding, complaint.mutable_binding());
+  if (does_not_add_up && !object_->has_parity() && !object_->is_run()) ToWire(chunks_.front()->key.binding, complaint.mutable_binding());
 }
 
 // Whether the sources that are left can supply every block that has not landed.

@@ -52,7 +52,7 @@ void Put::AskForClaim(Instant now, bool renewal) {
     ToWire(key_, claim.mutable_key());
     claim.set_attempt(attempt_);
     claim.set_size_bytes(size_bytes());
-    if (is_run()) ToWire(Members(), claim.mutable_members());
+    if (is_run()) claim.set_members(MembersToWire(Members()));
     claim.set_replicas(context_.settings.replicas);
     for (const Address& node : avoid_) claim.add_avoid_nodes(node);
     for (const KnownNode* node : context_.nodes.failed()) {
@@ -126,7 +126,7 @@ bool Put::Divide(Instant now, const wire::ClaimAnswer& answer) {
   if (answer.of_members() == 0 || KVTARN_MUTANT("one_member_answers_for_its_run")) return false;
   Keys named;
   Keys others;
-  for (size_t i = 0; i < keys_.size(); ++i) ((answer.of_members() >> i & 1) != 0 ? named : others).push_back(keys_[i]);
+  for (size_t i = 0; i < keys_.size(); ++i) ((answer.of_members() & OnlyMember(i)) != 0 ? named : others).push_back(keys_[i]);
   if (named.empty() || others.empty()) return false;
   if (answer.outcome() == wire::ClaimAnswer::EXISTS) {
     KVTARN_REACHED("client_found_part_of_its_run");
@@ -149,10 +149,11 @@ void Put::OnRefusal(Instant now) {
     return StartOver(now);
   }
   if (!is_run() || KVTARN_MUTANT("refused_run_refuses_its_keys")) return GiveUp();
-  // A node or a quota that is too small for the run may have room for each key.
-  KVTARN_REACHED("client_claims_a_refused_run_singly");
-  for (PutKey* key : std::span(keys_).subspan(1)) parted_.push_back({key});
-  ClaimAnew(now, {keys_.front()});
+  // A node or a quota that is too small for the run may have room for half of it.
+  KVTARN_REACHED("client_halved_a_refused_run");
+  const auto middle = keys_.begin() + std::ssize(keys_) / 2;
+  parted_.emplace_back(middle, keys_.end());
+  ClaimAnew(now, {keys_.begin(), middle});
 }
 
 // This costs no attempt, since there are fewer keys each time.
@@ -234,7 +235,7 @@ void Put::Finish(Instant now, const Copy& copy, const PartResult& result, bool m
   }
   ToWire(ChecksumOf(sums, is_run() ? kRunBinding : keys_.front()->key.binding), object_.mutable_checksum());
   // The last target has the parity or a whole copy, so its write has summed every byte.
-  if (is_run()) ToWire(Members(targets_.back().seal->stride_sums), object_.mutable_members());
+  if (is_run()) object_.set_members(MembersToWire(Members(targets_.back().seal->stride_sums)));
   if (!unhurried_ || pending_request_ != Tag{}) return AskToPublish(now);
   KVTARN_REACHED("publish_waits_for_its_call");
   phase_ = Phase::kSealed;

@@ -156,6 +156,9 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
       verdict.outcome() == wire::Verdict::PUBLISHED || verdict.outcome() == wire::Verdict::RECHECK;
   if (published && replica != nullptr && replica->state == ReplicaState::kSealed) {
     if (verdict.has_checksum()) replica->object.checksum = FromWire(verdict.checksum());
+    if (RunMembers members = MembersFromWire(verdict.members());
+        members.list().size() == replica->object.member_count && !KVTARN_MUTANT("node_keeps_tickets_list"))
+      replica->object.members = std::move(members);
     table_.Publish(*replica);
     ssd_.Published(*replica, now);
   }
@@ -277,6 +280,7 @@ void StorageNode::Disconnected(Instant, const Address& peer) {
 Instant StorageNode::Poll(Instant now) {
   if (taking_up()) TakeUpKept(now);
   TendNotebooks(now);
+  table_.SettleLoan();
   reservation_queue_.Grant(now);
   if (now >= next_tick_) {
     next_tick_ = now + config_.timing.resend / 2;

@@ -113,6 +113,10 @@ CallId ClientHost::Restore(Items items, Duration timeout, std::function<void(Rea
             return Scatter(buffer);
           });
     }
+    // A chunk that is announced must be right from then on, whatever becomes of the rest of its run.
+    request.on_ready = [=, this, &call](size_t count) {
+      for (size_t i = 0; i < count; ++i) CheckBytes(items[i], call.buffers[i]);
+    };
     client_->Restore(start, std::move(request), [=, this, &call](ReadResult result) {
       CheckRead(items, call, result);
       for (size_t i = 0; i < std::min(items.size(), result.found.size()); ++i) {

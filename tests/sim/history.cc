@@ -36,7 +36,7 @@ void History::Received(const Packet& packet) {
     requests_.try_emplace(lookup.tag(), Request{FromWire(lookup.key()), now, FromMicros(lookup.term_us())});
   }
   for (const auto& claim : message.claims())
-    requests_.try_emplace(claim.tag(), Request{FromWire(claim.key()), now});
+    requests_.try_emplace(claim.tag(), Request{.key = FromWire(claim.key()), .arrived_at = now, .claimed = KeysOf(claim.key(), claim.members())});
   for (const auto& publish : message.publishes()) {
     ObjectFacts& object = ledger_.object(publish.object().id());
     requests_.try_emplace(publish.tag(), Request{.key = object.key, .arrived_at = now, .object = &object});
@@ -47,8 +47,10 @@ void History::Received(const Packet& packet) {
   for (const auto& inventory : message.inventories()) {
     for (const auto& replica : inventory.replicas()) {
       ObjectFacts* object = &ledger_.object(replica.object().id());
-      auto& listed = keys_[object->key].listed;
+      for (const Key& key : object->keys) {
+ auto& listed = keys_[key].listed;
       if (std::ranges::count(listed, object) == 0) listed.push_back(object);
+}
     }
   }
 }
@@ -63,10 +65,7 @@ void History::Sent(const Packet& packet) {
   }
   for (const auto& answer : message.claim_answers()) {
     const Request& request = requests_.at(answer.tag());
-    if (answer.outcome() == wire::ClaimAnswer::GRANTED) {
-      Saw(request, nullptr);
-    }
-    if (answer.outcome() == wire::ClaimAnswer::EXISTS) Saw(request, &ledger_.object(answer.object().id()));
+    SawClaimAnswer(request, answer);
     rounds_.CheckAnswer(packet.from, request.key, request.arrived_at);
   }
   for (const auto& answer : message.publish_answers()) {
@@ -108,10 +107,29 @@ void History::SawHit(const Request& request, const wire::LookupAnswer& answer, c
   Saw(request, &object, std::move(replicas));
 }
 
+void History::SawClaimAnswer(const Request& request, const wire::ClaimAnswer& answer) {
+  bool first = true;
+  for (size_t place = 0; place < request.claimed.size(); ++place) {
+    const Request of_key{request.claimed[place], request.arrived_at};
+    if (answer.outcome() == wire::ClaimAnswer::GRANTED) Saw(of_key, nullptr);
+    const bool named = request.claimed.size() == 1 || (answer.of_members() & OnlyMember(place)) != 0;
+    if (answer.outcome() != wire::ClaimAnswer::EXISTS || !named) continue;
+    std::exchange(first, false) ? Saw(of_key, &ledger_.object(answer.object().id())) : SawUnnamedObject(of_key.key);
+  }
+}
+
+// An answer about several keys gives only the first one's object.
+void History::SawUnnamedObject(const Key& key) {
+  keys_[key].held_at = scheduler_.now();
+  const auto published = [](const ObjectFacts* object) { return object->published_at != kNotYet; };
+  if (std::ranges::none_of(ledger_.ObjectsOf(key), published))
+    scheduler_.Fail("unpublished", "a leader says that a key exists, which no Put completed");
+}
+
 void History::SawRemoved(const Request& request) {
   for (const Sighting& sighting : keys_[request.key].sightings) {
     ObjectFacts* object = sighting.object;
-    if (object == nullptr || sighting.until > request.arrived_at || object->removed_at != kNotYet) continue;
+    if (object == nullptr || sighting.until > request.arrived_at || object->removed_at.contains(request.key)) continue;
     // The leader can see to it only for the replicas that its record lists.
     const auto unlisted = [&](const ReplicaFacts* replica) {
       return replica->moving || MayHaveLost(*replica, object->granted_at) ||
@@ -119,7 +137,7 @@ void History::SawRemoved(const Request& request) {
     };
     if (object->proposed_at == kNotYet && !absences_.RebuiltSince(object->key, object->granted_at) &&
         std::ranges::none_of(object->replicas, unlisted)) {
-      object->removed_at = scheduler_.now();
+      object->removed_at[request.key] = scheduler_.now();
     }
   }
   Saw(request, nullptr);
@@ -138,7 +156,7 @@ void History::SawStored(const Request& request) {
     scheduler_.Fail("stored", "only ", confirmed.size(), " nodes know of object ", Raw(object.id));
   }
   object.stored = true;
-  Saw(request, &object, std::move(confirmed));
+  for (const Key& key : object.keys) Saw({key, request.arrived_at}, &object, confirmed);
 }
 
 void History::Saw(const Request& request, ObjectFacts* object, std::vector<ReplicaFacts*> replicas) {
@@ -164,25 +182,26 @@ void History::Saw(const Request& request, ObjectFacts* object, std::vector<Repli
 }
 
 void History::CheckShown(const Request& request, const ObjectFacts& object) {
-  if (object.key != request.key || object.put == nullptr || object.published_at == kNotYet) {
+  PutFacts* put = object.PutOf(request.key);
+  if (put == nullptr || object.published_at == kNotYet) {
     return scheduler_.Fail("unpublished", "a leader shows object ", Raw(object.id),
                            ", which no Put completed");
   }
-  if (!object.put->shown) object.put->shown = scheduler_.now();
-  if (object.put->result == PutResult::kRefused || object.put->result == PutResult::kExists) {
+  if (!put->shown) put->shown = scheduler_.now();
+  if (put->result == PutResult::kRefused || put->result == PutResult::kExists) {
     scheduler_.Fail("refused", "object ", Raw(object.id), " is shown, and its Put said ",
-                    std::string(ToString(*object.put->result)));
+                    std::string(ToString(*put->result)));
   }
-  removes_.CheckShown(object, request.arrived_at);
+  removes_.CheckShown(request.key, object, request.arrived_at);
   // Until a rebuild, the index bars the replicas that it listed, even those of absent nodes.
   const auto on_bad_disk = [](const ReplicaFacts* replica) { return replica->on_ssd && replica->lost; };
-  if (object.removed_at != kNotYet && object.removed_at < request.arrived_at &&
+  if (object.removed_at.contains(request.key) && object.removed_at.at(request.key) < request.arrived_at &&
       !absences_.RebuiltSince(object.key, object.granted_at) &&
       std::ranges::none_of(object.replicas, on_bad_disk)) {
     scheduler_.Fail("removed", "object ", Raw(object.id), " has come back");
   }
   for (const Clear& clear : clears_) {
-    if (clear.name_space == object.key.name_space && object.Predates(clear.began_at) &&
+    if (clear.name_space == object.key.name_space && object.Predates(request.key, clear.began_at) &&
         clear.ended_at < request.arrived_at) {
       scheduler_.Fail("cleared", "object ", Raw(object.id), " has outlived a Clear");
     }
@@ -223,7 +242,7 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
   if (object.proposed_at >= since || object.granted_at <= key.removable_until || key.collides) return true;
   if (quotas_.MayEvict(object.key)) return true;
   const auto clearable = clearable_until_.find(object.key.name_space);
-  if (clearable != clearable_until_.end() && object.put->began_at <= clearable->second) {
+  if (clearable != clearable_until_.end() && object.puts.front()->began_at <= clearable->second) {
     const auto& namespaces = etcd_.record().namespaces;
     const auto name_space = namespaces.find(object.key.name_space);
     if (name_space != namespaces.end() && object.generation < name_space->second.cleared_before) return true;

@@ -44,6 +44,7 @@ class History {
     ObjectFacts* object = nullptr;  // Of a publish.
     bool removes = false;
     Time cutoff_at = kNotYet;  // When its client first named a cutoff.
+    std::vector<Key> claimed = {};
   };
   struct Sighting {
     Time from{};
@@ -69,6 +70,8 @@ class History {
   void Received(const Packet& packet);
   void Sent(const Packet& packet);
   void SawHit(const Request& request, const wire::LookupAnswer& answer, const Process& reader);
+  void SawClaimAnswer(const Request& request, const wire::ClaimAnswer& answer);
+  void SawUnnamedObject(const Key& key);
   void SawRemoved(const Request& request);
   void SawStored(const Request& request);
   void Saw(const Request& request, ObjectFacts* object, std::vector<ReplicaFacts*> replicas = {});

@@ -7,22 +7,41 @@
 
 namespace kvtarn::sim {
 
+std::vector<Key> KeysOf(const wire::Key& key, const std::string& members) {
+  if (members.empty()) return {FromWire(key)};
+  std::vector<Key> keys;
+  ForEachPacked<RunMember>(members, [&](const RunMember& member) { keys.push_back(member.KeyIn(NamespaceId{key.name_space()})); });
+  return keys;
+}
+
 uint32_t ReplicaFacts::piece() const {
   return object == nullptr || object->data_pieces == 1 ? 0 : Raw(id) % (object->data_pieces + 1);
 }
 
 const std::vector<std::byte>& ReplicaFacts::RightBytes() const {
-  const std::vector<std::byte>& whole = object->put->bytes;
   const size_t count = object->data_pieces;
-  if (count == 1) return whole;
   if (object->pieces.empty()) {
-    const size_t length = (whole.size() + count - 1) / count;
-    object->pieces.assign(count + 1, std::vector<std::byte>(length));
-    for (size_t at = 0; at < whole.size(); ++at) {
-      object->pieces[count][at % length] ^= object->pieces[at / length][at % length] = whole[at];
+    const size_t length = (object->puts.front()->bytes.size() + count - 1) / count;
+    object->pieces.assign(count + 1, std::vector<std::byte>(length * object->puts.size()));
+    for (size_t member = 0; member < object->puts.size(); ++member) {
+      const std::vector<std::byte>& whole = object->puts[member]->bytes;
+      for (size_t at = 0; at < whole.size(); ++at) {
+        const size_t place = member * length + at % length;
+        object->pieces[count][place] ^= object->pieces[at / length][place] = whole[at];
+      }
     }
   }
   return object->pieces[piece()];
+}
+
+PutFacts* ObjectFacts::PutOf(const Key& of) const {
+  const auto place = static_cast<size_t>(std::ranges::find(keys, of) - keys.begin());
+  return place < puts.size() && puts[place]->key.key == of ? puts[place] : nullptr;
+}
+
+bool ObjectFacts::Predates(const Key& of, Time time) const {
+  const PutFacts* put = PutOf(of);
+  return granted_at < time || (put != nullptr && put->shown && *put->shown < time);
 }
 
 Ledger::Ledger(Scheduler& scheduler, Network& network, const Settings& settings)
@@ -63,7 +82,8 @@ void Ledger::Sent(const wire::Message& message, Process& to) {
     if (facts.id != ObjectId{}) continue;  // A renewal.
     facts = {ObjectId{ticket.id()},    FromWire(ticket.key()), Generation{ticket.generation()},
              ticket.wanted_replicas(), scheduler_.now(),       std::max(ticket.data_pieces(), 1u)};
-    by_key_[facts.key].push_back(&facts);
+    facts.keys = KeysOf(ticket.key(), ticket.members());
+    for (const Key& key : facts.keys) by_key_[key].push_back(&facts);
     for (const auto& target : answer.targets())
       AddReplica(facts, target.replica(), network_.Find(target.node()));
     CheckApart(facts);

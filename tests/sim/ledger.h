@@ -5,6 +5,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "base/key.h"
@@ -17,6 +18,12 @@ namespace kvtarn::sim {
 
 // Earlier than anything in a run.
 inline constexpr Time kNotYet = Time(-1);
+
+// A Put is known by the first eight bytes of its first piece, however many pieces its run has.
+inline constexpr uint32_t kLeastMemberBytes = 32;
+
+// Those that a claim or a ticket is for.
+std::vector<Key> KeysOf(const wire::Key& key, const std::string& members);
 
 struct ObjectFacts;
 
@@ -61,18 +68,21 @@ struct ObjectFacts {
   Time granted_at{};
   uint32_t data_pieces = 1;
   std::vector<std::vector<std::byte>> pieces;  // Filled in when first needed.
-  PutFacts* put = nullptr;                     // Once its first piece is sent.
+  std::vector<Key> keys;  // Its own, or a run's members'.
+  std::vector<PutFacts*> puts;  // One for each, once its first piece is sent.
   std::vector<ReplicaFacts*> replicas;
   bool stored = false;        // A leader has said so.
   bool garbled = false;       // Somewhere, on purpose.
-  Time removed_at = kNotYet;  // By a Remove whose leader listed all of its replicas.
+  std::map<Key, Time> removed_at;  // By a Remove whose leader listed all of its replicas.
   // The last time that a metadata server received each of these.
   Time published_at = kNotYet;
   Time listed_at = kNotYet;    // In an inventory.
   Time proposed_at = kNotYet;  // For eviction.
 
-  // Whether a Remove or a Clear that began then must end it. A Put's later attempts bear the same bytes.
-  bool Predates(Time time) const { return granted_at < time || (put && put->shown && *put->shown < time); }
+  // Null if it does not have the key, or has not been sent.
+  PutFacts* PutOf(const Key& of) const;
+  // Whether a Remove or a Clear that began then must end it for this key. A Put's later attempts bear the same bytes.
+  bool Predates(const Key& of, Time time) const;
 };
 
 class Ledger {

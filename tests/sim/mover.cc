@@ -66,12 +66,16 @@ void SimMover::BreakConnectionsTo(const Process& node) {
 void SimMover::NoteWriter(const WritePart& part) {
   if (part.request.trial() != 0) return;
   ObjectFacts& object = stage_.ledger.object(part.request.object().id());
-  if (object.put != nullptr || stage_.ledger.replica(part.request.target().replica()).piece() != 0) return;
+  if (!object.puts.empty() || stage_.ledger.replica(part.request.target().replica()).piece() != 0) return;
   // There is no writer if a fuzzer's lies have made some other piece look like the first.
-  object.put = stage_.ledger.WriterOf(part.from);
-  if (object.put == nullptr)
-    return stage_.scheduler.Fail("bytes", "an object's first piece begins with the bytes of no Put");
-  object.put->attempts.push_back(&object);
+  const uint64_t keys = std::max(part.request.object().member_count(), 1U);
+  const uint64_t stride = SizeOf(part.from) / keys;
+  for (uint64_t member = 0; member < keys; ++member) {
+    PutFacts* put = stage_.ledger.WriterOf(Slice(part.from, member * stride, stride));
+    if (put == nullptr) return stage_.scheduler.Fail("bytes", "an object's first piece begins with the bytes of no Put");
+    object.puts.push_back(put);
+    put->attempts.push_back(&object);
+  }
 }
 
 void SimMover::NoteGarbled(const wire::Read& request) {

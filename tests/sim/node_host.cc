@@ -165,7 +165,7 @@ void NodeHost::Scrub() {
   for (const ReplicaFacts* facts : held_) {
     node::Replica* replica = node_->table().Find(facts->id);
     if (replica == nullptr || replica->state < node::ReplicaState::kSealed || facts->on_ssd ||
-        facts->object->garbled || facts->object->put == nullptr)
+        facts->object->garbled || facts->object->puts.empty())
       continue;
     const node::Pin pin(node_->table(), *replica);
     if (Gather(AsConst(pin.bytes(0, replica->object.piece_bytes()))) != facts->RightBytes()) {

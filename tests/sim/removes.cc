@@ -2,9 +2,9 @@
 
 namespace kvtarn::sim {
 
-void Removes::CheckShown(const ObjectFacts& object, Time asked_at) {
-  for (const Remove& remove : removes_[object.key]) {
-    if (remove.confirmed_at < asked_at && object.Predates(remove.began_at))
+void Removes::CheckShown(const Key& key, const ObjectFacts& object, Time asked_at) {
+  for (const Remove& remove : removes_[key]) {
+    if (remove.confirmed_at < asked_at && object.Predates(key, remove.began_at))
       scheduler_.Fail("removed", "object ", Raw(object.id), " has come back");
   }
 }

@@ -70,9 +70,10 @@ void CheckNothingLeaks(World& world) {
   });
   const auto listed_or_gone = [&](const ReplicaFacts* replica) {
     const MetaHost* leader = world.LeaderOf(ShardOf(replica->object->key, world.settings.shards));
-    if (leader != nullptr && !heard->listed.contains(replica->id)) {
+    for (const Key& key : replica->object->keys) {
+      if (leader == nullptr || heard->listed.contains(replica->id)) break;
       auto message = std::make_unique<wire::Message>();
-      ToWire(replica->object->key, message->mutable_explain()->mutable_key());
+      ToWire(key, message->mutable_explain()->mutable_key());
       heard->answer = false;
       world.network.Send(world.clients.front(), leader->name(), std::move(message));
       world.scheduler.RunUntil(1s, [&] { return heard->answer; });

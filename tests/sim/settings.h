@@ -34,6 +34,7 @@ struct Settings {
   uint64_t least_range_bytes = LinkSettings().least_range_bytes;
   uint32_t bars_per_pack = 512;
   Timing timing;
+  uint32_t group_keys = 0;  // The most in a group. Zero if no key is grouped.
 };
 
 }  // namespace kvtarn::sim

@@ -20,6 +20,7 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
     item = world.NewItem(NamespaceId{dice_.Between(1, namespaces_)});
     if (!one_size) item.size_bytes = dice_.Between(kSmallestBytes, settings.object_bytes);
   }
+  if (settings.group_keys > 0) GroupItems();
   if (dice_.Chance(0.1)) {
     counterparts_.assign(2, world.NewItem());
     ++counterparts_[1].key.binding.low;
@@ -47,6 +48,19 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
       client.party = {.tenant = dice_.Between(1, 2), .token = 1 + client.index()};
     if (dice_.Chance(0.3)) client.wait = dice_.Spread(1ms, 1s);
     if (dice_.Chance(0.1)) client.endpoint_settings.most_connections = dice_.Between(2, 6);
+    if (settings.group_keys > 0 && dice_.Chance(0.3)) client.settings.most_run_bytes = settings.object_bytes / 2;
+  }
+}
+
+// Most keys give way to a group of smaller ones. Some groups are too large for a node, and some span shards, as
+// they do if those are no power of two.
+void Workload::GroupItems() {
+  for (const Item& item : std::exchange(items_, {})) {
+    const auto keys = static_cast<uint32_t>(dice_.Between(1, world_.settings.group_keys));
+    const uint32_t size_bytes = std::max(kLeastMemberBytes, item.size_bytes / (dice_.Chance(0.1) ? 1 : keys));
+    std::vector<Item> group = world_.NewGroup(keys, size_bytes, item.key.key.name_space);
+    if (dice_.Chance(0.1)) group.back().key.key.high += kShardBits + 1;
+    items_.insert(items_.end(), group.begin(), group.end());
   }
 }
 
@@ -62,9 +76,12 @@ void Workload::Arrive() {
 ClientHost::Items Workload::Prompt() {
   if (!counterparts_.empty() && !world_.calm && dice_.Chance(0.15)) return {dice_.Pick(counterparts_)};
   const size_t first = dice_.random().Below(dice_.Between(1, items_.size()));
-  const size_t count = dice_.Chance(0.5) ? 1 : dice_.Between(1, std::min<size_t>(4, items_.size() - first));
+  const bool grouped = world_.settings.group_keys > 0;
+  const size_t most = std::min<size_t>(4 + world_.settings.group_keys, items_.size() - first);
+  const size_t count = dice_.Chance(grouped ? 0.2 : 0.5) ? 1 : dice_.Between(1, most);
   ClientHost::Items prompt(items_.begin() + static_cast<int>(first),
                            items_.begin() + static_cast<int>(first + count));
+  if (grouped && count > 2 && dice_.Chance(0.15)) prompt.erase(prompt.begin() + 1);
   if (dice_.Chance(0.1)) std::ranges::reverse(prompt);
   if (dice_.Chance(0.02)) prompt.push_back(prompt.front());
   if (dice_.Chance(0.03))
@@ -109,9 +126,10 @@ void Workload::Publish(ClientHost& client) {
 void Workload::Storm(ClientHost&) {
   const ClientHost::Items prompt = Prompt();
   const bool writes = dice_.Chance(0.5);
+  const ClientHost::Items read = prompt.front().key.grouped ? prompt : ClientHost::Items{prompt.front()};
   for (ClientHost& client : world_.clients) {
     if (writes) client.Publish(prompt, Timeout(), [](auto) {});
-    for (int i = 0; !writes && i < 3; ++i) client.Restore({prompt.front()}, Timeout(), [](auto) {});
+    for (int i = 0; !writes && i < 3; ++i) client.Restore(read, Timeout(), [](auto) {});
   }
 }
 

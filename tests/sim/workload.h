@@ -18,6 +18,7 @@ class Workload {
  private:
   using Action = void (Workload::*)(ClientHost& client);
 
+  void GroupItems();
   void Arrive();
   ClientHost::Items Prompt();
   Duration Timeout();

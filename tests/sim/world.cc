@@ -27,6 +27,17 @@ Item World::NewItem(NamespaceId name_space) {
           settings.object_bytes};
 }
 
+std::vector<Item> World::NewGroup(size_t keys, uint32_t size_bytes, NamespaceId name_space) {
+  std::vector<Item> group;
+  for (size_t i = 0; i < keys; ++i) {
+    Item& item = group.emplace_back(NewItem(name_space));
+    item.size_bytes = size_bytes;
+    item.key.grouped = true;
+    item.key.key.high = group.front().key.key.high + i * (kShardBits + 1) * settings.shards;
+  }
+  return group;
+}
+
 MetaHost* World::LeaderOf(ShardId shard) {
   const meta::PoolRecord& record = etcd.record();
   const meta::ServerRecord* server =

@@ -14,6 +14,8 @@ class World : public Stage {
   World(uint64_t seed, const Settings& chosen, bool tracing);
   ~World();
 
+  // Keys that make a run if they are published together. Each needs kLeastMemberBytes.
+  std::vector<Item> NewGroup(size_t keys, uint32_t size_bytes, NamespaceId name_space = NamespaceId{1});
   Item NewItem(NamespaceId name_space = NamespaceId{1});
   // As etcd has it. Null if that server is gone.
   MetaHost* LeaderOf(ShardId shard);

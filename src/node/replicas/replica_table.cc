@@ -12,6 +12,15 @@ namespace {
 constexpr uint64_t kTableBytesPerGranule = 320;
 static_assert(kTableBytesPerGranule * 1000 / 15 < kLargestGranuleBytes);  // See LimitsFor.
 
+constexpr uint64_t kLoanBytes = 2 << 20;
+
+// How many records its list is worth.
+uint64_t RecordsOfList(const Object& object) {
+  constexpr uint64_t kHeadBytes = 64;
+  if (!object.is_run()) return 0;
+  return (kHeadBytes + object.member_count * sizeof(RunMember) + kTableBytesPerGranule - 1) / kTableBytesPerGranule;
+}
+
 // The deliberate bugs that reuse space from under a reader or a writer.
 bool FreesUnderPins([[maybe_unused]] const Replica& replica) {
   return KVTARN_MUTANT("pins_ignored") ||
@@ -25,7 +34,7 @@ TableLimits LimitsFor(uint64_t memory_bytes, size_t drives) {
     return (memory_bytes / 1000 * per_thousand + (mebibytes << 20)) / kTableBytesPerGranule;
   };
   const uint64_t most_granules = drives > 0 ? records(15, 6) : records(25, 48);
-  return {std::bit_ceil(memory_bytes / most_granules + 1), drives, drives > 0 ? records(10, 38) : 0};
+  return {std::bit_ceil(memory_bytes / most_granules + 1), drives, drives > 0 ? records(10, 38) : 0, drives > 0 ? records(375, 0) : 0};
 }
 
 Pin::~Pin() {
@@ -49,7 +58,8 @@ ReplicaTable::ReplicaTable(std::span<std::byte> memory, TableLimits limits, uint
       memory_(memory),
       allocator_(memory.size(), limits.granule_bytes),
       drives_(limits.drives),
-      spare_ssd_replicas_(static_cast<int64_t>(limits.ssd_replicas)) {
+      spare_ssd_replicas_(static_cast<int64_t>(limits.ssd_replicas + limits.lendable_replicas)),
+ lendable_replicas_(static_cast<int64_t>(limits.lendable_replicas)) {
   KVTARN_CHECK(limits.drives <= kMaxDrives);
 }
 
@@ -62,7 +72,7 @@ Replica* ReplicaTable::Add(ReplicaId id, const Object& object, wire::Tier tier, 
   slot->object = object;
   slot->tier = tier;
   slot->drive = drive;
-  by_shard_[ShardIndexOf(object.key)].emplace(hasher_(object.key), id);
+  by_shard_[ShardIndexOf(object.key)].insert(PositionOf(*slot));
   owners_.AddReplica(object.key.name_space);
   return slot.get();
 }
@@ -72,7 +82,7 @@ bool ReplicaTable::Reserve(Replica& replica) {
   if (replica.tier == wire::SSD && spare_ssd_replicas_ <= 0) return false;
   auto extents = SpaceOf(replica).Allocate(replica.object.piece_bytes());
   if (!extents) return false;
-  CountOnSsd(replica, 1);
+  CountRecords(replica, 1);
   replica.extents = *std::move(extents);
   replica.state = ReplicaState::kReserved;
   reserved_bytes_ += replica.object.piece_bytes();
@@ -97,7 +107,7 @@ void ReplicaTable::Drop(Replica& replica) {
   if (replica.state == ReplicaState::kReserved || replica.state == ReplicaState::kSealed) {
     reserved_bytes_ -= replica.object.piece_bytes();
   }
-  if (replica.state != ReplicaState::kWaiting) CountOnSsd(replica, -1);
+  if (replica.state != ReplicaState::kWaiting) CountRecords(replica, -1);
   replica.state = ReplicaState::kFreeing;
   if (FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
   if (replica.pins == 0) Erase(replica);
@@ -119,7 +129,7 @@ void ReplicaTable::Erase(Replica& replica) {
     for (const Extent& extent : replica.extents) replace_(memory_.subspan(extent.offset, extent.length));
   }
   if (!FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
-  by_shard_[ShardIndexOf(replica.object.key)].erase({hasher_(replica.object.key), replica.id});
+  by_shard_[ShardIndexOf(replica.object.key)].erase(PositionOf(replica));
   owners_.EraseReplica(replica.object.key.name_space);
   replicas_.erase(ReplicaId{replica.id});
 }
@@ -140,7 +150,7 @@ Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& obje
   replica.state = ReplicaState::kPublished;
   replica.catalogued = on_ssd;
   replica.readable_bytes = object.piece_bytes();
-  CountOnSsd(replica, 1);
+  CountRecords(replica, 1);
   return &replica;
 }
 
@@ -165,21 +175,38 @@ bool ReplicaTable::Lingers(ReplicaId id) const {
   return it != replicas_.end() && it->second->state == ReplicaState::kFreeing && it->second->catalogued;
 }
 
-void ReplicaTable::CountOnSsd(const Replica& replica, int64_t count) {
-  if (replica.tier != wire::SSD) return;
+void ReplicaTable::CountRecords(const Replica& replica, int64_t count) {
+  if (replica.tier != wire::SSD) {
+ lists_in_memory_ += count * RecordsOfList(replica.object);
+ return;
+}
+  const int64_t records = count * static_cast<int64_t>(1 + RecordsOfList(replica.object));
   Drive& drive = drives_[Raw(replica.drive)];
   drive.replicas += count;
-  spare_ssd_replicas_ -= count;
+  drive.records += records;
+  spare_ssd_replicas_ -= records;
   drive.bytes += count * drive.space.Footprint(replica.object.piece_bytes());
+}
+
+void ReplicaTable::SettleLoan() {
+  const uint64_t records = lists_in_memory_ + std::clamp<int64_t>(lendable_replicas_ - spare_ssd_replicas_, 0, lendable_replicas_);
+  const uint64_t wanted = records * kTableBytesPerGranule / kLoanBytes;
+  // One is kept over, so that a count which wavers does not cost page faults.
+  for (; loans_.size() > wanted + (records > 0 ? 1 : 0); loans_.pop_back()) allocator_.Free(loans_.back());
+  if (loans_.size() >= wanted) return;
+  std::optional<Extents> loan = allocator_.Allocate(kLoanBytes);
+  if (!loan) return;
+  for (const Extent& extent : *loan) replace_(memory_.subspan(extent.offset, extent.length));
+  loans_.push_back(*std::move(loan));
 }
 
 // Each drive evicts to keep a share of its own capacity free. So when the records run short, the drive that
 // has the most gives way, until they are even.
 uint64_t ReplicaTable::CapacityOf(DriveId id) const {
   const Drive& of = drive(id);
-  const uint64_t most = of.replicas + std::max<int64_t>(spare_ssd_replicas_, 0);
-  if (of.replicas < most / 2 + 1) return of.space.capacity_bytes();
-  return std::min(of.space.capacity_bytes(), std::max(of.bytes, of.bytes / of.replicas * most));
+  const uint64_t most = of.records + std::max<int64_t>(spare_ssd_replicas_, 0);
+  if (of.records < most / 2 + 1) return of.space.capacity_bytes();
+  return std::min(of.space.capacity_bytes(), std::max(of.bytes, of.bytes / of.records * most));
 }
 
 const Replica* ReplicaTable::FindEvenIfPinned(ReplicaId id) const {
@@ -219,7 +246,7 @@ std::optional<ReplicaTable::Position> ReplicaTable::Advance(ShardId shard, Posit
                                                             size_t count) const {
   const ShardIndex& index = by_shard_[Raw(shard)];
   auto it = index.lower_bound(from);
-  for (; count > 0 && it != index.end(); --count) ++it;
+  for (size_t passed = 0; passed < count && it != index.end(); ++it) passed += 1 + RecordsOfList(replicas_.at(it->second)->object);
   return it == index.end() ? std::nullopt : std::optional(*it);
 }
 
@@ -232,11 +259,22 @@ std::vector<Replica*> ReplicaTable::InShard(ShardId shard, Position from, std::o
   return replicas;
 }
 
+ReplicaTable::Position ReplicaTable::PositionOf(const Replica& replica) const {
+  const Object& object = replica.object;
+  return {object.is_run() ? HashOfGroup(object.key) : hasher_(object.key), replica.id};
+}
+
 bool ReplicaTable::Holds(const Key& key) const {
   const ShardIndex& index = by_shard_[ShardIndexOf(key)];
-  const uint64_t hash = hasher_(key);
-  for (auto it = index.lower_bound({hash, ReplicaId{}}); it != index.end() && it->first == hash; ++it) {
-    if (replicas_.at(it->second)->object.key == key) return true;
+  size_t seen = 0;
+  for (const uint64_t hash : {uint64_t{hasher_(key)}, HashOfGroup(key)}) {
+    for (auto it = index.lower_bound({hash, ReplicaId{}}); it != index.end() && it->first == hash; ++it) {
+      if (++seen > kReplicasPerStep) return true;  // A writer can put any number of runs in one group.
+      const Object& object = replicas_.at(it->second)->object;
+      const auto is_key = [&](const RunMember& member) { return member.KeyIn(object.key.name_space) == key; };
+      if (object.key == key || (std::ranges::any_of(object.members.list(), is_key) && !KVTARN_MUTANT("members_not_held")))
+        return true;
+    }
   }
   return false;
 }
@@ -244,7 +282,7 @@ bool ReplicaTable::Holds(const Key& key) const {
 void ReplicaTable::SetShardCount(uint32_t shard_count) {
   by_shard_.assign(shard_count, {});
   for (const auto& [id, replica] : replicas_)
-    by_shard_[ShardIndexOf(replica->object.key)].emplace(hasher_(replica->object.key), id);
+    by_shard_[ShardIndexOf(replica->object.key)].insert(PositionOf(*replica));
 }
 
 }  // namespace kvtarn::node

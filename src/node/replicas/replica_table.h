@@ -57,10 +57,12 @@ class [[nodiscard]] Pin {
 
 // A node's records must fit in 2.5% of its memory plus a few tens of MiB, however small its objects are. The
 // memory tier keeps to its share by the size of its granule, a power of two, and the SSD by counting.
+// Records beyond that, and runs' lists, take the place of payload: the memory tier lends them its pages.
 struct TableLimits {
   uint64_t granule_bytes = 1;
   size_t drives = 0;
   uint64_t ssd_replicas = 0;  // The drives share them, so that a new drive takes nothing from a full one.
+  uint64_t lendable_replicas = 0;  // So many more, on loan. In both, a run's list counts as several.
 };
 TableLimits LimitsFor(uint64_t memory_bytes, size_t drives);
 
@@ -71,13 +73,14 @@ class ReplicaTable {
     ExtentAllocator space{0, 1};
     uint64_t replicas = 0;  // That have space, and have not been dropped.
     uint64_t bytes = 0;     // Their footprint.
+    uint64_t records = 0;  // What they count as, with their lists.
     uint64_t unchecked_replicas = 0;
     uint64_t unchecked_bytes = 0;
     std::vector<ReplicaId> erasable;
   };
 
   // A place among one shard's replicas, which are in the order of their keys' hashes so that a key's lie
-  // together.
+  // together. Runs go by their members' group.
   using Position = std::pair<uint64_t, ReplicaId>;
 
   ReplicaTable(std::span<std::byte> memory, TableLimits limits, uint64_t secret);
@@ -93,6 +96,8 @@ class ReplicaTable {
                    const Extents& extents, DriveId drive = {});
   // The record is gone at once, unless it is pinned or catalogued.
   void Drop(Replica& replica);
+  // Takes free memory out of use, or puts it back, as the records need. It takes a little in each call.
+  void SettleLoan();
   // For a replica on SSD. One that is dropped stays unchecked for as long as a restart could bring it back.
   void SetUnchecked(Replica& replica, bool unchecked);
 
@@ -123,7 +128,7 @@ class ReplicaTable {
   // One step of a walk over all records, even of dropped replicas. `visit` may change the table. Returns
   // where to go on, unless that was the last.
   std::optional<ReplicaId> Walk(ReplicaId after, absl::FunctionRef<void(Replica&)> visit);
-  // The position that is `count` records on from `from`, if there is a record there.
+  // The position that is `count` records on from `from`, if there is a record there. A list counts as several.
   std::optional<Position> Advance(ShardId shard, Position from, size_t count) const;
   // None of these sees a replica that has been dropped.
   Replica* Find(ReplicaId id) const;
@@ -131,7 +136,7 @@ class ReplicaTable {
   Replica* FirstAfter(ReplicaId id) const;
   // From `from` to just before `to`, or to the end.
   std::vector<Replica*> InShard(ShardId shard, Position from, std::optional<Position> to) const;
-  // Whether it has a replica of the key, in any state.
+  // Whether it has a replica of the key, or of a run that lists it, in any state. It may err toward yes.
   bool Holds(const Key& key) const;
   // `replace` must give these bytes new pages, leaving the old ones to whoever still refers to them.
   void OnExposedSpaceFreed(std::function<void(std::span<std::byte>)> replace) {
@@ -165,7 +170,9 @@ class ReplicaTable {
   ExtentAllocator& SpaceOf(const Replica& replica) {
     return replica.tier == wire::SSD ? drives_[Raw(replica.drive)].space : allocator_;
   }
-  void CountOnSsd(const Replica& replica, int64_t count);
+  uint64_t HashOfGroup(const Key& key) const { return hasher_(Key{key.name_space, key.high & kShardBits}); }
+  Position PositionOf(const Replica& replica) const;
+  void CountRecords(const Replica& replica, int64_t count);
   void Erase(Replica& replica);
 
   KeyHasher hasher_;
@@ -179,6 +186,9 @@ class ReplicaTable {
   std::vector<Drive> drives_;
   // Negative if the drives hold more than the limit, as after a start with less memory.
   int64_t spare_ssd_replicas_;
+  int64_t lendable_replicas_;
+  uint64_t lists_in_memory_ = 0;  // As so many records.
+  std::vector<Extents> loans_;
 };
 
 }  // namespace kvtarn::node

@@ -142,6 +142,7 @@ class RestoreCallTest : public testing::Test, private Mover {
       results.push_back({.status = whole ? wire::OK : wire::BROKEN,
                          .bytes = landed,
                          .sum = SumOfZeros(part.request.offset(), landed)});
+      if (landed > 0) results.back().stride_sums = {results.back().sum};
       moved = whole ? moved - landed : 0;
     }
     return results;

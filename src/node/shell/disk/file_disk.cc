@@ -124,12 +124,18 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
   return contents;
 }
 
+// It may have failed as the drive was opened.
+absl::Status FileDisk::RecordFormat() {
+  const std::lock_guard lock(format_mutex_);
+  return folder_.RecordFormat();
+}
+
 void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
   Enqueue([this, entry = std::move(entry), payload = std::move(payload),
            done = OnActor(std::move(done))](Staging& buffers) {
     const uint64_t failed_flushes = committer_->failed_flushes();
-    const absl::Status written =
-        HoldsHorizons(entry.replica) ? absl::OkStatus() : WritePayload(*segments_, buffers, entry, payload);
+    absl::Status written = entry.object.is_run() ? RecordFormat() : absl::OkStatus();
+    if (written.ok() && !HoldsHorizons(entry.replica)) written = WritePayload(*segments_, buffers, entry, payload);
     written.ok() ? committer_->Add(entry, failed_flushes, done) : done(written);
   });
 }

@@ -45,9 +45,11 @@ class FileDisk final : public Disk {
   void Enqueue(Job job);
   void Work(const std::stop_token& stop);
   Committer::Done OnActor(Done done);
+  absl::Status RecordFormat();
   void ReportFetched();
 
   Folder folder_;
+  std::mutex format_mutex_;
   const uint64_t wanted_bytes_;
   const Logic logic_;
   std::mutex fetched_mutex_;

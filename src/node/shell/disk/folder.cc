@@ -28,8 +28,9 @@ constexpr char kOwnerFile[] = "node";
 constexpr char kCleanFile[] = "clean";
 // This must never change: releases up to 0.3.0 erase a drive whose label they do not know.
 constexpr std::string_view kLabelPrefix = "kvtarn ssd v1 ";
-// Also that of a folder which states none (docs/formats.md).
-constexpr char kFormat[] = "1";
+constexpr char kFormat[] = "2";
+// Also that of a folder which states none. It lacks only runs (docs/formats.md).
+constexpr char kFirstFormat[] = "1";
 
 // The id is followed by its complement, so that a damaged label does not pass for another pool's.
 std::string LabelText(PoolId pool) {
@@ -65,7 +66,7 @@ std::string ParseTwice(const std::string& text) {
 
 absl::Status CheckFormat(const std::filesystem::path& folder, const std::string& text) {
   const std::string format = ParseTwice(text);
-  if (format == kFormat) return absl::OkStatus();
+  if (format == kFormat || format == kFirstFormat) return absl::OkStatus();
   if (format.empty()) {
     return absl::DataLossError(
         absl::StrFormat("%s is damaged, so the drive's format is unknown; if no later release has used the "
@@ -159,12 +160,12 @@ absl::StatusOr<Folder> Folder::Lock(const std::filesystem::path& path, std::stri
   }
   const absl::StatusOr<std::optional<std::string>> format = ReadIfPresent(path / kFormatFile);
   KVTARN_TRY(format.status());
-  KVTARN_TRY(CheckFormat(path, format->value_or(Twice(kFormat))));
+  KVTARN_TRY(CheckFormat(path, format->value_or(Twice(kFirstFormat))));
   const absl::StatusOr<std::optional<std::string>> label = ReadIfPresent(path / kLabelFile);
   KVTARN_TRY(label.status());
 
   Folder folder(path, std::move(lock), ParseLabel(label->value_or("")));
-  folder.states_format_ = format->has_value();
+  folder.states_format_ = *format == Twice(kFormat);
   if (folder.pool_ != PoolId{}) folder.owner_ = ParseTwice(ReadFile(path / kOwnerFile, 4096).value_or(""));
   folder.node_ = std::move(node);
   return folder;
@@ -184,10 +185,17 @@ absl::Status CheckOneOwner(const std::vector<Folder>& folders) {
   return absl::OkStatus();
 }
 
-absl::Status Folder::RecordUse() {
+absl::Status Folder::RecordFormat() {
+  if (states_format_) return absl::OkStatus();
   // Whole or not at all, since half of it would fail the drive.
-  if (!states_format_) KVTARN_TRY(ReplaceFile(path_ / kFormatFile, Twice(kFormat), 0600));
+  KVTARN_TRY(ReplaceFile(path_ / kFormatFile, Twice(kFormat), 0600));
+  KVTARN_TRY(Sync());
   states_format_ = true;
+  return absl::OkStatus();
+}
+
+absl::Status Folder::RecordUse() {
+  KVTARN_TRY(RecordFormat());
   if (owner_ != node_) KVTARN_TRY(WriteDurably(path_ / kOwnerFile, Twice(node_)));
   owner_ = node_;
   return absl::OkStatus();

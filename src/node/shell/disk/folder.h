@@ -33,6 +33,8 @@ class Folder {
 
   // Durably makes a new folder this pool's. Any other must be this pool's already, and have its catalogue.
   absl::Status JoinPool(PoolId pool);
+  // Durably raises its format to this release's.
+  absl::Status RecordFormat();
   // Records its format, and that it is the folder of the node that has locked it.
   absl::Status RecordUse();
   // Leaves a note that the files are sound as they now stand. Call once they have been flushed and closed.

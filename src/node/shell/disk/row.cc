@@ -3,6 +3,8 @@
 namespace kvtarn::node {
 namespace {
 
+constexpr int kWordsOfMember = 4;
+
 void ToRow(const Checksum& sum, CatalogueRow::Checksum* stored) {
   stored->set_high(sum.high);
   stored->set_low(sum.low);
@@ -22,6 +24,18 @@ void ToRow(const Object& object, CatalogueRow::Object* stored) {
   stored->set_data_pieces(object.has_parity() ? object.data_pieces : 0);
   stored->set_group(Raw(object.group));
   if (object.checksum != Checksum{}) ToRow(object.checksum, stored->mutable_checksum());
+  for (const RunMember& member : object.members.list()) {
+    for (const uint64_t word : {member.high, member.low, member.checksum.high, member.checksum.low}) stored->add_members(word);
+  }
+}
+
+RunMembers MembersOf(const CatalogueRow::Object& stored) {
+  if (stored.members().empty()) return {};
+  std::vector<RunMember> list;
+  list.reserve(stored.members_size() / kWordsOfMember);
+  for (int i = 0; i + kWordsOfMember <= stored.members_size(); i += kWordsOfMember)
+    list.push_back({stored.members(i), stored.members(i + 1), {stored.members(i + 2), stored.members(i + 3)}});
+  return RunMembers(std::move(list));
 }
 
 Object FromRow(const CatalogueRow::Object& stored) {
@@ -33,7 +47,9 @@ Object FromRow(const CatalogueRow::Object& stored) {
           .wanted_replicas = stored.wanted_replicas(),
           .data_pieces = std::max(stored.data_pieces(), 1u),
           .group = GroupId{stored.group()},
-          .checksum = FromRow(stored.checksum())};
+          .checksum = FromRow(stored.checksum()),
+ .member_count = static_cast<uint32_t>(stored.members_size() / kWordsOfMember),
+ .members = MembersOf(stored)};
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint32_t kFormat = 1;
+constexpr uint32_t kFormat = 2;
 // The releases that numbered no format gave an image two minutes, in which no fleet stops and starts.
 constexpr Duration kLongerIfUnnumbered = 1h;
 constexpr char kTable[] = "table";
@@ -202,7 +202,7 @@ absl::Status SavePart(const fs::path& path, std::span<std::byte> memory, Extent 
 // right.
 bool LoadReplica(const std::vector<net::Fd>& parts, uint64_t part_bytes, const CatalogueEntry& entry,
                  std::span<std::byte> into) {
-  PayloadSummer summer(0, into.size());
+  PayloadSummer summer(0, into.size(), entry.object.grid());
   for (Extent left : entry.extents) {
     while (left.length > 0 && !into.empty()) {
       const uint64_t part = left.offset / part_bytes, at = left.offset % part_bytes;
