@@ -15,7 +15,11 @@ struct PayloadSummer::PartialBlock {
 };
 
 PayloadSummer::PayloadSummer(uint64_t offset, uint64_t length, BlockGrid grid)
-    : grid_(grid), begin_(offset), end_(offset + length), block_(grid.BlockAt(offset)), block_begin_(offset),
+    : grid_(grid),
+      begin_(offset),
+      end_(offset + length),
+      block_(grid.BlockAt(offset)),
+      block_begin_(offset),
       block_end_(std::min(grid.Next(offset), end_)) {
   KVTARN_CHECK(grid.Floor(offset) == offset);
 }

@@ -45,7 +45,9 @@ class BlockGrid {
   explicit BlockGrid(uint32_t stride) : stride_(stride) {}
 
   uint64_t stride() const { return stride_; }
-  uint32_t blocks_per_stride() const { return static_cast<uint32_t>((stride_ + BlockBytes() - 1) / BlockBytes()); }
+  uint32_t blocks_per_stride() const {
+    return static_cast<uint32_t>((stride_ + BlockBytes() - 1) / BlockBytes());
+  }
   uint32_t BlockAt(uint64_t offset) const {
     return static_cast<uint32_t>(offset / stride_ * blocks_per_stride() + offset % stride_ / BlockBytes());
   }

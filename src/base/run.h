@@ -23,7 +23,9 @@ inline constexpr Checksum kRunBinding{};
 using MemberSet = uint64_t;
 
 constexpr MemberSet OnlyMember(size_t place) { return MemberSet{1} << place; }
-constexpr MemberSet FirstMembers(size_t count) { return count < kMaxRunMembers ? OnlyMember(count) - 1 : ~MemberSet{0}; }
+constexpr MemberSet FirstMembers(size_t count) {
+  return count < kMaxRunMembers ? OnlyMember(count) - 1 : ~MemberSet{0};
+}
 
 // In a message, each is these four words, little-endian.
 struct RunMember {

@@ -21,15 +21,17 @@ bool AllAre(const auto& blocks, auto state) {
 // ---- What the leader says ----
 
 bool ChunkRead::HasPlaceFor(const wire::LookupAnswer& answer) const {
-  return !ended() && object_->id == ObjectId{answer.object().id()} && object_->key == FromWire(answer.object().key()) &&
-         answer.member() < members_.size() && members_[answer.member()] == nullptr;
+  return !ended() && object_->id == ObjectId{answer.object().id()} &&
+         object_->key == FromWire(answer.object().key()) && answer.member() < members_.size() &&
+         members_[answer.member()] == nullptr;
 }
 
 void ChunkRead::Found(Chunk& chunk, const wire::LookupAnswer& answer, Instant lease_until) {
   if (chunk.outcome) return;
   if (!object_ || object_->id != ObjectId{answer.object().id()}) {
     const Object object = FromWire(answer.object());
-    if (!object.HasValidSize() || answer.member() >= object.key_count()) return NotFound(chunk, StopReason::kUnavailable);
+    if (!object.HasValidSize() || answer.member() >= object.key_count())
+      return NotFound(chunk, StopReason::kUnavailable);
     if (object_) {
       // The key was evicted and published again. Bytes of two Puts must never share the buffer.
       KVTARN_REACHED("client_saw_another_object_in_mid_read");
@@ -70,7 +72,8 @@ void ChunkRead::NotFound(Chunk& chunk, StopReason why) {
 
 void ChunkRead::Admit(const Chunk& chunk) {
   if (!chunk.found || chunk.outcome) return;
-  if (pieces_.front().blocks[size_t{chunk.member} * grid_.blocks_per_stride()] == Block::kDeferred) Mark(chunk, Block::kWanted);
+  if (pieces_.front().blocks[size_t{chunk.member} * grid_.blocks_per_stride()] == Block::kDeferred)
+    Mark(chunk, Block::kWanted);
 }
 
 void ChunkRead::Fail(Chunk& chunk, StopReason why) {
@@ -195,7 +198,7 @@ ChunkRead::Ranges ChunkRead::Offers(Instant now) const {
   for (uint32_t piece = 0; piece < k; ++piece) {
     const Source* source = best[piece == rebuilt ? k : piece];
     if (source == nullptr || now < source->rest_until) continue;
-    const std::vector<Block>& blocks = pieces_[piece].blocks;
+    const auto& blocks = pieces_[piece].blocks;
     const auto ready = [&](uint32_t block) {
       return blocks[block] == Block::kWanted && (piece != rebuilt || OthersLanded(piece, block));
     };
@@ -325,8 +328,9 @@ ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
 void ChunkRead::Finish(Instant now, const Range& range, const PartResult& result, bool cancelled) {
   --ranges_out_;
   if (ended()) return;
-  KVTARN_INVARIANT(std::ranges::all_of(std::span(pieces_[range.piece].blocks).subspan(range.first_block, range.blocks),
-      [](Block block) { return block == Block::kAsked || block == Block::kUnneeded; }));
+  KVTARN_INVARIANT(
+      std::ranges::all_of(std::span(pieces_[range.piece].blocks).subspan(range.first_block, range.blocks),
+                          [](Block block) { return block == Block::kAsked || block == Block::kUnneeded; }));
   Source& source = *FindSource(range.replica);
   if (result.bytes > 0) {
     source.bytes_given += result.bytes;
@@ -361,8 +365,10 @@ void ChunkRead::Verify(Chunk& chunk) {
     return AllAre(std::span(piece.blocks).subspan(chunk.member * blocks, blocks), Block::kLanded);
   };
   if (!std::ranges::all_of(pieces_, landed)) return;
-  const bool unchecked = KVTARN_MUTANT("no_checksum") || (chunk.member > 0 && KVTARN_MUTANT("only_first_member_checked"));
-  if (ChecksumOf(std::span(chunk.sums).first(pieces_.size()), chunk.key.binding) != chunk.checksum && !unchecked) {
+  const bool unchecked =
+      KVTARN_MUTANT("no_checksum") || (chunk.member > 0 && KVTARN_MUTANT("only_first_member_checked"));
+  if (ChecksumOf(std::span(chunk.sums).first(pieces_.size()), chunk.key.binding) != chunk.checksum &&
+      !unchecked) {
     KVTARN_REACHED("client_checksum_failed");
     ++context_.counters.checksum_failures;
     chunk.spoiled = true;
@@ -426,7 +432,8 @@ void ChunkRead::LeaveRelay(Source& source) {
 void ChunkRead::StartOverIfStuck(Instant now) {
   const auto spoiled = [](const Chunk* chunk) { return chunk->spoiled && !chunk->outcome; };
   const auto wants = [](const Piece& piece) { return std::ranges::count(piece.blocks, Block::kWanted) > 0; };
-  if (ranges_out_ > 0 || std::ranges::none_of(chunks_, spoiled) || std::ranges::any_of(pieces_, wants)) return;
+  if (ranges_out_ > 0 || std::ranges::none_of(chunks_, spoiled) || std::ranges::any_of(pieces_, wants))
+    return;
   last_failure_ = StopReason::kCorrupt;
   NoteFailure();
   FindFault(now);
@@ -476,7 +483,8 @@ void ChunkRead::Complain(Instant now, const Source& source, bool does_not_add_up
   ToWire(object_->key, complaint.mutable_key());
   complaint.set_replica(source.location.replica());
   complaint.set_does_not_add_up(does_not_add_up);
-  if (does_not_add_up && !object_->has_parity() && !object_->is_run()) ToWire(chunks_.front()->key.binding, complaint.mutable_binding());
+  if (does_not_add_up && !object_->has_parity() && !object_->is_run())
+    ToWire(chunks_.front()->key.binding, complaint.mutable_binding());
 }
 
 // Whether the sources that are left can supply every block that has not landed.

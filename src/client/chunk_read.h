@@ -1,6 +1,6 @@
 // Reading the chunks that one object holds, which are several if it is a run: which bytes are still wanted,
-// which replicas to ask, and whether what came adds up to each chunk's checksum. This is the client's only way
-// from a replica to a caller's buffer (R4).
+// which replicas to ask, and whether what came adds up to each chunk's checksum. This is the client's only
+// way from a replica to a caller's buffer (R4).
 //
 // The object is k data pieces (base/parity.h), of which a whole copy is the case k = 1, and each piece is a
 // row of blocks. A block can come from any replica of its piece. If there is parity, it can also come
@@ -45,7 +45,7 @@ struct Chunk {
   Pieces memory = {};  // Its buffer, and then its padding.
   Padding padding = {};
   std::array<Checksum, kMaxDataPieces> sums = {};  // Of the blocks that have landed, by piece.
-  bool spoiled = false;  // All have, and they do not add up.
+  bool spoiled = false;                            // All have, and they do not add up.
   bool looked_since_failure = false;
   std::optional<StopReason> lost = {};  // Why the leader no longer offers it.
 };
@@ -87,7 +87,8 @@ class ChunkRead {
   ReadPart Take(Range& range, uint64_t target_bytes);
   // `cancelled`: the transfer was stopped on purpose, so its breaking is no news about the replica.
   void Finish(Instant now, const Range& range, const PartResult& result, bool cancelled);
-  // Starts over the chunks that did not add up, if no other has bytes to come. Call it after a chunk has failed.
+  // Starts over the chunks that did not add up, if no other has bytes to come. Call it after a chunk has
+  // failed.
   void StartOverIfStuck(Instant now);
 
   // Whether a range that is late, and has brought nothing for `stalled`, should be taken from its source.

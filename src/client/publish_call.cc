@@ -48,7 +48,8 @@ std::vector<Put::Keys> PublishCall::FormRuns() {
       const auto same = [&](const PutKey* other) { return other->key.key == key.key.key; };
       size_t& open = latest.try_emplace({key.key.key.high & kShardBits, bytes}, run).first->second;
       if (open < run && runs[open].size() >= most) open = run;
-      if (open < run && (std::ranges::none_of(runs[open], same) || KVTARN_MUTANT("key_twice_in_a_run"))) run = open;
+      if (open < run && (std::ranges::none_of(runs[open], same) || KVTARN_MUTANT("key_twice_in_a_run")))
+        run = open;
     }
     if (run == runs.size()) runs.emplace_back();
     runs[run].push_back(&key);
@@ -62,7 +63,8 @@ void PublishCall::Add(Put::Keys keys, const Put* parent) {
     agenda_.Add(place);
     Wake();
   };
-  Put put = parent != nullptr ? Put(*parent, std::move(keys), wake) : Put(context_, std::move(keys), search_.group(), wake);
+  Put put = parent != nullptr ? Put(*parent, std::move(keys), wake)
+                              : Put(context_, std::move(keys), search_.group(), wake);
   const uint64_t bytes = put.size_bytes();
   KVTARN_CHECK(accounts_.emplace(place, Account{std::move(put), bytes}).second);
   unoffered_bytes_ += bytes;

@@ -75,11 +75,11 @@ class PublishCall final : public Call {
   GroupSearch search_;
   std::vector<PutKey> keys_;
   std::map<size_t, Account> accounts_;  // A Put is known by the place of the key that it began with.
-  Agenda agenda_;  // Whoever changes a Put adds it here.
+  Agenda agenda_;                       // Whoever changes a Put adds it here.
 
   absl::btree_set<size_t> unopened_;
-  size_t open_count_ = 0;  // Of the Puts that have been opened, and have not ended.
-  size_t settled_ = 0;  // The Puts before this place have ended.
+  size_t open_count_ = 0;           // Of the Puts that have been opened, and have not ended.
+  size_t settled_ = 0;              // The Puts before this place have ended.
   size_t unanswered_in_a_row_ = 0;  // Of the last that were settled.
   size_t shed_from_;                // The pool had no time for this one.
 

@@ -14,14 +14,23 @@ constexpr Padding kZeros{};
 }  // namespace
 
 Put::Put(Context& context, Keys keys, const std::optional<GroupId>& group, std::function<void()> wake)
-    : context_(context), keys_(std::move(keys)), group_(group), member_bytes_(SizeOf(keys_.front()->bytes)),
+    : context_(context),
+      keys_(std::move(keys)),
+      group_(group),
+      member_bytes_(SizeOf(keys_.front()->bytes)),
       wake_(std::move(wake)) {
   for (const PutKey* key : keys_) ++context_.open_puts[key->key.key];
 }
 
 Put::Put(const Put& parent, Keys keys, std::function<void()> wake)
-    : context_(parent.context_), keys_(std::move(keys)), group_(parent.group_), member_bytes_(parent.member_bytes_),
-      wake_(std::move(wake)), attempts_(parent.attempts_), avoid_(parent.avoid_), any_node_(parent.any_node_),
+    : context_(parent.context_),
+      keys_(std::move(keys)),
+      group_(parent.group_),
+      member_bytes_(parent.member_bytes_),
+      wake_(std::move(wake)),
+      attempts_(parent.attempts_),
+      avoid_(parent.avoid_),
+      any_node_(parent.any_node_),
       in_doubt_(KVTARN_MUTANT("parted_keys_forget_doubt") ? std::nullopt : parent.in_doubt_) {}
 
 Instant Put::Poll(Instant now, bool advancing, Instant publish_by) {
@@ -80,7 +89,8 @@ RunMembers Put::Members(std::span<const Checksum> stride_sums) const {
   for (const PutKey* key : keys_) {
     absl::InlinedVector<Checksum, kMaxDataPieces> sums;
     for (size_t i = members.size(); i < stride_sums.size(); i += keys_.size()) sums.push_back(stride_sums[i]);
-    members.push_back({key->key.key.high, key->key.key.low, sums.empty() ? Checksum{} : ChecksumOf(sums, key->key.binding)});
+    members.push_back({key->key.key.high, key->key.key.low,
+                       sums.empty() ? Checksum{} : ChecksumOf(sums, key->key.binding)});
   }
   return RunMembers(std::move(members));
 }
@@ -126,7 +136,8 @@ bool Put::Divide(Instant now, const wire::ClaimAnswer& answer) {
   if (answer.of_members() == 0 || KVTARN_MUTANT("one_member_answers_for_its_run")) return false;
   Keys named;
   Keys others;
-  for (size_t i = 0; i < keys_.size(); ++i) ((answer.of_members() & OnlyMember(i)) != 0 ? named : others).push_back(keys_[i]);
+  for (size_t i = 0; i < keys_.size(); ++i)
+    ((answer.of_members() & OnlyMember(i)) != 0 ? named : others).push_back(keys_[i]);
   if (named.empty() || others.empty()) return false;
   if (answer.outcome() == wire::ClaimAnswer::EXISTS) {
     KVTARN_REACHED("client_found_part_of_its_run");
@@ -199,7 +210,8 @@ WritePart Put::Take(const Copy& copy) {
   targets_[copy.target].taken = true;
   const Object object = FromWire(object_);
   const uint32_t piece = copy.target % object.piece_count();
-  WritePart part{.from = BytesOf(piece % object.data_pieces, object.stride()), .stripe = stripe_, .piece = piece};
+  WritePart part{
+      .from = BytesOf(piece % object.data_pieces, object.stride()), .stripe = stripe_, .piece = piece};
   for (uint32_t other = 1; piece == object.data_pieces && other < piece; ++other)
     part.xor_with.push_back(BytesOf(other, object.stride()));
   *part.request.mutable_object() = object_;

@@ -1,5 +1,5 @@
-// One object of a publish, which is a key or a run of them: claim, copy, publish, and start over if an attempt
-// fails. A run that cannot be had whole falls apart into smaller Puts.
+// One object of a publish, which is a key or a run of them: claim, copy, publish, and start over if an
+// attempt fails. A run that cannot be had whole falls apart into smaller Puts.
 #pragma once
 
 #include <optional>

@@ -72,7 +72,8 @@ void RestoreCall::ReviewOne(Instant now, size_t chunk) {
   if (const std::optional<StopReason> outcome = chunks_[chunk].outcome) {
     context_.pending_requests.Withdraw(lookup.unanswered);
     if (outcome != StopReason::kNone && !past_gaps_) FailFrom(chunk, *outcome);
-  } else if (lookup.unanswered == Tag{} && (ReadOf(chunk).WantsLookup(chunks_[chunk]) || now >= lookup.again_at)) {
+  } else if (lookup.unanswered == Tag{} &&
+             (ReadOf(chunk).WantsLookup(chunks_[chunk]) || now >= lookup.again_at)) {
     LookUp(now, chunk, LeaseTerm(now));
   }
 }
@@ -151,7 +152,7 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
   const bool own_put = context_.open_puts.contains(key);
   // The lease counts from before we asked (R5).
   const auto listen = [this, &key, chunk, own_put, failed_relay, lease_until = now + term](Instant then,
-                                                                                            Answer answer) {
+                                                                                           Answer answer) {
     context_.pending_requests.Withdraw(lookups_[chunk].unanswered);
     if (WaitsForWriter(then, chunk, answer, own_put)) return Wake();
     const StopReason outcome = OutcomeOf(key, answer);

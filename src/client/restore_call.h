@@ -27,7 +27,7 @@ class RestoreCall final : public Call {
   struct Lookup {
     Tag unanswered{};
     Instant again_at = kNever;  // Set while the chunk is being written, and the restore waits for it.
-    size_t read = 0;  // Its own place, or that of an earlier chunk of the same run.
+    size_t read = 0;            // Its own place, or that of an earlier chunk of the same run.
   };
 
   void Expire(StopReason why) override;
@@ -52,12 +52,13 @@ class RestoreCall final : public Call {
   std::function<void(ReadResult)> done_;
   std::function<void(size_t count)> on_ready_;
 
-  // These three have an entry for each chunk. One that is read with an earlier chunk leaves its own read empty.
+  // These three have an entry for each chunk. One that is read with an earlier chunk leaves its own read
+  // empty.
   std::vector<Chunk> chunks_;
   std::vector<Lookup> lookups_;
   std::vector<ChunkRead> chunk_reads_;
   absl::flat_hash_map<ObjectId, size_t> run_reads_;  // The latest read of each run.
-  Agenda agenda_;                // Whoever changes a read adds it here.
+  Agenda agenda_;                                    // Whoever changes a read adds it here.
   RangeReads reads_;
 
   size_t ready_ = 0;     // The chunks before this one are verified.

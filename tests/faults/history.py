@@ -21,6 +21,7 @@ from datetime import datetime
 from pathlib import Path
 
 from clocks import Correction
+from traffic import is_grouped, pool_key
 
 OPERATOR = "client-operator"
 
@@ -201,10 +202,17 @@ def rack_of(node: str) -> str:
     return node.rstrip("0123456789")
 
 
+def _hash(namespace: str, key: bytes) -> tuple[int, int]:
+    text = struct.pack("<Q", len(namespace)) + namespace.encode() + key
+    return struct.unpack_from("<QQ", hashlib.sha256(text).digest())
+
+
 def digest(namespace: str, key: str) -> str:
     """The key's name in the servers' logs."""
-    text = struct.pack("<Q", len(namespace)) + namespace.encode() + key.encode()
-    high, low = struct.unpack_from("<QQ", hashlib.sha256(text).digest())
+    high, low = _hash(namespace, pool_key(key))
+    if is_grouped(key):  # As in src/base/key.cc.
+        (tag,) = struct.unpack_from("<Q", pool_key(key), 16)
+        high = high & ~0xFFFF | (tag ^ _hash(namespace, b"")[0]) & 0xFFFF
     return f"{high:016x}{low:016x}"
 
 

@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import recorder
-from traffic import LARGEST, prompt, size_of
+from traffic import LARGEST, is_grouped, prompt, size_of
 
 POPULAR_PROMPTS = 12
 
@@ -56,7 +56,10 @@ class Worker:
 
     def _race(self) -> None:
         namespace, keys = self._prompt(0)
-        self._publish(namespace, keys)
+        # Writers' runs overlap, and end in different places.
+        partly = is_grouped(keys[0]) and self._dice.random() < 0.5
+        first, end = sorted(self._dice.sample(range(len(keys) + 1), 2)) if partly else (0, len(keys))
+        self._publish(namespace, keys[first:end])
         self._client.restore(namespace, keys, self._timeout())
 
     def _serve(self) -> None:

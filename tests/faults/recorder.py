@@ -12,7 +12,7 @@ from pathlib import Path
 
 import kvtarn
 import numpy
-from traffic import REPLICAS, payload, size_of, writer_of
+from traffic import REPLICAS, payload, pool_key, size_of, writer_of
 
 PATIENT_S = 5.0
 _TICK_S = 0.02
@@ -54,9 +54,11 @@ class Recorder:
         buffers = [payload(namespace, key, write) for key, write in zip(keys, writes, strict=True)]
         call = self._begin("publish", namespace, keys, timeout, writes=writes)
         if len(keys) == 1:
-            results = [client.put(keys[0], buffers[0], timeout=timeout)]
+            results = [client.put(pool_key(keys[0]), buffers[0], timeout=timeout)]
         else:
-            results = client.publish(keys, [_in_pieces(buffer) for buffer in buffers], timeout=timeout)
+            results = client.publish(
+                _pool_keys(keys), [_in_pieces(buffer) for buffer in buffers], timeout=timeout
+            )
         self.note(id=call, end=time.time(), results=[result.value for result in results])
         for buffer in buffers:  # They are ours again, so this must harm nothing.
             buffer.fill(_MARK)
@@ -68,7 +70,9 @@ class Recorder:
         buffers = [numpy.zeros(size_of(key), numpy.uint8) for key in keys]
         pieces = [_in_pieces(buffer) for buffer in buffers]
         call = self._begin("restore", namespace, keys, timeout, past_gaps=past_gaps)
-        result = self._clients[namespace].restore(keys, pieces, past_gaps=past_gaps, timeout=timeout)
+        result = self._clients[namespace].restore(
+            _pool_keys(keys), pieces, past_gaps=past_gaps, timeout=timeout
+        )
         end = time.time()
         seen = [
             writer_of(namespace, key, buffer) if found or i < result.count else None
@@ -83,13 +87,13 @@ class Recorder:
 
     def get(self, namespace: str, key: str, timeout: float = PATIENT_S) -> None:
         call = self._begin("get", namespace, [key], timeout)
-        data = self._clients[namespace].get(key, timeout=timeout)
+        data = self._clients[namespace].get(pool_key(key), timeout=timeout)
         end = time.time()
         self.note(id=call, end=end, results=[None if data is None else writer_of(namespace, key, data)])
 
     def lookup(self, namespace: str, keys: list[str], timeout: float = PATIENT_S) -> int:
         call = self._begin("lookup", namespace, keys, timeout)
-        result = self._clients[namespace].start_lookup(keys, timeout=timeout).result()
+        result = self._clients[namespace].start_lookup(_pool_keys(keys), timeout=timeout).result()
         found = [True if found else None for found in result.found]
         self.note(id=call, end=time.time(), results=found, stopped_by=result.stopped_by)
         return result.count
@@ -127,6 +131,10 @@ class Recorder:
                 _, call, buffers = self._returned.popleft()
                 if any((buffer != _MARK).any() for buffer in buffers):
                     self.note(id=call, touched=True)
+
+
+def _pool_keys(keys: list[str]) -> list[bytes]:
+    return [pool_key(key) for key in keys]
 
 
 def _in_pieces(buffer: numpy.ndarray) -> list[numpy.ndarray]:

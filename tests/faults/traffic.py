@@ -3,6 +3,7 @@
 import hashlib
 import math
 
+import kvtarn
 import numpy
 
 # Each namespace, and how many whole copies its objects get. None is the pool's default: pieces with parity,
@@ -10,6 +11,7 @@ import numpy
 REPLICAS = {"usual": None, "single": 1, "double": 2, "brief": 3}
 SMALLEST = 8
 LARGEST = 6 << 20
+_GROUP_END = "#"  # In the name of a grouped key, after that of its group.
 
 
 def _number(*parts: object) -> int:
@@ -17,15 +19,31 @@ def _number(*parts: object) -> int:
 
 
 def prompt(number: int) -> tuple[str, list[str]]:
-    """A namespace, and one to six keys."""
+    """A namespace, and one to six plain keys, or twice as many of one group, which make runs."""
     draw = _number(number)
     namespace = ("single", "double", "brief", *["usual"] * 5)[draw % 8]
-    return namespace, [f"{number}/{chunk}" for chunk in range(1 + draw // 8 % 6)]
+    chunks = 1 + draw // 8 % 6
+    if draw // 48 % 5 < 2:
+        return namespace, [f"{number}{_GROUP_END}{chunk}" for chunk in range(2 * chunks)]
+    return namespace, [f"{number}/{chunk}" for chunk in range(chunks)]
+
+
+def is_grouped(key: str) -> bool:
+    return _GROUP_END in key
+
+
+def pool_key(key: str) -> bytes:
+    """What the pool is given for the key of this name."""
+    group = kvtarn.group_keys([key.partition(_GROUP_END)[0]])[0] if is_grouped(key) else b""
+    return group + key.encode()
 
 
 def size_of(key: str) -> int:
-    """Every power of two between the limits is as likely as the next."""
-    return int(SMALLEST * math.exp(_number(key) / 2**64 * math.log(LARGEST / SMALLEST)))
+    """Every power of two between the limits is as likely as the next. A group's keys have one size."""
+    largest = LARGEST // 2 if is_grouped(key) else LARGEST
+    return int(
+        SMALLEST * math.exp(_number(key.partition(_GROUP_END)[0]) / 2**64 * math.log(largest / SMALLEST))
+    )
 
 
 def payload(namespace: str, key: str, write: int) -> numpy.ndarray:

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import kvtarn
 from fleet import NODES, TOKEN, Fleet
 from harness import KIB, MIB, run, wait_until
 from stored_pool import ABSENT_NODE, Item, StoredPool
@@ -19,15 +20,29 @@ NO_HORIZON = b"\x0a\x00"  # An empty first field.
 
 def put(fleet: Fleet, item: Item, replicas: int | None = 1) -> Item:
     client = fleet.client(item.namespace, replicas)
-    wait_until(lambda: client.put(item.key, item.payload()).value == "stored", f"{item.key} to be stored")
+    wait_until(
+        lambda: client.put(item.pool_key(), item.payload()).value == "stored", f"{item.key} to be stored"
+    )
     return item
+
+
+def put_run(fleet: Fleet, namespace: str, group: str, size: int, replicas: int | None) -> list[Item]:
+    if not hasattr(kvtarn, "group_keys"):
+        return []
+    items = [Item(namespace, f"{group}-{i}", size, group=group) for i in range(4)]
+    keys, buffers = [item.pool_key() for item in items], [item.payload() for item in items]
+    assert {result.value for result in fleet.client(namespace, replicas).publish(keys, buffers)} == {"stored"}
+    return items
 
 
 def put_some(fleet: Fleet, namespace: str, prefix: str) -> list[Item]:
     """Mostly single copies, so that every lost replica shows."""
     singles = [put(fleet, Item(namespace, f"{prefix}-single-{i}", SMALL)) for i in range(12)]
     copies = put(fleet, Item(namespace, f"{prefix}-copies", SMALL), replicas=2)
-    return [*singles, copies, put(fleet, Item(namespace, f"{prefix}-pieces", LARGE), replicas=None)]
+    pieces = put(fleet, Item(namespace, f"{prefix}-pieces", LARGE), replicas=None)
+    whole_run = put_run(fleet, namespace, f"{prefix}-run", SMALL, replicas=1)
+    run_in_pieces = put_run(fleet, namespace, f"{prefix}-run-in-pieces", LARGE // 4 + 1, replicas=None)
+    return [*singles, copies, pieces, *whole_run, *run_in_pieces]
 
 
 def places_of(fleet: Fleet, item: Item) -> list[str]:
@@ -45,7 +60,7 @@ def push_to_ssd(fleet: Fleet, items: list[Item]) -> None:
 
 def remove(fleet: Fleet, items: list[Item]) -> None:
     for item in items:
-        assert fleet.client(item.namespace).remove(item.key)
+        assert fleet.client(item.namespace).remove(item.pool_key())
         item.gone = True
 
 
@@ -91,6 +106,10 @@ def make_whole(name: str, ending: int) -> None:
             put(fleet, item)
         push_to_ssd(fleet, [item for item in pool.items if not item.gone])
         remove(fleet, removed)
+        # Each of these leaves the rest of its run on the nodes, with a list that still names it.
+        remove(
+            fleet, [item for item in pool.items if item.group and item.key.endswith("-1") and not item.gone]
+        )
         if ending == signal.SIGTERM:
             in_memory = put_some(fleet, "chat/model", "memory") + put_some(fleet, "chat/cleared", "memory")
             assert not any("SSD of" in place for item in in_memory for place in places_of(fleet, item))

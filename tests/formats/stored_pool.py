@@ -12,6 +12,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+import kvtarn
 from fleet import NODES, TOKEN, Fleet
 from kept_memory import claim_for_this_machine
 
@@ -32,6 +33,10 @@ class Item:
     version: int = 1
     gone: bool = False  # A confirmed Remove or Clear has taken it.
     on_absent_node: bool = False
+    group: str | None = None
+
+    def pool_key(self) -> bytes:
+        return (kvtarn.group_keys([self.group])[0] if self.group else b"") + self.key.encode()
 
     def payload(self) -> bytes:
         """Each sector differs from all others, and is mostly zeros, so that the archive is small."""
@@ -50,7 +55,7 @@ class StoredPool:
         """What is wrong with reading these. Each must have its bytes, or miss if it is gone."""
         wrong = []
         for item in items:
-            found = self.fleet.client(item.namespace).get(item.key)
+            found = self.fleet.client(item.namespace).get(item.pool_key())
             if found != (None if item.gone or all_miss else item.payload()):
                 how = (
                     "misses" if found is None else "is read" if found == item.payload() else "has wrong bytes"

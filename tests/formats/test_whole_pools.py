@@ -28,7 +28,9 @@ def make_new_calls(pool: StoredPool) -> None:
         client = fleet.client(item.namespace)
         item.version += 1
         assert (
-            client.put(item.key, item.payload()).value == "stored" if item.gone else client.remove(item.key)
+            client.put(item.pool_key(), item.payload()).value == "stored"
+            if item.gone
+            else client.remove(item.pool_key())
         )
         item.gone = not item.gone
 

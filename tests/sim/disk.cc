@@ -58,7 +58,8 @@ void SimDisk::Store(node::CatalogueEntry entry, ConstPieces payload, Done done) 
     CopyInto(At(entry.extents, entry.object.piece_bytes()), 0, Gather(payload));
     if (write_fails) return done(now, DiskError());
     if (full_) return done(now, absl::ResourceExhaustedError("no space left on device"));
-    if (PayloadSum(payload, 0, entry.object.grid()) != entry.payload_sum) return done(now, absl::DataLossError("wrong sum"));
+    if (PayloadSum(payload, 0, entry.object.grid()) != entry.payload_sum)
+      return done(now, absl::DataLossError("wrong sum"));
     Step([=, this](Instant then, bool fails) {
       if (!fails || stage_.scheduler.Chance(0.5)) now_.catalogue.push_back(entry);
       done(then, fails ? DiskError() : absl::OkStatus());
@@ -78,7 +79,9 @@ void SimDisk::Load(node::CatalogueEntry entry, Pieces into, Done done) {
     if (fails) return done(now, DiskError());
     const ConstPieces payload = AsConst(At(entry.extents, entry.object.piece_bytes()));
     CopyInto(into, 0, Gather(payload));
-    done(now, PayloadSum(payload, 0, entry.object.grid()) == entry.payload_sum ? absl::OkStatus() : absl::DataLossError("wrong sum"));
+    done(now, PayloadSum(payload, 0, entry.object.grid()) == entry.payload_sum
+                  ? absl::OkStatus()
+                  : absl::DataLossError("wrong sum"));
   });
 }
 
@@ -128,8 +131,8 @@ void SimDisk::Tear() {
 
 bool SimDisk::Corrupts(ReplicaId replica) {
   const auto entry = std::ranges::find(now_.catalogue, replica, &node::CatalogueEntry::replica);
-  return entry != now_.catalogue.end() &&
-         PayloadSum(AsConst(At(entry->extents, entry->object.piece_bytes())), 0, entry->object.grid()) != entry->payload_sum;
+  return entry != now_.catalogue.end() && PayloadSum(AsConst(At(entry->extents, entry->object.piece_bytes())),
+                                                     0, entry->object.grid()) != entry->payload_sum;
 }
 
 void SimDisk::Wipe() {

@@ -36,7 +36,9 @@ void History::Received(const Packet& packet) {
     requests_.try_emplace(lookup.tag(), Request{FromWire(lookup.key()), now, FromMicros(lookup.term_us())});
   }
   for (const auto& claim : message.claims())
-    requests_.try_emplace(claim.tag(), Request{.key = FromWire(claim.key()), .arrived_at = now, .claimed = KeysOf(claim.key(), claim.members())});
+    requests_.try_emplace(claim.tag(), Request{.key = FromWire(claim.key()),
+                                               .arrived_at = now,
+                                               .claimed = KeysOf(claim.key(), claim.members())});
   for (const auto& publish : message.publishes()) {
     ObjectFacts& object = ledger_.object(publish.object().id());
     requests_.try_emplace(publish.tag(), Request{.key = object.key, .arrived_at = now, .object = &object});
@@ -48,9 +50,9 @@ void History::Received(const Packet& packet) {
     for (const auto& replica : inventory.replicas()) {
       ObjectFacts* object = &ledger_.object(replica.object().id());
       for (const Key& key : object->keys) {
- auto& listed = keys_[key].listed;
-      if (std::ranges::count(listed, object) == 0) listed.push_back(object);
-}
+        auto& listed = keys_[key].listed;
+        if (std::ranges::count(listed, object) == 0) listed.push_back(object);
+      }
     }
   }
 }
@@ -114,7 +116,8 @@ void History::SawClaimAnswer(const Request& request, const wire::ClaimAnswer& an
     if (answer.outcome() == wire::ClaimAnswer::GRANTED) Saw(of_key, nullptr);
     const bool named = request.claimed.size() == 1 || (answer.of_members() & OnlyMember(place)) != 0;
     if (answer.outcome() != wire::ClaimAnswer::EXISTS || !named) continue;
-    std::exchange(first, false) ? Saw(of_key, &ledger_.object(answer.object().id())) : SawUnnamedObject(of_key.key);
+    std::exchange(first, false) ? Saw(of_key, &ledger_.object(answer.object().id()))
+                                : SawUnnamedObject(of_key.key);
   }
 }
 
@@ -129,7 +132,8 @@ void History::SawUnnamedObject(const Key& key) {
 void History::SawRemoved(const Request& request) {
   for (const Sighting& sighting : keys_[request.key].sightings) {
     ObjectFacts* object = sighting.object;
-    if (object == nullptr || sighting.until > request.arrived_at || object->removed_at.contains(request.key)) continue;
+    if (object == nullptr || sighting.until > request.arrived_at || object->removed_at.contains(request.key))
+      continue;
     // The leader can see to it only for the replicas that its record lists.
     const auto unlisted = [&](const ReplicaFacts* replica) {
       return replica->moving || MayHaveLost(*replica, object->granted_at) ||

@@ -10,7 +10,8 @@ namespace kvtarn::sim {
 std::vector<Key> KeysOf(const wire::Key& key, const std::string& members) {
   if (members.empty()) return {FromWire(key)};
   std::vector<Key> keys;
-  ForEachPacked<RunMember>(members, [&](const RunMember& member) { keys.push_back(member.KeyIn(NamespaceId{key.name_space()})); });
+  ForEachPacked<RunMember>(
+      members, [&](const RunMember& member) { keys.push_back(member.KeyIn(NamespaceId{key.name_space()})); });
   return keys;
 }
 

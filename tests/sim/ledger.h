@@ -68,11 +68,11 @@ struct ObjectFacts {
   Time granted_at{};
   uint32_t data_pieces = 1;
   std::vector<std::vector<std::byte>> pieces;  // Filled in when first needed.
-  std::vector<Key> keys;  // Its own, or a run's members'.
-  std::vector<PutFacts*> puts;  // One for each, once its first piece is sent.
+  std::vector<Key> keys;                       // Its own, or a run's members'.
+  std::vector<PutFacts*> puts;                 // One for each, once its first piece is sent.
   std::vector<ReplicaFacts*> replicas;
-  bool stored = false;        // A leader has said so.
-  bool garbled = false;       // Somewhere, on purpose.
+  bool stored = false;             // A leader has said so.
+  bool garbled = false;            // Somewhere, on purpose.
   std::map<Key, Time> removed_at;  // By a Remove whose leader listed all of its replicas.
   // The last time that a metadata server received each of these.
   Time published_at = kNotYet;
@@ -81,7 +81,8 @@ struct ObjectFacts {
 
   // Null if it does not have the key, or has not been sent.
   PutFacts* PutOf(const Key& of) const;
-  // Whether a Remove or a Clear that began then must end it for this key. A Put's later attempts bear the same bytes.
+  // Whether a Remove or a Clear that began then must end it for this key. A Put's later attempts bear the
+  // same bytes.
   bool Predates(const Key& of, Time time) const;
 };
 

@@ -72,7 +72,8 @@ void SimMover::NoteWriter(const WritePart& part) {
   const uint64_t stride = SizeOf(part.from) / keys;
   for (uint64_t member = 0; member < keys; ++member) {
     PutFacts* put = stage_.ledger.WriterOf(Slice(part.from, member * stride, stride));
-    if (put == nullptr) return stage_.scheduler.Fail("bytes", "an object's first piece begins with the bytes of no Put");
+    if (put == nullptr)
+      return stage_.scheduler.Fail("bytes", "an object's first piece begins with the bytes of no Put");
     object.puts.push_back(put);
     put->attempts.push_back(&object);
   }

@@ -62,7 +62,8 @@ void NodeHost::Terminate(Duration back_within) {
     const node::Replica* replica = node_->table().Find(kept.entry.replica);
     if (replica == nullptr) return false;
     const node::Pin pin(node_->table(), *node_->table().Find(replica->id));
-    return PayloadSum(AsConst(pin.bytes(0, replica->object.piece_bytes())), 0, replica->object.grid()) != kept.entry.payload_sum;
+    return PayloadSum(AsConst(pin.bytes(0, replica->object.piece_bytes())), 0, replica->object.grid()) !=
+           kept.entry.payload_sum;
   });
   for (size_t drive = 0; drive < disks_.size(); ++drive) {
     if (node_->drive(drive).sound()) disks_[drive].MarkClean();

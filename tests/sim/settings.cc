@@ -67,7 +67,8 @@ Settings Settings::Draw(uint64_t seed) {
   }
   if (dice.Chance(0.4)) settings.drives = dice.Between(2, 3);
   if (dice.Chance(0.3)) settings.bars_per_pack = dice.Between(1, 3);
-  if (settings.object_bytes >= 64 && dice.Chance(0.4)) settings.group_keys = dice.Between(2, dice.Chance(0.1) ? 20 : 6);
+  if (settings.object_bytes >= 64 && dice.Chance(0.4))
+    settings.group_keys = dice.Between(2, dice.Chance(0.1) ? 20 : 6);
   return settings;
 }
 
@@ -79,9 +80,10 @@ std::string Settings::Describe() const {
   const auto ms = [](Duration duration) { return duration / 1ms; };
   return absl::StrCat(metas, " metas, ", nodes, " nodes of ", memory_bytes, "+", drives, "x", ssd_bytes,
                       " bytes in ", racks, " racks, ", clients, " clients, ", shards, " shards, ", replicas,
-                      " replicas, groups of ", settings.group_keys, "; in ms: max_lease ", ms(timing.max_lease), ", grace ", ms(timing.grace),
-                      ", claim_term ", ms(timing.claim_term), ", node_absent ", ms(timing.node_absent),
-                      ", copy_silence ", ms(timing.copy_silence), ", resend ", ms(timing.resend));
+                      " replicas, groups of ", settings.group_keys, "; in ms: max_lease ",
+                      ms(timing.max_lease), ", grace ", ms(timing.grace), ", claim_term ",
+                      ms(timing.claim_term), ", node_absent ", ms(timing.node_absent), ", copy_silence ",
+                      ms(timing.copy_silence), ", resend ", ms(timing.resend));
 }
 
 }  // namespace kvtarn::sim

@@ -48,12 +48,13 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
       client.party = {.tenant = dice_.Between(1, 2), .token = 1 + client.index()};
     if (dice_.Chance(0.3)) client.wait = dice_.Spread(1ms, 1s);
     if (dice_.Chance(0.1)) client.endpoint_settings.most_connections = dice_.Between(2, 6);
-    if (settings.group_keys > 0 && dice_.Chance(0.3)) client.settings.most_run_bytes = settings.object_bytes / 2;
+    if (settings.group_keys > 0 && dice_.Chance(0.3))
+      client.settings.most_run_bytes = settings.object_bytes / 2;
   }
 }
 
-// Most keys give way to a group of smaller ones. Some groups are too large for a node, and some span shards, as
-// they do if those are no power of two.
+// Most keys give way to a group of smaller ones. Some groups are too large for a node, and some span shards,
+// as they do if those are no power of two.
 void Workload::GroupItems() {
   for (const Item& item : std::exchange(items_, {})) {
     const auto keys = static_cast<uint32_t>(dice_.Between(1, world_.settings.group_keys));

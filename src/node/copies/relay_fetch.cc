@@ -33,7 +33,8 @@ std::optional<wire::TransferStatus> RelayFetch::Poll(Instant now) {
 
 void RelayFetch::Ask(Instant now) {
   const uint64_t bytes = PieceBytesOf(plan_.object) - fetched_bytes_;
-  ReadPart part{.into = Slice(reservation_->bytes(), fetched_bytes_, bytes), .grid = reservation_->replica().object.grid()};
+  ReadPart part{.into = Slice(reservation_->bytes(), fetched_bytes_, bytes),
+                .grid = reservation_->replica().object.grid()};
   wire::Read& request = part.request;
   *request.mutable_key() = plan_.object.key();
   request.set_replica(source().replica());
@@ -47,7 +48,8 @@ void RelayFetch::Ask(Instant now) {
   // Relayed bytes may be unverified, which is safe since every reader verifies them for itself.
   part.on_bytes = [this, before = fetched_bytes_](uint64_t arrived, const Checksum& stored_sum) {
     Replica& replica = reservation_->replica();
-    const uint64_t readable = replica.object.grid().Floor(std::min<uint64_t>(before + arrived, replica.object.piece_bytes() - 1));
+    const uint64_t readable =
+        replica.object.grid().Floor(std::min<uint64_t>(before + arrived, replica.object.piece_bytes() - 1));
     if (readable <= replica.readable_bytes) return;
     replica.payload_sum = stored_sum;
     replica.readable_bytes = static_cast<uint32_t>(readable);

@@ -18,7 +18,8 @@ constexpr uint64_t kLoanBytes = 2 << 20;
 uint64_t RecordsOfList(const Object& object) {
   constexpr uint64_t kHeadBytes = 64;
   if (!object.is_run()) return 0;
-  return (kHeadBytes + object.member_count * sizeof(RunMember) + kTableBytesPerGranule - 1) / kTableBytesPerGranule;
+  return (kHeadBytes + object.member_count * sizeof(RunMember) + kTableBytesPerGranule - 1) /
+         kTableBytesPerGranule;
 }
 
 // The deliberate bugs that reuse space from under a reader or a writer.
@@ -34,7 +35,8 @@ TableLimits LimitsFor(uint64_t memory_bytes, size_t drives) {
     return (memory_bytes / 1000 * per_thousand + (mebibytes << 20)) / kTableBytesPerGranule;
   };
   const uint64_t most_granules = drives > 0 ? records(15, 6) : records(25, 48);
-  return {std::bit_ceil(memory_bytes / most_granules + 1), drives, drives > 0 ? records(10, 38) : 0, drives > 0 ? records(375, 0) : 0};
+  return {std::bit_ceil(memory_bytes / most_granules + 1), drives, drives > 0 ? records(10, 38) : 0,
+          drives > 0 ? records(375, 0) : 0};
 }
 
 Pin::~Pin() {
@@ -59,7 +61,7 @@ ReplicaTable::ReplicaTable(std::span<std::byte> memory, TableLimits limits, uint
       allocator_(memory.size(), limits.granule_bytes),
       drives_(limits.drives),
       spare_ssd_replicas_(static_cast<int64_t>(limits.ssd_replicas + limits.lendable_replicas)),
- lendable_replicas_(static_cast<int64_t>(limits.lendable_replicas)) {
+      lendable_replicas_(static_cast<int64_t>(limits.lendable_replicas)) {
   KVTARN_CHECK(limits.drives <= kMaxDrives);
 }
 
@@ -177,9 +179,9 @@ bool ReplicaTable::Lingers(ReplicaId id) const {
 
 void ReplicaTable::CountRecords(const Replica& replica, int64_t count) {
   if (replica.tier != wire::SSD) {
- lists_in_memory_ += count * RecordsOfList(replica.object);
- return;
-}
+    lists_in_memory_ += count * RecordsOfList(replica.object);
+    return;
+  }
   const int64_t records = count * static_cast<int64_t>(1 + RecordsOfList(replica.object));
   Drive& drive = drives_[Raw(replica.drive)];
   drive.replicas += count;
@@ -189,7 +191,8 @@ void ReplicaTable::CountRecords(const Replica& replica, int64_t count) {
 }
 
 void ReplicaTable::SettleLoan() {
-  const uint64_t records = lists_in_memory_ + std::clamp<int64_t>(lendable_replicas_ - spare_ssd_replicas_, 0, lendable_replicas_);
+  const uint64_t records =
+      lists_in_memory_ + std::clamp<int64_t>(lendable_replicas_ - spare_ssd_replicas_, 0, lendable_replicas_);
   const uint64_t wanted = records * kTableBytesPerGranule / kLoanBytes;
   // One is kept over, so that a count which wavers does not cost page faults.
   for (; loans_.size() > wanted + (records > 0 ? 1 : 0); loans_.pop_back()) allocator_.Free(loans_.back());
@@ -246,7 +249,8 @@ std::optional<ReplicaTable::Position> ReplicaTable::Advance(ShardId shard, Posit
                                                             size_t count) const {
   const ShardIndex& index = by_shard_[Raw(shard)];
   auto it = index.lower_bound(from);
-  for (size_t passed = 0; passed < count && it != index.end(); ++it) passed += 1 + RecordsOfList(replicas_.at(it->second)->object);
+  for (size_t passed = 0; passed < count && it != index.end(); ++it)
+    passed += 1 + RecordsOfList(replicas_.at(it->second)->object);
   return it == index.end() ? std::nullopt : std::optional(*it);
 }
 
@@ -272,7 +276,8 @@ bool ReplicaTable::Holds(const Key& key) const {
       if (++seen > kReplicasPerStep) return true;  // A writer can put any number of runs in one group.
       const Object& object = replicas_.at(it->second)->object;
       const auto is_key = [&](const RunMember& member) { return member.KeyIn(object.key.name_space) == key; };
-      if (object.key == key || (std::ranges::any_of(object.members.list(), is_key) && !KVTARN_MUTANT("members_not_held")))
+      if (object.key == key ||
+          (std::ranges::any_of(object.members.list(), is_key) && !KVTARN_MUTANT("members_not_held")))
         return true;
     }
   }

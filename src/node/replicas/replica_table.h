@@ -73,7 +73,7 @@ class ReplicaTable {
     ExtentAllocator space{0, 1};
     uint64_t replicas = 0;  // That have space, and have not been dropped.
     uint64_t bytes = 0;     // Their footprint.
-    uint64_t records = 0;  // What they count as, with their lists.
+    uint64_t records = 0;   // What they count as, with their lists.
     uint64_t unchecked_replicas = 0;
     uint64_t unchecked_bytes = 0;
     std::vector<ReplicaId> erasable;
@@ -128,7 +128,8 @@ class ReplicaTable {
   // One step of a walk over all records, even of dropped replicas. `visit` may change the table. Returns
   // where to go on, unless that was the last.
   std::optional<ReplicaId> Walk(ReplicaId after, absl::FunctionRef<void(Replica&)> visit);
-  // The position that is `count` records on from `from`, if there is a record there. A list counts as several.
+  // The position that is `count` records on from `from`, if there is a record there. A list counts as
+  // several.
   std::optional<Position> Advance(ShardId shard, Position from, size_t count) const;
   // None of these sees a replica that has been dropped.
   Replica* Find(ReplicaId id) const;

@@ -107,7 +107,8 @@ void ReadCall::OnGrant(Instant now, uint64_t until) {
     Ask(now, *chosen);
   }
   ReadPart& read = part_.read();
-  if (landing() == nullptr) LandIn(std::move(read.into), read.grid, read.request.offset(), std::move(read.xor_with));
+  if (landing() == nullptr)
+    LandIn(std::move(read.into), read.grid, read.request.offset(), std::move(read.xor_with));
   Pull(now, until);
   connection()->OfferPing(now);
 }

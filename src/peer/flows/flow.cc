@@ -7,7 +7,8 @@
 namespace kvtarn::flows {
 
 BlockGrid GridOf(const wire::Write& write) {
-  return write.trial() == 0 && write.object().member_count() > 0 ? FromWire(write.object()).grid() : BlockGrid();
+  return write.trial() == 0 && write.object().member_count() > 0 ? FromWire(write.object()).grid()
+                                                                 : BlockGrid();
 }
 
 void Flow::Open(Instant now, Connection& connection, uint64_t number) {

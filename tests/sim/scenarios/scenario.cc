@@ -74,7 +74,8 @@ std::vector<ReplicaFacts*> Scenario::ReplicasOf(const Item& item, wire::Tier tie
   std::vector<ReplicaFacts*> replicas;
   for (const NodeHost& node : world_->nodes) {
     for (ReplicaFacts* replica : node.held()) {
-      if (std::ranges::count(replica->object->keys, item.key.key) > 0 && replica->on_ssd == (tier == wire::SSD))
+      if (std::ranges::count(replica->object->keys, item.key.key) > 0 &&
+          replica->on_ssd == (tier == wire::SSD))
         replicas.push_back(replica);
     }
   }

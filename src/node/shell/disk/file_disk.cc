@@ -135,7 +135,8 @@ void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
            done = OnActor(std::move(done))](Staging& buffers) {
     const uint64_t failed_flushes = committer_->failed_flushes();
     absl::Status written = entry.object.is_run() ? RecordFormat() : absl::OkStatus();
-    if (written.ok() && !HoldsHorizons(entry.replica)) written = WritePayload(*segments_, buffers, entry, payload);
+    if (written.ok() && !HoldsHorizons(entry.replica))
+      written = WritePayload(*segments_, buffers, entry, payload);
     written.ok() ? committer_->Add(entry, failed_flushes, done) : done(written);
   });
 }

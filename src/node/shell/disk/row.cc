@@ -25,7 +25,8 @@ void ToRow(const Object& object, CatalogueRow::Object* stored) {
   stored->set_group(Raw(object.group));
   if (object.checksum != Checksum{}) ToRow(object.checksum, stored->mutable_checksum());
   for (const RunMember& member : object.members.list()) {
-    for (const uint64_t word : {member.high, member.low, member.checksum.high, member.checksum.low}) stored->add_members(word);
+    for (const uint64_t word : {member.high, member.low, member.checksum.high, member.checksum.low})
+      stored->add_members(word);
   }
 }
 
@@ -34,7 +35,8 @@ RunMembers MembersOf(const CatalogueRow::Object& stored) {
   std::vector<RunMember> list;
   list.reserve(stored.members_size() / kWordsOfMember);
   for (int i = 0; i + kWordsOfMember <= stored.members_size(); i += kWordsOfMember)
-    list.push_back({stored.members(i), stored.members(i + 1), {stored.members(i + 2), stored.members(i + 3)}});
+    list.push_back(
+        {stored.members(i), stored.members(i + 1), {stored.members(i + 2), stored.members(i + 3)}});
   return RunMembers(std::move(list));
 }
 
@@ -48,8 +50,8 @@ Object FromRow(const CatalogueRow::Object& stored) {
           .data_pieces = std::max(stored.data_pieces(), 1u),
           .group = GroupId{stored.group()},
           .checksum = FromRow(stored.checksum()),
- .member_count = static_cast<uint32_t>(stored.members_size() / kWordsOfMember),
- .members = MembersOf(stored)};
+          .member_count = static_cast<uint32_t>(stored.members_size() / kWordsOfMember),
+          .members = MembersOf(stored)};
 }
 
 }  // namespace

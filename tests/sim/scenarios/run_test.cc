@@ -1,0 +1,260 @@
+// Runs: every promise is still one about each key (docs/runs.md).
+#include <gmock/gmock.h>
+
+#include "sim/scenarios/scenario.h"
+#include "wire/convert.h"
+
+namespace kvtarn::sim {
+namespace {
+
+using enum PutResult;
+using testing::Each;
+using testing::ElementsAre;
+using Items = std::vector<Item>;
+using Results = std::vector<PutResult>;
+
+// No multiple of two, three or four, so each member has padding. A stride has several blocks, and a short
+// one.
+constexpr uint32_t kMemberBytes = 203;
+constexpr Settings kPieces{.nodes = 7, .racks = 0, .replicas = 0, .block_bytes = 20};
+constexpr Settings kCopies{.block_bytes = 20};
+
+class Runs : public Scenario {
+ protected:
+  const Results& BeginPublish(const Items& items, size_t by = 0) {
+    Results& results = results_.emplace_back();
+    client(by).Publish(items, 30s, [&results](Results given) { results = std::move(given); });
+    return results;
+  }
+  Results Await(const Results& results) {
+    EXPECT_TRUE(RunUntil([&] { return !results.empty(); }, 31s));
+    return results;
+  }
+  Results Publish(const Items& items) { return Await(BeginPublish(items)); }
+
+  Items NewGroup() { return world().NewGroup(4, kMemberBytes); }
+  Items SavedRun() {
+    Items items = NewGroup();
+    EXPECT_THAT(Publish(items), Each(kStored));
+    EXPECT_EQ(ObjectOf(items[0]).keys.size(), items.size());
+    return items;
+  }
+  const ObjectFacts& ObjectOf(const Item& item) { return *world().ledger.ObjectsOf(item.key.key).back(); }
+  static NodeHost& HostOf(const ReplicaFacts& replica) { return dynamic_cast<NodeHost&>(*replica.node); }
+  Processes Nodes() {
+    Processes nodes;
+    for (NodeHost& node : world().nodes) nodes.push_back(&node);
+    return nodes;
+  }
+
+  std::vector<bool> Restore(const Items& items, bool past_gaps = true) {
+    std::optional<ReadResult> result;
+    client().Restore(
+        items, 5s, [&](ReadResult given) { result = std::move(given); }, past_gaps);
+    EXPECT_TRUE(RunUntil([&] { return result.has_value(); }));
+    return result.value_or(ReadResult{}).found;
+  }
+  void Remove(const Item& item) {
+    std::optional<bool> confirmed;
+    client(1).Remove(item.key.key, 5s, [&](bool given) { confirmed = given; });
+    EXPECT_TRUE(RunUntil([&] { return confirmed.has_value(); }));
+    EXPECT_EQ(confirmed, true);
+  }
+  void Rebuild() {
+    Restart(Metas());
+    ASSERT_TRUE(AwaitReady());
+  }
+
+  static void Damage(ReplicaFacts& facts, uint64_t member) {
+    facts.lost = facts.object->garbled = true;
+    node::ReplicaTable& table = HostOf(facts).node().table();
+    const node::Pin pin(table, *table.Find(facts.id));
+    pin.bytes(member * pin.replica().object.stride(), 1).front()[0] ^= std::byte{1};
+  }
+
+ private:
+  std::deque<Results> results_;
+};
+
+TEST_F(Runs, AnyOfItsKeysAreReadInAnyOrder) {
+  Boot(kPieces);
+  const Items run = SavedRun();
+  EXPECT_EQ(ObjectOf(run[0]).data_pieces, 4U);
+  for (const Items& wanted : {run, {run[2]}, {run[3], run[0]}, {run[0], run[2], run[2], Saved(), run[1]}})
+    EXPECT_THAT(Restore(wanted, /*past_gaps=*/false), Each(true));
+}
+
+TEST_F(Runs, OneThatPartlyExistsStoresTheRest) {
+  Boot(kPieces);
+  const Items run = NewGroup();
+  ASSERT_EQ(Put(run[1]), kStored);
+  EXPECT_THAT(Publish(run), ElementsAre(kStored, kExists, kStored, kStored));
+  EXPECT_EQ(ObjectOf(run[0]).keys.size(), 3U);
+  EXPECT_THAT(Restore(run), Each(true));
+  EXPECT_THAT(Publish(run), Each(kExists));
+}
+
+TEST_F(Runs, AWriterWaitsOnlyForTheKeysThatAnotherHas) {
+  Boot(kPieces);
+  const Items run = NewGroup();
+  Hold([&](const Packet& packet) {
+    return &packet.from == &client() && !packet.message->publishes().empty();
+  });
+  const Results& first = BeginPublish({run[0], run[1]});
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  const Results& second = BeginPublish({run[1], run[2], run[3]}, 1);
+  RunFor(100ms);
+  EXPECT_THAT(Restore(run), ElementsAre(false, false, true, true));
+  Release();
+  EXPECT_THAT(Await(first), Each(kStored));
+  EXPECT_THAT(Await(second), ElementsAre(kExists, kStored, kStored));
+}
+
+TEST_F(Runs, AWriterTakesOverTheKeysOfOneThatDies) {
+  Boot(kCopies);
+  const Items run = NewGroup();
+  Hold([&](const Packet& packet) {
+    return &packet.from == &client(1) && !packet.message->publishes().empty();
+  });
+  BeginPublish({run[0], run[1], run[2]}, 1);
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  client(1).Kill();
+  StopHolding();
+  EXPECT_THAT(Publish({run[1], run[2], run[3]}), Each(kStored));
+  EXPECT_THAT(Restore(run), ElementsAre(false, true, true, true));
+}
+
+TEST_F(Runs, AKeyTwiceInAPublishIsStoredOnce) {
+  Boot(kPieces);
+  const Items run = NewGroup();
+  EXPECT_THAT(Publish({run[0], run[1], run[0], run[2]}), ElementsAre(kStored, kStored, kExists, kStored));
+  EXPECT_EQ(ObjectOf(run[2]).keys.size(), 3U);
+}
+
+TEST_F(Runs, ARemovedKeyStaysAwayAfterARebuild) {
+  Boot(kPieces);
+  const Items run = SavedRun();
+  Remove(run[1]);
+  Remove(run[2]);
+  ASSERT_EQ(Put(run[2]), kStored);
+  Rebuild();
+  EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
+  EXPECT_THAT(Restore(run, /*past_gaps=*/false), ElementsAre(true, false, false, false));
+}
+
+TEST_F(Runs, APromptThatPartsInMidRunFetchesOnlyItsOwnKeys) {
+  Boot(kPieces);
+  const Items group = world().NewGroup(6, kMemberBytes);
+  ASSERT_THAT(Publish({group.begin(), group.begin() + 4}), Each(kStored));
+  const Items other = {group[0], group[1], group[4], group[5]};
+  EXPECT_THAT(Restore(other, /*past_gaps=*/false), ElementsAre(true, true, false, false));
+  uint64_t sent_bytes = 0;
+  for (NodeHost& node : world().nodes) sent_bytes += node.Stats().payload_bytes_sent();
+  EXPECT_EQ(sent_bytes, 2 * (kMemberBytes + 1));
+  EXPECT_THAT(Publish(other), ElementsAre(kExists, kExists, kStored, kStored));
+  EXPECT_THAT(Restore(other), Each(true));
+}
+
+TEST_F(Runs, AnAgentAddsAFewChunksInEachTurn) {
+  Boot(kPieces);
+  const Items prompt = world().NewGroup(11, kMemberBytes);
+  auto end = prompt.begin();
+  for (const int added : {1, 3, 1, 4, 2}) {
+    EXPECT_THAT(Publish({end, end + added}), Each(kStored));
+    EXPECT_THAT(Restore({prompt.begin(), end += added}, /*past_gaps=*/false), Each(true));
+  }
+}
+
+TEST_F(Runs, OneKeyComesFromParityAndEachPieceIsRepaired) {
+  Settings settings = kPieces;
+  settings.nodes = 10;
+  Boot(settings);
+  const Items run = SavedRun();
+  for (const ReplicaFacts* first : std::vector(ObjectOf(run[0]).replicas)) {
+    first->node->Kill();
+    EXPECT_EQ(Get(run[2]), StopReason::kNone);
+    ASSERT_TRUE(RunUntil([&] { return world().UnderReplicated() > 0; }));
+    ASSERT_TRUE(world().Await(60s, [&] { return world().UnderReplicated() == 0; }));
+  }
+  EXPECT_TRUE(Reached("client_rebuilt_a_range_from_parity"));
+  RunFor(1s);
+  world().Heal();
+  Rebuild();
+  EXPECT_THAT(Restore(run), Each(true));
+}
+
+// The reader has only part of each replica, so no node's sum tells it which is bad.
+TEST_F(Runs, AReaderOfOneKeyFindsTheBadPieceByItself) {
+  Boot(kPieces);
+  Hold([](const Packet& packet) { return !packet.message->complaints().empty(); });
+  for (uint32_t piece = 0; piece < 4; ++piece) {
+    const Items run = SavedRun();
+    Damage(*ObjectOf(run[0]).replicas[piece], 2);
+    EXPECT_THAT(Restore({run[1], run[2]}), Each(true)) << piece;
+  }
+  Release();
+}
+
+TEST_F(Runs, AKeyThatIsDamagedBeyondRepairIsNeverReturned) {
+  Boot({.replicas = 1, .block_bytes = 20});
+  const Items run = SavedRun();
+  Damage(*ObjectOf(run[0]).replicas[0], 2);
+  EXPECT_THAT(Restore(run), ElementsAre(true, true, false, true));
+  RunFor(1s);
+  EXPECT_EQ(Put(run[2]), kStored);
+}
+
+TEST_F(Runs, OneIsReadFromSsdAfterEveryServerHasRestarted) {
+  Boot({.nodes = 2, .block_bytes = 20, .memory_bytes = 4000, .ssd_bytes = 1 << 20});
+  const Items run = SavedRun();
+  Demote(run[0]);
+  Restart(Nodes());
+  Rebuild();
+  EXPECT_EQ(Get(run[3]), StopReason::kNone);
+  EXPECT_THAT(Restore(run), Each(true));
+}
+
+TEST_F(Runs, OneThatIsTooLargeForTheNodesIsStoredInParts) {
+  Boot({.nodes = 8, .racks = 0, .replicas = 1, .object_bytes = 200, .memory_bytes = 3 * kMemberBytes});
+  EXPECT_THAT(Publish(NewGroup()), Each(kStored));
+}
+
+// It was published, but its writer does not hear so before its keys have been removed. Its next claim is
+// refused, and so are those of its halves.
+TEST_F(Runs, KeysThatPartFromARunInDoubtDoNotReturn) {
+  Boot(kCopies);
+  const Items run = NewGroup();
+  Hold([&](const Packet& packet) { return !packet.message->publish_answers().empty(); });
+  const Results& results = BeginPublish(run);
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  client().Pause();
+  StopHolding();
+  for (const Item& item : run) Remove(item);
+  client().Resume();
+  EXPECT_THAT(Await(results), Each(kUnknown));
+  EXPECT_THAT(Restore(run), Each(false));
+}
+
+// A writer that names another's key, once it has its ticket, takes nothing from that key.
+TEST_F(Runs, AListThatIsNotTheTicketsIsNotPublished) {
+  Boot(kCopies);
+  const Items group = NewGroup();
+  ASSERT_EQ(Put(group[3]), kStored);
+  world().network.filter = [&](Packet& packet) {
+    auto lie = std::make_shared<wire::Message>(*packet.message);
+    for (wire::Publish& publish : *lie->mutable_publishes()) {
+      const RunMembers members = MembersFromWire(publish.object().members());
+      std::vector list(members.list().begin(), members.list().end());
+      list.back() = {group[3].key.key.high, group[3].key.key.low, list.back().checksum};
+      publish.mutable_object()->set_members(MembersToWire(RunMembers(list)));
+    }
+    packet.message = lie;
+    return true;
+  };
+  EXPECT_THAT(Publish({group[0], group[1]}), Each(testing::Ne(kStored)));
+  StopHolding();
+  EXPECT_THAT(Restore(group), ElementsAre(false, false, false, true));
+}
+
+}  // namespace
+}  // namespace kvtarn::sim
