@@ -19,8 +19,11 @@ StopReason OutcomeOf(const Key& key, const Answer& answer) {
   if (!std::holds_alternative<const wire::LookupAnswer*>(answer)) return StopReason::kUnavailable;
   const wire::LookupAnswer& found = *std::get<const wire::LookupAnswer*>(answer);
   if (found.outcome() == wire::LookupAnswer::MISS) return StopReason::kMiss;
-  const bool usable = found.outcome() == wire::LookupAnswer::HIT && !found.locations().empty() &&
-                      FromWire(found.object().key()) == key && IsObjectSize(found.object().size_bytes());
+  // A member's checksum is bound to its key, so a wrong run gives no wrong byte.
+  const uint32_t members = found.object().member_count();
+  const bool is_of_key = members > 0 ? found.member() < members : FromWire(found.object().key()) == key;
+  const bool usable = found.outcome() == wire::LookupAnswer::HIT && !found.locations().empty() && is_of_key &&
+                      IsObjectSize(found.object().size_bytes());
   return usable ? StopReason::kNone : StopReason::kUnavailable;
 }
 

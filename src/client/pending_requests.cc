@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "wire/joint_lookups.h"
 
 namespace kvtarn::client {
 namespace {
@@ -78,7 +79,8 @@ void PendingRequests::Receive(Instant now, const Address& connection, const wire
       if (EpochOf(pending_request->key) != pending_request->sent_in) CheckAt(tag, *pending_request, now);
     }
   }
-  for (const auto& answer : message.lookup_answers()) Deliver(now, answer.tag(), &answer);
+  for (const auto& joint : message.lookup_answers())
+    ForEachAnswer(joint, [&](const wire::LookupAnswer& answer) { Deliver(now, answer.tag(), &answer); });
   for (const auto& answer : message.claim_answers()) Deliver(now, answer.tag(), &answer);
   for (const auto& answer : message.publish_answers()) Deliver(now, answer.tag(), &answer);
   for (const auto& answer : message.cutoffs()) Deliver(now, answer.tag(), &answer);
@@ -227,7 +229,9 @@ void PendingRequests::Check(Instant now, Tag tag, PendingRequest& pending_reques
   }
   if (leader.empty() || pending_request.sends > 0 || refusing_.contains(leader)) leaders_.Doubt(leader);
   if (!leader.empty() && !strangers_.contains(leader) && now >= pending_request.resend_at) {
-    pending_request.writer(Raw(tag), outbox_.To(leader));
+    wire::Message& batch = outbox_.To(leader);
+    pending_request.writer(Raw(tag), batch);
+    JoinLastLookup(batch, leaders_.shard_count());
     pending_request.was_sent = true;
     pending_request.resend_at = now + timing_.ResendAfter(++pending_request.sends);
   }

@@ -1,6 +1,6 @@
 #include "sim/history.h"
 
-#include "wire/convert.h"
+#include "wire/joint_lookups.h"
 
 namespace kvtarn::sim {
 namespace {
@@ -33,7 +33,9 @@ void History::Received(const Packet& packet) {
   const wire::Message& message = *packet.message;
   const Time now = scheduler_.now();
   for (const auto& lookup : message.lookups()) {
-    requests_.try_emplace(lookup.tag(), Request{FromWire(lookup.key()), now, FromMicros(lookup.term_us())});
+    ForEachLookup(lookup, [&](uint64_t tag, const Key& key) {
+      requests_.try_emplace(tag, Request{key, now, FromMicros(lookup.term_us())});
+    });
   }
   for (const auto& claim : message.claims())
     requests_.try_emplace(claim.tag(), Request{.key = FromWire(claim.key()),
@@ -59,11 +61,13 @@ void History::Received(const Packet& packet) {
 
 void History::Sent(const Packet& packet) {
   const wire::Message& message = *packet.message;
-  for (const auto& answer : message.lookup_answers()) {
-    const Request& request = requests_.at(answer.tag());
-    if (answer.outcome() == wire::LookupAnswer::HIT) SawHit(request, answer, packet.to);
-    if (answer.outcome() == wire::LookupAnswer::MISS) Saw(request, nullptr);
-    rounds_.CheckAnswer(packet.from, request.key, request.arrived_at);
+  for (const auto& joint : message.lookup_answers()) {
+    ForEachAnswer(joint, [&](const wire::LookupAnswer& answer) {
+      const Request& request = requests_.at(answer.tag());
+      if (answer.outcome() == wire::LookupAnswer::HIT) SawHit(request, answer, packet.to);
+      if (answer.outcome() == wire::LookupAnswer::MISS) Saw(request, nullptr);
+      rounds_.CheckAnswer(packet.from, request.key, request.arrived_at);
+    });
   }
   for (const auto& answer : message.claim_answers()) {
     const Request& request = requests_.at(answer.tag());

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "client/client_actor.h"
-#include "wire/convert.h"
+#include "wire/joint_lookups.h"
 
 namespace kvtarn::client {
 namespace {
@@ -101,21 +101,22 @@ class RestoreCallTest : public testing::Test, private Mover {
   void AnswerLookups() {
     wire::Message answers;
     for (const wire::Lookup& lookup : client_.outbox().To("meta").lookups()) {
-      if (lookup.failed_relay() != 0) pace_.erase(relay_);
-      wire::LookupAnswer& answer = *answers.add_lookup_answers();
-      answer.set_tag(lookup.tag());
-      answer.set_outcome(holders_absent_ ? wire::LookupAnswer::UNAVAILABLE : wire::LookupAnswer::HIT);
-      const Key key = FromWire(lookup.key());
-      const auto [sum, added] = sums_.try_emplace(key.high);
-      if (added) sum->second = SumOfZeros(0, key.high);
-      ToWire(Object{.key = key, .size_bytes = static_cast<uint32_t>(key.high), .checksum = sum->second},
-             answer.mutable_object());
-      for (const auto& [node, pace] : pace_) {
-        wire::Location& location = *answer.add_locations();
-        location.set_node(node);
-        location.set_replica(node.front());
-        location.set_relay(node == relay_);
-      }
+      ForEachLookup(lookup, [&](uint64_t tag, const Key& key) {
+        if (lookup.failed_relay() != 0) pace_.erase(relay_);
+        wire::LookupAnswer& answer = *answers.add_lookup_answers();
+        answer.set_tag(tag);
+        answer.set_outcome(holders_absent_ ? wire::LookupAnswer::UNAVAILABLE : wire::LookupAnswer::HIT);
+        const auto [sum, added] = sums_.try_emplace(key.high);
+        if (added) sum->second = SumOfZeros(0, key.high);
+        ToWire(Object{.key = key, .size_bytes = static_cast<uint32_t>(key.high), .checksum = sum->second},
+               answer.mutable_object());
+        for (const auto& [node, pace] : pace_) {
+          wire::Location& location = *answer.add_locations();
+          location.set_node(node);
+          location.set_replica(node.front());
+          location.set_relay(node == relay_);
+        }
+      });
     }
     client_.outbox() = {};
     client_.Receive(now_, "meta", answers);

@@ -16,17 +16,14 @@ bool Rechecks::IsChecking(const Key& key) {
   return checks_.contains(key);
 }
 
-bool Rechecks::Begin(const Object& object, const Replicas& replicas, Sound sound,
-                     std::optional<uint32_t> member) {
+bool Rechecks::Begin(const Object& object, const Replicas& replicas, Sound sound) {
   if (IsChecking(object.key) || checks_.size() >= kMaxChecks) return false;
   Check& check = checks_[object.key] = {.sums = std::vector<Checksum>(replicas.size()),
                                         .sound = std::move(sound),
-                                        .ends_at = leadership_.now() + leadership_.timing().grace,
-                                        .summed_member = member ? *member + 1 : 0};
+                                        .ends_at = leadership_.now() + leadership_.timing().grace};
   for (const Replica& replica : replicas) {
     check.unanswered.push_back(replica.id);
-    sessions_.TellVerdict(replica.slot, object, replica.id, wire::Verdict::RECHECK)
-        .set_summed_member(check.summed_member);
+    sessions_.TellVerdict(replica.slot, object, replica.id, wire::Verdict::RECHECK);
   }
   return true;
 }
@@ -38,8 +35,7 @@ void Rechecks::Hear(const Key& key, ReplicaId replica, const wire::ReplicaReport
   const auto asked = std::ranges::find(check.unanswered, replica);
   if (asked == check.unanswered.end()) return;
   if (report.state() != wire::ReplicaReport::HELD) return void(checks_.erase(found));
-  if (!report.has_verified_sum() || report.summed_member() != check.summed_member)
-    return;  // It answers something else.
+  if (!report.has_verified_sum()) return;  // It answers something else.
 
   check.sums[asked - check.unanswered.begin()] = FromWire(report.verified_sum());
   *asked = ReplicaId{};

@@ -21,10 +21,8 @@ class Rechecks {
 
   // The replicas' sessions must be open. `sound` is called if every one of them is found so within a grace
   // period. Nothing is repeated: whoever still wants to know will ask again. Returns false, having asked
-  // nothing, if this key is being checked already, or too many others are. With `member`, the sums are only
-  // of that member of a run.
-  bool Begin(const Object& object, const Replicas& replicas, Sound sound,
-             std::optional<uint32_t> member = {});
+  // nothing, if this key is being checked already, or too many others are.
+  bool Begin(const Object& object, const Replicas& replicas, Sound sound);
   bool IsChecking(const Key& key);
 
   void Hear(const Key& key, ReplicaId replica, const wire::ReplicaReport& report);
@@ -35,7 +33,6 @@ class Rechecks {
     std::vector<Checksum> sums;
     Sound sound;
     Instant ends_at;
-    uint32_t summed_member;  // As in wire::Verdict.
   };
 
   Leadership& leadership_;

@@ -52,23 +52,18 @@ Replicas Summands(const Leader& leader, const Record& record, const Replica& acc
 bool AddUp(Leader& leader, const Record& record, const Replica& accused, const wire::Complaint& complaint) {
   const Object& object = record.object;
   const Replicas summands = Summands(leader, record, accused);
-  if (summands.empty() || !(object.has_parity() || complaint.has_binding())) return false;
-  const uint32_t place = complaint.member();
-  if (place >= object.key_count() || (record.dropped & OnlyMember(place)) != 0) return false;
-  const RecordTable& records = leader.leadership.index().records();
-  const Checksum checksum = records.MemberAt({records.Locate(object.key).value(), place}).checksum;
-  const auto compare = [&leader, object, place, checksum, first = summands.front().id,
-                        binding = FromWire(complaint.binding())](const std::vector<Checksum>& sums) {
-    if (object.has_parity() ? MatchesPieces(checksum, sums) : ChecksumOf(sums, binding) == checksum) return;
+  if (summands.empty() || !(object.has_parity() || object.is_run() || complaint.has_binding())) return false;
+  const auto compare = [&leader, object, first = summands.front().id,
+                        binding = object.is_run() ? kRunBinding : FromWire(complaint.binding())](
+                           const std::vector<Checksum>& sums) {
+    if (object.has_parity() ? MatchesPieces(object.checksum, sums)
+                            : ChecksumOf(sums, binding) == object.checksum)
+      return;
     std::optional<Record> latest = leader.removals.Find(object.key);
-    const Replica* replica = latest ? latest->Find(first) : nullptr;
-    if (replica == nullptr || (latest->live() & OnlyMember(place)) == 0) return;
-    // The other members have checksums of their own, and need every replica.
-    if (latest->live_keys() > 1) return leader.removals.DropKey(*latest, Cause::kDamaged, place);
-    DropWrongReplica(leader, *latest, Replica(*replica));
+    if (const Replica* replica = latest ? latest->Find(first) : nullptr)
+      DropWrongReplica(leader, *latest, Replica(*replica));
   };
-  return leader.readers_rechecks.Begin(object, summands, compare,
-                                       object.is_run() ? std::optional(place) : std::nullopt);
+  return leader.readers_rechecks.Begin(object, summands, compare);
 }
 
 }  // namespace

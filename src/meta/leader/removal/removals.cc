@@ -130,9 +130,14 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
   const Key& key = record.object.key;
   const std::string& node = leadership_.index().session(replica.slot).node;
   ++CounterOf(leadership_.counters(), cause);
-  KVTARN_LOG(kDebug, "replica dropped", {"key", ToString(key)}, {"object", record.object.id},
-             {"replica", replica.id}, {"node", node}, {"reason", NameOf(cause)},
-             {"tier", replica.tier == Tier::kSsd ? "ssd" : "memory"});
+  if (ShouldLog(LogLevel::kDebug)) {
+    const Object object = leadership_.index().WithList(record.object);
+    ForEachPlace(record.live(), [&](uint32_t place) {
+      KVTARN_LOG(kDebug, "replica dropped", {"key", ToString(object.KeyAt(place))}, {"object", object.id},
+                 {"replica", replica.id}, {"node", node}, {"reason", NameOf(cause)},
+                 {"tier", replica.tier == Tier::kSsd ? "ssd" : "memory"});
+    });
+  }
 
   const bool leased = record.leased_until > leadership_.now() && !KVTARN_MUTANT("early_free");
   if (cause == Cause::kLost) {

@@ -1,5 +1,6 @@
 #include "meta/leader/writes/claims.h"
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "meta/leader/wire_records.h"
 #include "meta/leader/writes/put_room.h"
@@ -66,6 +67,10 @@ void Claims::Decide(Writer writer, bool called_up) {
   const bool was_waiting = EraseWaiter({key, writer.attempt});
   Counters& counters = leadership_.counters();
   SharedState& shared_state = leadership_.shared_state();
+  // Unless the shards are a power of two, a group is spread over them.
+  if (const MemberSet strays =
+          writer.wanted.has_list() ? StrayMembers(writer.wanted, shared_state.shard_count) : 0)
+    return void(Answer(writer, wire::ClaimAnswer::REFUSED, strays));
   if (!writer.wanted.HasValidSize() || !HasSoundList(writer.wanted, shared_state.shard_count) ||
       writer.replicas > kMaxWantedReplicas)
     return Refuse(writer, counters.claims_refused_invalid);
@@ -225,7 +230,7 @@ void Claims::CallUp(const Key& key, uint64_t attempt) {
   auto waiter = quota_waiters_.extract({key, attempt});
   if (waiter && waiter.mapped().heard_at + leadership_.timing().claim_term > leadership_.now() &&
       leadership_.Admits(Leadership::Priority::kNewPut))
-    Decide(key, std::move(waiter.mapped()), /*called_up=*/true);
+    Decide(std::move(waiter.mapped()), /*called_up=*/true);
 }
 
 void Claims::LogCutoff(const Key& key, Birth cutoff) {

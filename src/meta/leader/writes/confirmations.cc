@@ -45,8 +45,11 @@ void Confirmations::Held(const Key& key, ReplicaId replica) {
   // This answer needs no round of its own: a node hears of a publish only after one, so the entry is on every
   // in-sync copy, and that stays true whoever leads.
   if (const std::optional<Caller>& writer = found->second.writer) {
-    KVTARN_LOG(kDebug, "object stored", {"key", ToString(key)}, {"object", found->second.object.id},
-               {"pieces", found->second.object.data_pieces}, {"nodes", NodesOf(key)});
+    const Object object = leadership_.index().WithList(found->second.object);
+    for (uint32_t place = 0; object.has_list() && place < object.key_count(); ++place) {
+      KVTARN_LOG(kDebug, "object stored", {"key", ToString(object.KeyAt(place))}, {"object", object.id},
+                 {"pieces", object.data_pieces}, {"nodes", NodesOf(key)});
+    }
     wire::PublishAnswer& answer = *leadership_.shared_state().outbox.To(writer->peer).add_publish_answers();
     answer.set_tag(writer->tag);
     answer.set_outcome(wire::PublishAnswer::STORED);
