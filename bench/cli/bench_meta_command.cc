@@ -48,12 +48,16 @@ void AddBenchMetaCommand(Command& bench) {
   Command& command = bench.Subcommand("meta", "Drive real metadata servers with stand-in clients and nodes");
   auto& flags = command.Keep<MetaBenchFlags>();
   bench::MetaBenchOptions& options = flags.options;
-  command.Add("--objects", options.objects, "Objects in the pool", 1, 1'000'000'000);
+  command.Add("--objects", options.objects, "Keys in the pool", 1, 1'000'000'000);
   command.Add("--replicas", options.replicas, "Whole copies of each, in place of pieces with parity", 0, 5);
   command.Add("--nodes", options.nodes, "Stand-in nodes", 2, 15'000);
   command.Add("--clients", options.clients, "Stand-in clients; 0 for one beside each node", 0, 60'000);
   command.Add("--bare", options.bare, "Use no token, and no lookup before each restore");
   command.Add("--plain-keys", options.plain_keys, "Do not group the keys");
+  command.Add("--prompt-chunks", options.prompt_chunks,
+              "The mean length of a restore; a publish is a quarter of it", 4, 2048);
+  command.Add("--run-bytes", options.run_bytes,
+              "The most in one run; 0 for the client's own limit, and 1 for no runs", 0, 256 << 20);
   command.Add("--meta", options.meta, "Metadata servers", 1, 32);
   command.Add("--lookups", options.lookups_per_s, "Chunks restored a second; renewals come on top", 0, 1e8);
   command.Add("--puts", options.puts_per_s, "Puts a second, and hence evictions", 0, 1e7);

@@ -32,7 +32,7 @@ enum Count {
   kRenewals,
   kPuts,
   kPutsRefused,
-  kEvictions,  // Objects.
+  kEvictions,  // Keys.
   kEvictionsDeclined,
   kDemotions,  // These three count the copies that nodes make, each by itself.
   kPromotions,
@@ -55,9 +55,9 @@ class Gauges {
     Bump(waits_[wait][std::min(static_cast<size_t>(std::ceil(bucket)), kWaitBuckets - 1)], 1);
   }
   void Failed(Wait wait) { Bump(waits_[wait].back(), 1); }
-  void MoveLease(Millis from, Millis to) {
-    Bump(leases_ending_[from / kLeaseTick % kLeaseTicks], ~uint64_t{0});
-    Bump(leases_ending_[to / kLeaseTick % kLeaseTicks], 1);
+  void MoveLease(Millis from, Millis to, uint64_t keys) {
+    Bump(leases_ending_[from / kLeaseTick % kLeaseTicks], -keys);
+    Bump(leases_ending_[to / kLeaseTick % kLeaseTicks], keys);
   }
 
   // Only the sum over all processes means anything.

@@ -8,9 +8,11 @@
 #include <set>
 
 #include "base/check.h"
+#include "base/parity.h"
 #include "base/timing.h"
 #include "bench/tape.h"
 #include "bench/tenants.h"
+#include "client/call.h"
 #include "meta/control/record.h"
 #include "net/clock.h"
 #include "wire/convert.h"
@@ -20,17 +22,25 @@ namespace kvtarn::bench {
 namespace {
 
 constexpr uint64_t kMostLossesShown = 10;
-// Of the first objects, so many in a row are in one placement group, which has so many nodes.
-constexpr uint32_t kGroupObjects = 32;
+// Each of the first prompts is in one placement group, which has so many nodes.
 constexpr uint32_t kGroupNodes = 8;
+// Tenants take turns at this many keys, which is the longest group of them.
+constexpr uint32_t kKeysInARow = 16;
 
-// As the leaders would choose it, in a pool of this size (meta/leader/writes/placement.h).
-Object ShapeOf(const MetaBenchOptions& options) {
-  const auto size_bytes = static_cast<uint32_t>(options.object_bytes);
-  if (options.replicas > 0) return {.size_bytes = size_bytes, .wanted_replicas = options.replicas};
-  const uint32_t pieces =
-      std::max(std::min({kMaxDataPieces, size_bytes / (256 << 10), options.nodes - 2}), 1U);
-  return {.size_bytes = size_bytes, .wanted_replicas = pieces + 1, .data_pieces = pieces};
+// For one key, two and so on. They are as the leaders would choose them, in a pool of this size
+// (meta/leader/writes/placement.h).
+std::vector<Object> ShapesOf(const MetaBenchOptions& options) {
+  std::vector<Object> shapes;
+  for (uint32_t keys = 1; keys <= kMaxRunMembers && IsObjectSize(keys * options.object_bytes); ++keys) {
+    const auto size_bytes = static_cast<uint32_t>(keys * options.object_bytes);
+    const uint32_t pieces =
+        options.replicas > 0 ? 1 : DataPiecesFor(size_bytes / kLeastPieceBytes, options.nodes, options.nodes);
+    shapes.push_back({.size_bytes = size_bytes,
+                      .wanted_replicas = options.replicas > 0 ? options.replicas : pieces + 1,
+                      .data_pieces = pieces,
+                      .member_count = keys > 1 ? keys : 0});
+  }
+  return shapes;
 }
 
 }  // namespace
@@ -75,9 +85,10 @@ std::span<Item> Ledger::Map(uint64_t count) {
 }
 
 Ledger::Ledger(const MetaBenchOptions& options)
-    : objects_(options.objects),
+    : prompts_(options, options.run_bytes > 0 ? options.run_bytes : client::Settings().most_run_bytes),
+      objects_(prompts_.first_objects()),
       nodes_(options.nodes),
-      shape_(ShapeOf(options)),
+      shapes_(ShapesOf(options)),
       origin_(Now()),
       header_(Map<Header>(1).data()),
       rows_(Map<Row>(std::min<uint64_t>(
@@ -87,8 +98,7 @@ Ledger::Ledger(const MetaBenchOptions& options)
       machines_(Map<Machine>(nodes_ + kSpareNodes)),
       sessions_(Map<std::atomic<uint64_t>>(machines_.size() * meta::kMaxShards)) {
   header_->size = objects_;
-  grouped_ = !options.plain_keys;
-  namespaces_.clear();
+  header_->keys = options.objects;
   for (uint32_t tenant = 0; tenant < options.tenants; ++tenant)
     namespaces_.push_back(HashNamespace(NamespaceOfTenant(tenant)));
   for (Machine& machine : machines_.first(nodes_)) machine.life = Life::kRunning;
@@ -98,19 +108,21 @@ Ledger::~Ledger() {
   for (const auto mapping : mappings_) munmap(mapping.data(), mapping.size());
 }
 
-ObjectNumber Ledger::Add() const {
+ObjectNumber Ledger::Add(KeySpan keys) const {
   const ObjectNumber object = header_->size++;
   if (object >= rows_.size())
     throw std::runtime_error("the run has made more Puts than it can keep track of");
+  rows_[object].keys = keys;
   return object;
 }
 
 absl::InlinedVector<uint16_t, Ledger::kMostHolders> Ledger::FirstNodesOf(ObjectNumber object) const {
-  const uint64_t group = Mix(object / kGroupObjects);
+  const uint64_t group = Mix(prompts_.PromptOf(KeysOf(object).first));
+  const uint32_t replicas = ShapeOf(object).wanted_replicas;
   const uint32_t racks = std::min(kRacks, nodes_);
   absl::InlinedVector<uint16_t, kMostHolders> holders;
-  for (uint32_t i = 0; i < shape_.wanted_replicas; ++i) {
-    const uint32_t member = (object * shape_.wanted_replicas + i) % std::min(kGroupNodes, racks);
+  for (uint32_t i = 0; i < replicas; ++i) {
+    const uint32_t member = (object * replicas + i) % std::min(kGroupNodes, racks);
     const uint32_t rack = (static_cast<uint32_t>(group >> 40) + member) % racks;
     const uint32_t in_rack =
         static_cast<uint32_t>(Mix(group + member)) % ((nodes_ - rack + kRacks - 1) / kRacks);
@@ -130,11 +142,13 @@ void Ledger::Preload(uint32_t part, uint32_t parts) const {
     uint64_t ids = 0;
     const auto next_id = [&] { return Mix(++ids << 32 | object); };
     row.id = next_id();
-    row.group = object / kGroupObjects + 1;
+    row.keys = KeysOf(object);
+    row.group = prompts_.PromptOf(row.keys.first) + 1;
+    const Object& shape = ShapeOf(object);
     const auto holders = FirstNodesOf(object);
     for (uint32_t i = 0; i < holders.size(); ++i) {
       Replica& replica = row.replicas[i];
-      replica.id = Raw(shape_.NewReplicaId(i % shape_.piece_count(), next_id()));
+      replica.id = Raw(shape.NewReplicaId(i % shape.piece_count(), next_id()));
       replica.node = holders[i];
       replica.tier = FirstTierOf(object);
       replica.state.store(State::kPublished, std::memory_order_relaxed);
@@ -145,24 +159,49 @@ void Ledger::Preload(uint32_t part, uint32_t parts) const {
 
 void Ledger::MapFirstObjects() const { madvise(rows_.data(), objects_ * sizeof(Row), MADV_POPULATE_READ); }
 
-// Each placement group is a prompt, whose keys are grouped as base/key.h says.
-Key Ledger::KeyOf(ObjectNumber object) {
-  const uint32_t chunk = object % kGroupObjects;
-  const auto shard_bits =
-      static_cast<uint16_t>(Mix(grouped_ ? object - chunk + FirstOfKeyGroup(chunk) : object));
-  return {namespaces_[object / kObjectsInARow % namespaces_.size()], Mix(object) >> 16 << 16 | shard_bits,
-          Mix(object) << 32 | object};
+double Ledger::StoredBytesPerKey() const {
+  double bytes = 0;
+  ObjectNumber object = 0;
+  for (; object < objects_ && prompts_.PromptOf(KeysOf(object).first) == 0; ++object)
+    bytes += static_cast<double>(ShapeOf(object).stored_bytes());
+  return bytes / KeysOf(object - 1).end();
+}
+
+Key Ledger::KeyOf(ObjectNumber object, uint32_t place) const {
+  const KeyNumber first = KeysOf(object).first;
+  const uint64_t digest = Mix(uint64_t{object} * kMaxRunMembers + place);
+  return {namespaces_[first / kKeysInARow % namespaces_.size()],
+          (digest & ~kShardBits) | (Mix(prompts_.GroupOf(first)) & kShardBits), digest << 32 | object};
+}
+
+Key Ledger::KeyOf(ObjectNumber object) const {
+  Key key = KeyOf(object, 0);
+  if (ShapeOf(object).is_run()) key.low ^= ~uint64_t{0} << 32;
+  return key;
+}
+
+Checksum Ledger::ChecksumOf(ObjectNumber object, uint32_t place) const {
+  return {Mix(rows_[object].id), ~rows_[object].id + place};
+}
+
+std::string Ledger::ListOf(ObjectNumber object, bool with_checksums) const {
+  absl::InlinedVector<RunMember, kKeysInARow> list(ShapeOf(object).member_count);
+  for (uint32_t place = 0; place < list.size(); ++place) {
+    const Key key = KeyOf(object, place);
+    list[place] = {key.high, key.low, with_checksums ? ChecksumOf(object, place) : Checksum{}};
+  }
+  return std::string(Packed<RunMember>(list));
 }
 
 void Ledger::Describe(ObjectNumber object, wire::Object* out) const {
-  ToWire(KeyOf(object), out->mutable_key());
-  out->set_epoch(rows_[object].epoch);
-  out->set_id(rows_[object].id);
-  out->set_group(rows_[object].group);
-  out->set_size_bytes(shape_.size_bytes);
-  out->set_wanted_replicas(shape_.wanted_replicas);
-  if (shape_.has_parity()) out->set_data_pieces(shape_.data_pieces);
-  ToWire(Checksum{Mix(rows_[object].id), ~rows_[object].id}, out->mutable_checksum());
+  Object whole = ShapeOf(object);
+  whole.key = KeyOf(object);
+  whole.epoch = Epoch{rows_[object].epoch};
+  whole.id = ObjectId{rows_[object].id};
+  whole.group = GroupId{rows_[object].group};
+  whole.checksum = ChecksumOf(object, whole.member_count);
+  ToWire(whole, out);
+  if (whole.is_run()) out->set_members(ListOf(object, /*with_checksums=*/true));
 }
 
 std::string Ledger::NameOf(uint32_t node) { return absl::StrCat("stand-in-", node); }
@@ -188,6 +227,7 @@ void Ledger::NoteHeartbeat(uint32_t node, Instant now) const {
 
 bool Ledger::HoldersOutstayed(const Row& row, Instant now) const {
   const Duration grace = Timing().grace;
+  const Object& shape = shapes_[row.keys.count - 1];
   bool any = false;
   std::set<uint32_t> at_hand;
   for (const Replica& replica : row.replicas) {
@@ -197,9 +237,9 @@ bool Ledger::HoldersOutstayed(const Row& row, Instant now) const {
     const bool outstayed = (machine.beat_at != 0 && now - FromMillis(machine.beat_at) > grace) ||
                            (machine.returned_at != 0 && now - FromMillis(machine.returned_at) < grace);
     any |= outstayed;
-    if (!outstayed) at_hand.insert(shape_.PieceOf(ReplicaId{replica.id}));
+    if (!outstayed) at_hand.insert(shape.PieceOf(ReplicaId{replica.id}));
   }
-  return any && at_hand.size() < shape_.data_pieces;
+  return any && at_hand.size() < shape.data_pieces;
 }
 
 Ledger::Audit Ledger::TakeAudit(uint64_t quota_evictions) const {
@@ -207,15 +247,16 @@ Ledger::Audit Ledger::TakeAudit(uint64_t quota_evictions) const {
   for (const Row& row : rows_.first(size())) {
     const uint16_t flags = row.flags.load(std::memory_order_relaxed);
     const bool evicted = flags & kEvicted;
-    if (flags & kRemoved) continue;
-    audit.kept += !evicted && flags & (kStored | kFound);
+    const uint64_t keys = row.keys.count - ((flags & kRemoved) != 0);
+    if (keys == 0) continue;
+    if (!evicted && flags & (kStored | kFound)) audit.kept += keys;
     if (!(flags & kStored)) continue;
     if (evicted ? flags & kProposed : !(flags & kMissed)) continue;
-    if (evicted && quota_evictions > 0) {
-      --quota_evictions;
+    if (evicted && quota_evictions >= keys) {
+      quota_evictions -= keys;
       continue;
     }
-    if (++audit.lost > kMostLossesShown) continue;
+    if (std::exchange(audit.lost, audit.lost + keys) >= kMostLossesShown) continue;
     const auto object = static_cast<ObjectNumber>(&row - rows_.data());
     std::cerr << "lost " << ToString(KeyOf(object)) << (evicted ? ": freed unproposed;" : ": missed;");
     for (const Replica& replica : row.replicas) {

@@ -12,13 +12,11 @@
 #include <string>
 
 #include "base/object.h"
-#include "bench/meta/options.h"
+#include "bench/meta/prompts.h"
 #include "wire/actor.h"
 
 namespace kvtarn::bench {
 
-// Objects are numbered in the order of their Puts. The first `objects` are on the nodes from the start.
-using ObjectNumber = uint32_t;
 // Milliseconds since the ledger was made.
 using Millis = uint32_t;
 
@@ -68,7 +66,7 @@ class Ledger {
     kProposed = 2,  // A node has offered to evict it.
     kEvicted = 4,   // A node has freed all that it had of it, and not to make way for a copy elsewhere.
     kMissed = 8,    // A lookup that began after it was stored has missed, with no proposal undeclined.
-    kRemoved = 16,  // A client has asked to remove it.
+    kRemoved = 16,  // A client has asked to remove its first key.
     kDrained = 32,  // A draining node has offered to give way to another.
     kFound = 64,    // The audit has found it, even if its Put was never confirmed.
   };
@@ -77,6 +75,7 @@ class Ledger {
     uint64_t id;
     uint64_t epoch;
     uint32_t group;
+    KeySpan keys;
     std::atomic<uint16_t> flags;
     // Evictions sent, less those answered otherwise than by FREE. Any of the rest may have been granted,
     // though nothing is freed: a FREE can be lost in a failover.
@@ -104,10 +103,21 @@ class Ledger {
 
   Row& operator[](ObjectNumber object) const { return rows_[object]; }
   ObjectNumber size() const { return header_->size; }
-  ObjectNumber Add() const;
+  KeySpan NewKeys(uint32_t count) const { return {header_->keys.fetch_add(count), count}; }
+  // Keys of the same numbers have other digests in each object.
+  ObjectNumber Add(KeySpan keys) const;
 
-  // What every object has in common: its size, and how it is cut or copied.
-  const Object& shape() const { return shape_; }
+  const Prompts& prompts() const { return prompts_; }
+  // So many are on the nodes from the start.
+  ObjectNumber first_objects() const { return objects_; }
+  KeySpan KeysOf(ObjectNumber object) const {
+    return object < objects_ ? prompts_.KeysOf(object) : rows_[object].keys;
+  }
+
+  // What all objects of as many keys have in common: their size, and how they are cut or copied.
+  const Object& ShapeOf(ObjectNumber object) const { return shapes_[KeysOf(object).count - 1]; }
+  // Among the first objects.
+  double StoredBytesPerKey() const;
   // Fills in one of `parts` shares of the first objects.
   void Preload(uint32_t part, uint32_t parts) const;
   // So that this process takes no page fault when it first touches one of them.
@@ -119,7 +129,12 @@ class Ledger {
   wire::Tier FirstTierOf(ObjectNumber object) const;
   uint32_t objects_in_memory() const { return objects_ / 8; }
 
-  static Key KeyOf(ObjectNumber object);
+  // Its own; and the key and checksum in one of its places.
+  Key KeyOf(ObjectNumber object) const;
+  Key KeyOf(ObjectNumber object, uint32_t place) const;
+  Checksum ChecksumOf(ObjectNumber object, uint32_t place) const;
+  // As in a message, with the checksums of an object that has its id. Empty for a plain object.
+  std::string ListOf(ObjectNumber object, bool with_checksums) const;
   static ObjectNumber NumberOf(const wire::Key& key) { return static_cast<ObjectNumber>(key.low()); }
   void Describe(ObjectNumber object, wire::Object* out) const;
 
@@ -143,6 +158,7 @@ class Ledger {
   // Objects that were read from SSD so soon after their last read that their nodes would promote them.
   Mailbox& rereads() const { return header_->rereads; }
 
+  // In keys.
   struct Audit {
     uint64_t kept = 0;  // Stored or found, and neither evicted nor removed.
     uint64_t lost = 0;  // Stored, then missed or freed without an eviction to explain it.
@@ -153,6 +169,7 @@ class Ledger {
  private:
   struct Header {
     std::atomic<ObjectNumber> size;
+    std::atomic<KeyNumber> keys;
     Mailbox long_leases;
     Mailbox rereads;
   };
@@ -167,14 +184,11 @@ class Ledger {
   template <typename Item>
   std::span<Item> Map(uint64_t count);
 
-  // Tenants take turns at this many objects, which is about a prompt. A process has only one ledger.
-  static constexpr uint32_t kObjectsInARow = 16;
-  static inline std::vector<NamespaceId> namespaces_;
-  static inline bool grouped_ = false;
-
+  const Prompts prompts_;
+  std::vector<NamespaceId> namespaces_;
   const uint32_t objects_;
   const uint32_t nodes_;
-  const Object shape_;
+  const std::vector<Object> shapes_;
   const Instant origin_;
   std::vector<std::span<std::byte>> mappings_;
   Header* header_;

@@ -146,8 +146,7 @@ class MetaBench {
   }
 
   absl::Status AddTenants() {
-    const double share =
-        static_cast<double>(ledger_.shape().stored_bytes()) * options_.objects / options_.tenants;
+    const double share = ledger_.StoredBytesPerKey() * options_.objects / options_.tenants;
     for (uint32_t tenant = 0; tenant < options_.tenants; ++tenant)
       KVTARN_TRY(AddTenant(servers_.address(), servers_.identity(), tenant,
                            static_cast<uint64_t>(options_.quota * share)));

@@ -8,13 +8,15 @@
 namespace kvtarn::bench {
 
 struct MetaBenchOptions {
-  uint32_t objects = 1'000'000;  // An eighth of them are in memory.
+  uint32_t objects = 1'000'000;  // Keys. An eighth of them are in memory.
   uint32_t replicas = 0;  // Whole copies of each. Zero means the pool's default, which is pieces with parity.
   uint32_t nodes = 100;
   uint32_t clients =
       0;  // They share the nodes' machines evenly. Zero is one for each, as far as descriptors allow.
   bool bare = false;  // No token, and no lookup before each restore.
   bool plain_keys = false;
+  uint32_t prompt_chunks = 32;  // In the mean restore. The mean publish has a quarter as many.
+  uint64_t run_bytes = 0;       // The most in one run. Zero is what a real client allows.
   int meta = 3;
   double lookups_per_s = 120'000;  // Chunks restored, a prompt at a time. Renewals come on top.
   double puts_per_s = 15'000;      // Each causes an eviction, since the nodes are full.

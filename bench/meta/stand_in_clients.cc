@@ -12,16 +12,13 @@
 #include "bench/meta/stand_ins.h"
 #include "bench/tape.h"
 #include "net/clock.h"
-#include "wire/convert.h"
+#include "wire/joint_lookups.h"
 
 namespace kvtarn::bench {
 namespace {
 
-// Batches are drawn evenly from 1 to these.
-constexpr uint32_t kMaxPromptChunks = 63;
-constexpr uint32_t kMaxPutChunks = 15;
-constexpr double kMeanPromptChunks = (kMaxPromptChunks + 1) / 2.0;
-constexpr double kMeanPutChunks = (kMaxPutChunks + 1) / 2.0;
+// So many objects are audited, or given long leases, at a time.
+constexpr uint32_t kObjectsAtOnce = 63;
 // Long leases are taken this much faster than they end, since some of their objects will have been evicted.
 constexpr double kLongLeaseMargin = 1.3;
 constexpr Duration kTimeout = 5s;
@@ -39,20 +36,12 @@ class StandInClients : public Actor {
     if (message.has_map() && leaders_.Learn(message.map())) {
       for (auto& [id, batch] : batches_) Send(now, id, batch, /*only_if_moved=*/true);
     }
-    // `act` returns false for an answer that decides nothing. The request goes again when its batch does.
     const auto each = [&](const auto& answers, const auto& act) {
-      for (const auto& answer : answers) {
-        const auto found = batches_.find(answer.tag() >> 8);
-        if (found == batches_.end()) continue;
-        Batch& batch = found->second;
-        Item& item = batch.items.at(answer.tag() & 63);
-        if (item.step == Step::kDone || TagOf(found->first, batch, item) != answer.tag()) continue;
-        if (!act(now, batch, item, answer)) continue;
-        if (item.step != Step::kDone) SendItem(now, found->first, batch, item);
-        if (item.step == Step::kDone && --batch.unfinished == 0) Finish(now, found);
-      }
+      for (const auto& answer : answers)
+        Take(now, answer.tag(),
+             [&](Batch& batch, Item& item, uint32_t) { return act(now, batch, item, answer); });
     };
-    each(message.lookup_answers(), std::bind_front(&StandInClients::LookedUp, this));
+    for (const wire::LookupAnswer& answer : message.lookup_answers()) TakeLookups(now, answer);
     each(message.claim_answers(), std::bind_front(&StandInClients::Claimed, this));
     each(message.publish_answers(), std::bind_front(&StandInClients::Published, this));
     each(message.group_answers(), GotGroup);
@@ -104,6 +93,8 @@ class StandInClients : public Actor {
   struct Item {
     ObjectNumber object;
     Step step;
+    MemberSet keys = 1;
+    MemberSet answered = 0;  // Those of them, in a lookup.
     uint8_t attempt = 0;
     bool was_stored = false;
     bool succeeded = false;  // A lookup has hit, or a claim has been granted.
@@ -129,9 +120,50 @@ class StandInClients : public Actor {
   };
   using Batches = absl::flat_hash_map<uint64_t, Batch>;
 
-  static uint64_t TagOf(uint64_t id, const Batch& batch, const Item& item) {
-    return id << 8 | (item.attempt & 3) << 6 | static_cast<uint64_t>(&item - batch.items.data());
+  struct Tag {
+    uint64_t place : 6;  // In the item's object.
+    uint64_t attempt : 2;
+    uint64_t item : 12;
+    uint64_t batch : 44;
+  };
+
+  static uint64_t TagOf(uint64_t id, const Batch& batch, const Item& item, uint32_t place = 0) {
+    return std::bit_cast<uint64_t>(
+        Tag{place, item.attempt % 4U, static_cast<uint64_t>(&item - batch.items.data()), id});
   }
+
+  // `act` returns false for an answer that decides nothing. The request goes again when its batch does.
+  void Take(Instant now, uint64_t number, const auto& act) {
+    const auto tag = std::bit_cast<Tag>(number);
+    const auto found = batches_.find(uint64_t{tag.batch});
+    if (found == batches_.end()) return;
+    Batch& batch = found->second;
+    Item& item = batch.items.at(tag.item);
+    if (item.step == Step::kDone || TagOf(found->first, batch, item, tag.place) != number) return;
+    if (!act(batch, item, tag.place)) return;
+    if (item.step != Step::kDone) SendItem(now, found->first, batch, item);
+    if (item.step == Step::kDone && --batch.unfinished == 0) Finish(now, found);
+  }
+
+  static Item LookupOf(ObjectNumber object, MemberSet keys) {
+    return {.object = object, .step = Step::kLookup, .keys = keys};
+  }
+  Item LookupOf(ObjectNumber object) const {
+    return LookupOf(object, FirstMembers(ledger_.KeysOf(object).count));
+  }
+  Item ClaimOf(KeySpan keys) const {
+    return {.object = ledger_.Add(keys), .step = Step::kClaim, .keys = FirstMembers(keys.count)};
+  }
+
+  static uint32_t KeysIn(std::span<const Item> items) {
+    uint32_t keys = 0;
+    for (const Item& item : items) keys += std::popcount(item.keys);
+    return keys;
+  }
+
+  // Evenly from one upwards.
+  uint32_t DrawLength(uint32_t mean) { return static_cast<uint32_t>(1 + random_.Below(2 * mean - 1)); }
+  uint32_t mean_put_chunks() const { return part_.options.prompt_chunks / 4; }
 
   static bool Done(Item& item) {
     item.step = Step::kDone;
@@ -155,9 +187,9 @@ class StandInClients : public Actor {
     const double long_leases_per_s =
         (controls.takes_long_leases ? options.leases : 0) * kLongLeaseMargin / ToSeconds(timing_.max_lease);
     const std::pair<Kind, double> streams[] = {
-        {Kind::kRestore, controls.load * options.lookups_per_s / kMeanPromptChunks},
-        {Kind::kLongLeases, long_leases_per_s / kMaxPromptChunks},
-        {Kind::kGroupRequest, controls.load * options.puts_per_s / kMeanPutChunks}};
+        {Kind::kRestore, controls.load * options.lookups_per_s / options.prompt_chunks},
+        {Kind::kLongLeases, long_leases_per_s * ledger_.first_objects() / options.objects / kObjectsAtOnce},
+        {Kind::kGroupRequest, controls.load * options.puts_per_s / mean_put_chunks()}};
     Instant next = kNever;
     for (const auto& [kind, batches_per_s] : streams) {
       if (batches_per_s == 0) continue;
@@ -172,44 +204,52 @@ class StandInClients : public Actor {
   }
 
   Batch Draw(Kind kind, Instant scheduled) {
-    const MetaBenchOptions& options = part_.options;
     Batch batch{kind, part_.MachineAt(static_cast<uint32_t>(random_.Below(part_.machines()))), scheduled};
-    const auto look_up = [&](uint64_t first, uint64_t chunks, Duration term) {
-      batch.term = term;
-      for (uint64_t i = 0; i < chunks; ++i)
-        batch.items.push_back({static_cast<ObjectNumber>((first + i) % options.objects), Step::kLookup});
-    };
+    const ObjectNumber objects = ledger_.first_objects();
     if (kind == Kind::kRestore) {
-      // Zipf's law: the rank's logarithm is uniform.
-      const double prompts = options.objects / kMeanPromptChunks + 2;
-      const double rank = std::floor(std::pow(prompts, random_.Fraction()));
-      const uint64_t chunks = 1 + random_.Below(kMaxPromptChunks);
-      look_up(static_cast<uint64_t>((rank - 1) * kMeanPromptChunks), chunks,
-              options.bare ? TermFor(chunks, 0s) : timing_.lookup_lease);
-      if (!options.bare) batch.kind = Kind::kEngineLookup;
-      const double restores_per_s = part_.controls.load * options.lookups_per_s / kMeanPromptChunks;
-      batch.unread_for = Gap(restores_per_s / (rank * std::log(prompts)));
+      DrawPrompt(batch);
     } else if (kind == Kind::kLongLeases) {
       // From the middle onwards, clear of those being evicted. The drivers take turns.
-      const uint64_t turn = long_lease_turn_++ * part_.count + part_.index;
-      look_up(options.objects / 2 + turn * kMaxPromptChunks, kMaxPromptChunks, timing_.max_lease);
+      const uint64_t first = objects / 2 + (long_lease_turn_++ * part_.count + part_.index) * kObjectsAtOnce;
+      batch.term = timing_.max_lease;
+      for (uint32_t i = 0; i < kObjectsAtOnce; ++i) batch.items.push_back(LookupOf((first + i) % objects));
     } else if (kind == Kind::kGroupRequest) {
       batch.group = static_cast<uint32_t>(random_.Next()) | 1;
-      batch.items.push_back({static_cast<ObjectNumber>(random_.Below(options.objects)), Step::kAskGroup});
+      batch.items.push_back({static_cast<ObjectNumber>(random_.Below(objects)), Step::kAskGroup});
     } else if (kind == Kind::kRemove) {
-      batch.items.push_back({static_cast<ObjectNumber>(random_.Below(options.objects)), Step::kRemove});
+      batch.items.push_back({static_cast<ObjectNumber>(random_.Below(objects)), Step::kRemove});
       ledger_[batch.items[0].object].flags |= Ledger::kRemoved;
     }
     return batch;
+  }
+
+  void DrawPrompt(Batch& batch) {
+    const MetaBenchOptions& options = part_.options;
+    // Zipf's law: the rank's logarithm is uniform.
+    const double prompts = static_cast<double>(options.objects) / options.prompt_chunks + 2;
+    const double rank = std::floor(std::pow(prompts, random_.Fraction()));
+    const uint32_t chunks = DrawLength(options.prompt_chunks);
+    for (uint32_t chunk = 0; chunk < chunks;) {
+      const KeyNumber key =
+          (static_cast<uint64_t>(rank - 1) * options.prompt_chunks + chunk) % options.objects;
+      const ObjectNumber object = ledger_.prompts().ObjectOf(key);
+      const uint32_t wanted = std::min(ledger_.KeysOf(object).end() - key, chunks - chunk);
+      batch.items.push_back(LookupOf(object, FirstMembers(wanted) << (key - ledger_.KeysOf(object).first)));
+      chunk += wanted;
+    }
+    batch.term = options.bare ? TermFor(chunks, 0s) : timing_.lookup_lease;
+    if (!options.bare) batch.kind = Kind::kEngineLookup;
+    const double restores_per_s = part_.controls.load * options.lookups_per_s / options.prompt_chunks;
+    batch.unread_for = Gap(restores_per_s / (rank * std::log(prompts)));
   }
 
   void Audit(Instant now) {
     const uint32_t stride = std::max(part_.options.objects / kFirstObjectsAudited, 1U);
     while (sequels_.empty() && batches_.size() < kAuditBatchesAtOnce && audited_ < ledger_.size()) {
       Batch batch = Draw(Kind::kAudit, now);
-      while (batch.items.size() < kMaxPromptChunks && audited_ < ledger_.size()) {
-        batch.items.push_back({audited_, Step::kLookup});
-        audited_ += part_.count * (audited_ + part_.count * stride < part_.options.objects ? stride : 1);
+      while (batch.items.size() < kObjectsAtOnce && audited_ < ledger_.size()) {
+        batch.items.push_back(LookupOf(audited_));
+        audited_ += part_.count * (audited_ + part_.count * stride < ledger_.first_objects() ? stride : 1);
       }
       Start(now, std::move(batch));
     }
@@ -229,7 +269,10 @@ class StandInClients : public Actor {
   Batch& Schedule(const Batch& first, Kind kind, Instant due, std::span<const Item> items, Step step) {
     Batch& batch = sequels_.emplace(due, Batch{kind, first.machine, due, first.group})->second;
     batch.items.assign(items.begin(), items.end());
-    for (Item& item : batch.items) item.step = step;
+    for (Item& item : batch.items) {
+      item.step = step;
+      item.answered = 0;
+    }
     return batch;
   }
 
@@ -243,7 +286,7 @@ class StandInClients : public Actor {
       return Finish(now, found);
     }
     for (const Item& item : batch.items) {
-      if (item.step != Step::kDone) leaders_.Doubt(leaders_.LeaderOf(Ledger::KeyOf(item.object)));
+      if (item.step != Step::kDone) leaders_.Doubt(leaders_.LeaderOf(ledger_.KeyOf(item.object)));
     }
     part_.gauges.Add(kRepeats);
     Send(now, id, batch, /*only_if_moved=*/false);
@@ -312,11 +355,14 @@ class StandInClients : public Actor {
     }
     // A client cannot foresee how others will slow it. One restore in five is late enough to renew.
     const auto pace = std::chrono::duration_cast<Duration>(part_.chunk_time() * (0.5 + ToSeconds(Gap(2))));
+    std::span<const Item> unread = prefix;
+    uint32_t read = 0;
     for (Duration term = batch.term, elapsed = term * 2 / 3;; elapsed += term * 2 / 3) {
-      const auto read = static_cast<size_t>(elapsed / pace);
-      if (read >= prefix.size()) return;
-      term = TermFor(prefix.size() - read, elapsed);
-      Schedule(batch, Kind::kLeaseRenewals, now + elapsed, prefix.subspan(read), Step::kLookup).term = term;
+      for (; !unread.empty() && read + KeysIn(unread.first(1)) <= elapsed / pace; unread = unread.subspan(1))
+        read += KeysIn(unread.first(1));
+      if (unread.empty()) return;
+      term = TermFor(KeysIn(unread), elapsed);
+      Schedule(batch, Kind::kLeaseRenewals, now + elapsed, unread, Step::kLookup).term = term;
     }
   }
 
@@ -327,8 +373,12 @@ class StandInClients : public Actor {
   }
 
   void ClaimChunks(Instant now, const Batch& batch) {
-    std::vector<Item> items(1 + random_.Below(kMaxPutChunks));
-    for (Item& item : items) item.object = ledger_.Add();
+    std::vector<Item> items;
+    for (KeySpan rest = ledger_.NewKeys(DrawLength(mean_put_chunks())); rest.count > 0;) {
+      const KeySpan keys = ledger_.prompts().FirstObjectIn(rest);
+      items.push_back(ClaimOf(keys));
+      rest = {keys.end(), rest.count - keys.count};
+    }
     Schedule(batch, Kind::kClaims, now, items, Step::kClaim).waited_before = now - batch.scheduled;
   }
 
@@ -336,14 +386,17 @@ class StandInClients : public Actor {
   // published: at once or, if the nodes are unhurried, with the last or when the next renewal is due.
   void WriteChunks(Instant now, Batch& batch) {
     std::erase_if(batch.items, [](const Item& item) { return !item.succeeded; });
-    const Object& shape = ledger_.shape();
-    const Duration each = part_.chunk_time() * shape.wanted_replicas / shape.data_pieces;
     const std::span<const Item> granted = batch.items;
+    std::vector<Duration> sealed_at;
+    Duration last{};
+    for (const Item& item : granted) {
+      const Object& shape = ledger_.ShapeOf(item.object);
+      sealed_at.push_back(last +=
+                          part_.chunk_time() * shape.key_count() * shape.wanted_replicas / shape.data_pieces);
+    }
     const Duration renewal = timing_.claim_term / 4;
     const auto publish_at = [&](size_t i) {
-      const Duration sealed_at = static_cast<int>(i + 1) * each;
-      if (!part_.unhurried()) return sealed_at;
-      return std::min((sealed_at / renewal + 1) * renewal, static_cast<int>(granted.size()) * each);
+      return part_.unhurried() ? std::min((sealed_at[i] / renewal + 1) * renewal, last) : sealed_at[i];
     };
     for (size_t first = 0, end = 0; first < granted.size(); first = end) {
       while (end < granted.size() && publish_at(end) == publish_at(first)) ++end;
@@ -351,14 +404,15 @@ class StandInClients : public Actor {
                Step::kPublish)
           .waited_before = batch.waited_before + (now - batch.scheduled);
     }
-    for (Duration elapsed = renewal; std::cmp_less(elapsed / each, granted.size()); elapsed += renewal)
-      Schedule(batch, Kind::kClaimRenewals, now + elapsed, granted.subspan(elapsed / each),
-               Step::kRenewClaim);
+    for (Duration elapsed = renewal; elapsed < last; elapsed += renewal) {
+      const size_t sealed = std::ranges::upper_bound(sealed_at, elapsed) - sealed_at.begin();
+      Schedule(batch, Kind::kClaimRenewals, now + elapsed, granted.subspan(sealed), Step::kRenewClaim);
+    }
   }
 
   const wire::ShardMap::Shard& ShardFor(const Item& item) const {
     return leaders_.map().shards(
-        static_cast<int>(Raw(ShardOf(Ledger::KeyOf(item.object), leaders_.shard_count()))));
+        static_cast<int>(Raw(ShardOf(ledger_.KeyOf(item.object), leaders_.shard_count()))));
   }
 
   void Send(Instant now, uint64_t id, Batch& batch, bool only_if_moved) {
@@ -374,19 +428,13 @@ class StandInClients : public Actor {
     item.sent_in_epoch = shard.epoch();
     if (shard.leader().empty()) return;
     wire::Message& frame = outbox().To(Line(shard.leader(), batch.machine));
-    const Key key = Ledger::KeyOf(item.object);
+    const Key key = ledger_.KeyOf(item.object);
     Ledger::Row& row = ledger_[item.object];
     if (item.step == Step::kLookup) {
       RaiseTo(row.asked_until, ledger_.ToMillis(now + batch.term));
       if (batch.kind != Kind::kEngineLookup || batch.unfinished < batch.items.size())
         frame.set_lookups_under_way(true);
-      wire::Lookup& lookup = *frame.add_lookups();
-      lookup.set_tag(TagOf(id, batch, item));
-      ToWire(key, lookup.mutable_key());
-      lookup.set_term_us(ToMicros(batch.term));
-      if (batch.kind != Kind::kRestore) return;
-      lookup.set_will_read(true);
-      lookup.set_local_node(Ledger::NameOf(batch.machine % part_.options.nodes));
+      AddLookups(id, batch, item, frame);
     } else if (item.step == Step::kAskGroup) {
       wire::GroupRequest& request = *frame.add_group_requests();
       request.set_tag(TagOf(id, batch, item));
@@ -397,7 +445,8 @@ class StandInClients : public Actor {
       claim.set_tag(TagOf(id, batch, item));
       ToWire(key, claim.mutable_key());
       claim.set_attempt(key.high);
-      claim.set_size_bytes(ledger_.shape().size_bytes);
+      claim.set_size_bytes(ledger_.ShapeOf(item.object).size_bytes);
+      claim.set_members(ledger_.ListOf(item.object, /*with_checksums=*/false));
       claim.set_replicas(part_.options.replicas);
       claim.set_group(batch.group);
       claim.set_renewal(item.step == Step::kRenewClaim);
@@ -406,7 +455,7 @@ class StandInClients : public Actor {
       wire::Publish& publish = *frame.add_publishes();
       publish.set_tag(TagOf(id, batch, item));
       ledger_.Describe(item.object, publish.mutable_object());
-      for (uint32_t i = 0; i < ledger_.shape().wanted_replicas; ++i) {
+      for (uint32_t i = 0; i < ledger_.ShapeOf(item.object).wanted_replicas; ++i) {
         wire::Publish::Seal& seal = *publish.add_seals();
         seal.set_replica(row.replicas[i].id);
         seal.set_session(item.seals[i]);
@@ -419,35 +468,78 @@ class StandInClients : public Actor {
     }
   }
 
-  bool LookedUp(Instant now, Batch& batch, Item& item, const wire::LookupAnswer& answer) {
+  void AddLookups(uint64_t id, const Batch& batch, const Item& item, wire::Message& frame) const {
+    const bool reads = batch.kind == Kind::kRestore;
+    const std::string local_node = reads ? Ledger::NameOf(batch.machine % part_.options.nodes) : "";
+    for (MemberSet keys = item.keys & ~item.answered; keys != 0; keys &= keys - 1) {
+      const uint32_t place = std::countr_zero(keys);
+      wire::Lookup& lookup = *frame.add_lookups();
+      lookup.set_tag(TagOf(id, batch, item, place));
+      ToWire(ledger_.KeyOf(item.object, place), lookup.mutable_key());
+      lookup.set_term_us(ToMicros(batch.term));
+      lookup.set_will_read(reads);
+      if (reads) lookup.set_local_node(local_node);
+      JoinLastLookup(frame, leaders_.shard_count());
+    }
+  }
+
+  // The keys of one answer have the same locations, so those are checked once.
+  void TakeLookups(Instant now, const wire::LookupAnswer& answer) {
+    const Item* checked = nullptr;
+    const auto take = [&](const OtherAnswer& key) {
+      Take(now, key.tag, [&](Batch& batch, Item& item, uint32_t place) {
+        if ((item.answered & OnlyMember(place)) != 0 || !LookedUp(now, batch, item, place, answer))
+          return false;
+        if (answer.outcome() == wire::LookupAnswer::HIT) {
+          part_.gauges.Add(kWrongAnswers, !IsRight(item.object, place, answer, key));
+          if (std::exchange(checked, &item) != &item) Leased(batch, item, answer);
+        }
+        return (item.answered |= OnlyMember(place)) == item.keys && Done(item);
+      });
+    };
+    take({answer.tag(), answer.member(), FromWire(answer.member_checksum())});
+    ForEachPacked<OtherAnswer>(answer.others(), take);
+  }
+
+  bool IsRight(ObjectNumber object, uint32_t place, const wire::LookupAnswer& answer,
+               const OtherAnswer& key) const {
+    const Checksum checksum =
+        answer.object().member_count() > 0 ? key.member_checksum : FromWire(answer.object().checksum());
+    return answer.object().id() == ledger_[object].id && !answer.locations().empty() && key.member == place &&
+           checksum == ledger_.ChecksumOf(object, place);
+  }
+
+  // Returns whether the answer settles that key.
+  bool LookedUp(Instant now, Batch& batch, Item& item, uint32_t place, const wire::LookupAnswer& answer) {
     const bool denied = answer.outcome() == wire::LookupAnswer::MISS;
-    item.succeeded = answer.outcome() == wire::LookupAnswer::HIT;
-    if (batch.kind == Kind::kAudit && !denied && !item.succeeded) return false;
+    const bool hit = answer.outcome() == wire::LookupAnswer::HIT;
+    if (batch.kind == Kind::kAudit && !denied && !hit) return false;
+    item.succeeded = hit && (item.answered == 0 || item.succeeded);
     Gauges& gauges = part_.gauges;
     Ledger::Row& row = ledger_[item.object];
     if (batch.kind == Kind::kAudit) gauges.Add(kAudited);
-    if (batch.kind == Kind::kAudit && item.succeeded) row.flags |= Ledger::kFound;
+    if (batch.kind == Kind::kAudit && hit) row.flags |= Ledger::kFound;
     if (batch.kind == Kind::kLeaseRenewals) gauges.Add(kRenewals);
     if (batch.kind == Kind::kRestore) {
       gauges.Add(kLookups);
-      gauges.Add(kHits, item.succeeded);
+      gauges.Add(kHits, hit);
       gauges.Add(kPlans, answer.has_plan());
     }
-    if (!item.succeeded) {
-      if (denied && item.was_stored && row.undeclined == 0 && !ledger_.HoldersOutstayed(row, now))
-        row.flags |= Ledger::kMissed;
-      batch.failed |= !denied;
-      return Done(item);
-    }
+    if (hit) return true;
+    const bool removed = place == 0 && row.flags & Ledger::kRemoved;
+    if (denied && !removed && item.was_stored && row.undeclined == 0 && !ledger_.HoldersOutstayed(row, now))
+      row.flags |= Ledger::kMissed;
+    batch.failed |= !denied;
+    return true;
+  }
 
+  void Leased(const Batch& batch, Item& item, const wire::LookupAnswer& answer) {
+    Gauges& gauges = part_.gauges;
+    Ledger::Row& row = ledger_[item.object];
     const Millis until = ledger_.ToMillis(batch.asked_at + batch.term);
     if (const Millis before = RaiseTo(row.leased_until, until); before < until)
-      gauges.MoveLease(before, until);
-    if (answer.object().id() != row.id || answer.locations().empty()) {
-      gauges.Add(kWrongAnswers);
-      return Done(item);
-    }
-    item.on_ssd = answer.locations(0).tier() == wire::SSD;
+      gauges.MoveLease(before, until, row.keys.count);
+    item.on_ssd = !answer.locations().empty() && answer.locations(0).tier() == wire::SSD;
     for (const wire::Location& location : answer.locations()) {
       if (location.relay()) continue;
       Ledger::Replica* replica = row.Find(location.replica());
@@ -458,7 +550,6 @@ class StandInClients : public Actor {
     }
     if (batch.kind == Kind::kLongLeases)
       ledger_.long_leases().Add({item.object, ledger_.ToMillis(batch.asked_at)});
-    return Done(item);
   }
 
   // Sealing a replica is entering it in the ledger.
@@ -466,19 +557,20 @@ class StandInClients : public Actor {
     if (item.step == Step::kRenewClaim) return Done(item);  // If it has lapsed, the publish will show that.
     if (answer.outcome() == wire::ClaimAnswer::WAIT) return false;
     if (answer.outcome() != wire::ClaimAnswer::GRANTED) {
-      part_.gauges.Add(answer.outcome() == wire::ClaimAnswer::REFUSED ? kPutsRefused : kWrongAnswers);
+      part_.gauges.Add(answer.outcome() == wire::ClaimAnswer::REFUSED ? kPutsRefused : kWrongAnswers,
+                       std::popcount(item.keys));
       batch.failed = true;
       return Done(item);
     }
     Ledger::Row& row = ledger_[item.object];
-    const ShardId shard = ShardOf(Ledger::KeyOf(item.object), leaders_.shard_count());
+    const ShardId shard = ShardOf(ledger_.KeyOf(item.object), leaders_.shard_count());
     // A leader that knows of too few nodes cuts an object into fewer pieces, which the ledger cannot follow.
-    if (answer.object().wanted_replicas() != ledger_.shape().wanted_replicas)
-      return StartOver(batch, item, std::nullopt);
+    const uint32_t replicas = ledger_.ShapeOf(item.object).wanted_replicas;
+    if (answer.object().wanted_replicas() != replicas) return StartOver(batch, item, std::nullopt);
     row.epoch = answer.object().epoch();
     row.group = answer.object().group();
     row.id = answer.object().id();
-    for (uint32_t i = 0; i < ledger_.shape().wanted_replicas; ++i) {
+    for (uint32_t i = 0; i < replicas; ++i) {
       const wire::Target& target = answer.targets().at(static_cast<int>(i));
       const uint16_t node = Ledger::NodeAt(target.node());
       if (ledger_.LifeOf(node) == Ledger::Life::kDead) return StartOver(batch, item, node);
@@ -495,7 +587,7 @@ class StandInClients : public Actor {
   bool Published(Instant, Batch& batch, Item& item, const wire::PublishAnswer& answer) {
     if (answer.outcome() != wire::PublishAnswer::STORED) return StartOver(batch, item, std::nullopt);
     ledger_[item.object].flags |= Ledger::kStored;
-    part_.gauges.Add(kPuts);
+    part_.gauges.Add(kPuts, std::popcount(item.keys));
     return Done(item);
   }
 
@@ -505,10 +597,10 @@ class StandInClients : public Actor {
       batch.failed = true;
       return Done(item);
     }
-    item = {.object = ledger_.Add(),
-            .step = Step::kClaim,
-            .attempt = static_cast<uint8_t>(item.attempt + 1),
-            .failed_node = failed_node};
+    const uint8_t attempt = item.attempt;
+    item = ClaimOf(ledger_.KeysOf(item.object));
+    item.attempt = attempt + 1;
+    item.failed_node = failed_node;
     return true;
   }
 

@@ -39,7 +39,7 @@ class StandInNodes : public Actor {
     for (uint32_t place = 0; place < nodes_.size(); ++place) {
       nodes_[place].number = part.MachineAt(place);
       nodes_[place].name = Ledger::NameOf(nodes_[place].number);
-      nodes_[place].writes_saved = random_.Fraction();
+      nodes_[place].writes_saved = random_.Fraction() * BytesOf(0);
     }
     Fill();
   }
@@ -58,8 +58,7 @@ class StandInNodes : public Actor {
     // (node/eviction/headroom.cc).
     const auto slack_bytes =
         static_cast<int64_t>(std::min<uint64_t>(part_.options.node_memory_bytes / 32, 512 << 20));
-    if (!part_.unhurried() || node.tiers[wire::MEMORY].excess * ledger_.shape().piece_bytes() > slack_bytes)
-      MakeRoom(now, node);
+    if (!part_.unhurried() || node.tiers[wire::MEMORY].excess > slack_bytes) MakeRoom(now, node);
   }
 
   void Disconnected(Instant, const Address& peer) override { leaders_.Doubt(ServerOn(peer)); }
@@ -113,7 +112,7 @@ class StandInNodes : public Actor {
 
   struct Tier {
     std::deque<Queued> queue;  // The coldest first. Those that were freed linger.
-    int64_t excess = 0;        // Replicas beyond its capacity, less those proposed to make room.
+    int64_t excess = 0;        // Bytes beyond its capacity, less those proposed to make room.
   };
 
   struct Node {
@@ -122,7 +121,7 @@ class StandInNodes : public Actor {
     uint64_t map_version = 0;
     std::vector<Shard> shards;
     Tier tiers[2];
-    double writes_saved = 0;  // In replicas. It is negative when the node has followed others into debt.
+    double writes_saved = 0;  // In bytes. It is negative when the node has followed others into debt.
     uint32_t leaving = 0;     // The proposals of a drain.
     bool drained = false;     // Now, or earlier in the run.
     // These wait for its next heartbeat.
@@ -158,8 +157,10 @@ class StandInNodes : public Actor {
   bool Runs(uint32_t number) const {
     return ledger_.LifeOf(number) == Life::kRunning || ledger_.LifeOf(number) == Life::kDraining;
   }
+  // Of each of its replicas.
+  uint32_t BytesOf(ObjectNumber object) const { return ledger_.ShapeOf(object).piece_bytes(); }
   ShardId ShardFor(ObjectNumber object) const {
-    return ShardOf(Ledger::KeyOf(object), leaders_.shard_count());
+    return ShardOf(ledger_.KeyOf(object), leaders_.shard_count());
   }
   uint64_t EpochFor(ObjectNumber object) const {
     return leaders_.map().shards(static_cast<int>(Raw(ShardFor(object)))).epoch();
@@ -185,7 +186,7 @@ class StandInNodes : public Actor {
     item->mutable_scope()->set_shard(Raw(id));
     item->mutable_scope()->set_epoch(shard.epoch);
     item->mutable_scope()->set_session(shard.session);
-    ToWire(Ledger::KeyOf(object), item->mutable_key());
+    ToWire(ledger_.KeyOf(object), item->mutable_key());
     return item;
   }
 
@@ -198,13 +199,13 @@ class StandInNodes : public Actor {
 
   void Fill() {
     const MetaBenchOptions& options = part_.options;
-    for (ObjectNumber object = options.objects; object-- > 0;) {
+    for (ObjectNumber object = ledger_.first_objects(); object-- > 0;) {
       for (const uint32_t number : ledger_.FirstNodesOf(object)) {
         if (Plays(number))
           NodeNumbered(number).tiers[ledger_.FirstTierOf(object)].queue.push_back({object, 0});
       }
     }
-    const int64_t per_node = int64_t{ledger_.shape().wanted_replicas} * options.objects / options.nodes;
+    const auto per_node = static_cast<int64_t>(part_.stored_bytes_per_key * options.objects / options.nodes);
     for (Node& node : nodes_) {
       ledger_.ReplicasAt(node.number) = node.tiers[0].queue.size() + node.tiers[1].queue.size();
       if (node.number < options.nodes) continue;
@@ -236,10 +237,9 @@ class StandInNodes : public Actor {
       Report(node, object, replica, wire::ReplicaReport::MISSING);
     node.freed.clear();
 
-    const double replicas_per_day =
-        part_.options.drive_writes_per_day * kSsdBytes / ledger_.shape().piece_bytes();
-    const double earned = replicas_per_day * ToSeconds(timing_.node_heartbeat) / ToSeconds(24h);
-    node.writes_saved = std::min(node.writes_saved, kMostWritesSaved) + earned;
+    const double earned =
+        part_.options.drive_writes_per_day * kSsdBytes * ToSeconds(timing_.node_heartbeat) / ToSeconds(24h);
+    node.writes_saved = std::min(node.writes_saved, kMostWritesSaved * BytesOf(0)) + earned;
     for (const auto& [object, replica] : std::exchange(node.sealed, {}))
       ReportSealed(now, {&node, object, replica});
     RequestPromotions(node);
@@ -269,7 +269,8 @@ class StandInNodes : public Actor {
     stats.set_memory_bytes(part_.options.node_memory_bytes);
     stats.set_memory_used_bytes(part_.options.node_memory_bytes);
     const Tier& ssd = node.tiers[wire::SSD];
-    if (-ssd.excess > static_cast<int64_t>(ssd.queue.size() / 8 + 64)) stats.clear_eviction_age_us();
+    if (-ssd.excess > static_cast<int64_t>(ssd.queue.size() / 8 + 64) * BytesOf(0))
+      stats.clear_eviction_age_us();
     return stats;
   }
 
@@ -379,7 +380,7 @@ class StandInNodes : public Actor {
     node.shards[Raw(ShardFor(object))].listed_all = false;
     Tier& tier = node.tiers[replica.tier];
     tier.queue.push_back({object, ledger_.ToMillis(now)});
-    ++tier.excess;
+    tier.excess += BytesOf(object);
     ++ledger_.ReplicasAt(node.number);
     // The replica that was demoted has become a spare, unless this frame frees it.
     const Replica* source = replica.tier == wire::SSD ? PublishedAt(node, object, wire::MEMORY) : nullptr;
@@ -399,14 +400,14 @@ class StandInNodes : public Actor {
     const bool was_published = replica.state.exchange(State::kFreed) == State::kPublished;
     if (ledger_.ToMillis(now) < replica.leased_until) part_.gauges.Add(kLeaseViolations);
     if (!was_published) return;
-    --node.tiers[tier].excess;
+    node.tiers[tier].excess -= BytesOf(object);
     --ledger_.ReplicasAt(node.number);
 
     const auto found = proposals_.find(id);
     const bool made_way = row.flags & Ledger::kDrained && node.drained;
     const bool spare = PublishedAt(node, object, OtherThan(tier)) != nullptr;
     if (!spare && !made_way && !(row.flags.fetch_or(Ledger::kEvicted) & Ledger::kEvicted))
-      part_.gauges.Add(kEvictions);
+      part_.gauges.Add(kEvictions, row.keys.count);
     if (found == proposals_.end()) return;
     if ((spare || made_way) && found->second.since != kNever) Declined(object);
     Answered(now, found->second);
@@ -448,7 +449,8 @@ class StandInNodes : public Actor {
 
   void EndProposal(uint64_t id) {
     const Proposal proposal = proposals_.extract(id).mapped();
-    proposal.node->tiers[proposal.tier].excess += proposal.motive == Motive::kMakeRoom;
+    if (proposal.motive == Motive::kMakeRoom)
+      proposal.node->tiers[proposal.tier].excess += BytesOf(proposal.object);
     proposal.node->leaving -= proposal.motive == Motive::kDrain;
   }
 
@@ -462,14 +464,14 @@ class StandInNodes : public Actor {
     queue.pop_front();
     const Millis read_at = ledger_[object].read_at;
     queue.push_back({object, std::max(used_at, read_at)});
-    const bool was_read = read_at > used_at && IsRead(*PublishedAt(node, object, tier), read_at);
+    const bool was_read = read_at > used_at && IsRead(object, *PublishedAt(node, object, tier), read_at);
     if (!was_read || motive == Motive::kDrain) Propose(now, {&node, object, tier, motive, used_at});
     return true;
   }
 
   // Whether the read at that time took this replica. A reader takes every data piece, or one whole copy.
-  bool IsRead(const Replica& replica, Millis read_at) const {
-    const Object& shape = ledger_.shape();
+  bool IsRead(ObjectNumber object, const Replica& replica, Millis read_at) const {
+    const Object& shape = ledger_.ShapeOf(object);
     if (shape.has_parity()) return !shape.IsParity(ReplicaId{replica.id});
     return Mix(replica.id + read_at) % shape.wanted_replicas == 0;
   }
@@ -484,7 +486,7 @@ class StandInNodes : public Actor {
 
   void Drain(Instant now, Node& node) {
     node.drained = true;
-    const uint64_t window = std::min(kDrainWindowBytes / ledger_.shape().piece_bytes(), kDrainWindowReplicas);
+    const uint64_t window = std::min(kDrainWindowBytes / BytesOf(0), kDrainWindowReplicas);
     for (uint64_t tries = 0; tries < window && node.leaving < window; ++tries) {
       for (const wire::Tier tier : {wire::MEMORY, wire::SSD}) ProposeColdest(now, node, tier, Motive::kDrain);
     }
@@ -515,7 +517,9 @@ class StandInNodes : public Actor {
       Ledger::Row& row = ledger_[reread->object];
       for (const Replica& source : row.replicas) {
         const bool ours = source.state == State::kPublished && Plays(source.node) && Runs(source.node);
-        if (!ours || !IsRead(source, reread->at) || row.Find(source.node, wire::MEMORY) != nullptr) continue;
+        if (!ours || !IsRead(reread->object, source, reread->at) ||
+            row.Find(source.node, wire::MEMORY) != nullptr)
+          continue;
         Node& node = NodeNumbered(source.node);
         if (std::ranges::count(node.to_promote, reread->object) == 0)
           node.to_promote.push_back(reread->object);
@@ -544,7 +548,7 @@ class StandInNodes : public Actor {
       const bool admitted = node.writes_saved > 0 || part_.options.drive_writes_per_day == 0;
       proposal.demotion = admitted ? wire::Eviction::WANTED : wire::Eviction::TO_MATCH;
     }
-    node.tiers[proposal.tier].excess -= proposal.motive == Motive::kMakeRoom;
+    if (proposal.motive == Motive::kMakeRoom) node.tiers[proposal.tier].excess -= BytesOf(proposal.object);
     node.leaving += proposal.motive == Motive::kDrain;
     Send(now, replica->id, proposals_[replica->id] = proposal);
     return true;
@@ -603,12 +607,13 @@ class StandInNodes : public Actor {
         !row.Seal(order.replica(), node.number, order.tier()))
       return Progress({&node, object, order.replica()}, wire::CopyProgress::FAILED);
 
-    node.writes_saved -= order.tier() == wire::SSD;
+    if (order.tier() == wire::SSD) node.writes_saved -= BytesOf(object);
     part_.gauges.Add(order.purpose() == wire::CopyOrder::REPAIR ? kRepairs
                      : order.tier() == wire::SSD                ? kDemotions
                                                                 : kPromotions);
     // To rebuild a piece is to read as much as the whole object.
-    const Duration takes = part_.chunk_time() * (1 + order.xor_with_size()) / ledger_.shape().data_pieces;
+    const Duration takes = part_.chunk_time() * row.keys.count * (1 + order.xor_with_size()) /
+                           ledger_.ShapeOf(object).data_pieces;
     copies_.emplace(now + takes,
                     Copy{&node, object, order.replica(), order.purpose() == wire::CopyOrder::REPAIR});
   }

@@ -30,6 +30,7 @@ struct Part {
   uint32_t all_machines;  // Of its kind.
   uint32_t index;         // It plays the machines whose number leaves this remainder, divided by `count`.
   uint32_t count;
+  double stored_bytes_per_key = ledger.StoredBytesPerKey();
 
   uint32_t ShareOf(uint32_t total) const { return (total + count - 1 - index) / count; }
   uint32_t machines() const { return ShareOf(all_machines); }
@@ -37,13 +38,12 @@ struct Part {
   Duration chunk_time() const { return FromSeconds(options.chunk_ms / 1e3); }
   // As a node of this size would be, with its share of the Puts (Timing::unhurried_age).
   bool unhurried() const {
-    const double bytes_per_s =
-        controls.load * options.puts_per_s * ledger.shape().stored_bytes() / options.nodes;
+    const double bytes_per_s = controls.load * options.puts_per_s * stored_bytes_per_key / options.nodes;
     return bytes_per_s * ToSeconds(Timing().unhurried_age) <= options.node_memory_bytes;
   }
   // How long an object that nobody reads stays in memory.
   Duration memory_age() const {
-    return FromSeconds(ledger.objects_in_memory() / (controls.load * options.puts_per_s + 1));
+    return FromSeconds(options.objects / 8.0 / (controls.load * options.puts_per_s + 1));
   }
 };
 

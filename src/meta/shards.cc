@@ -368,7 +368,7 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
       now < shared_state_->repairs_lacked_room_at + 5 * shared_state_->timing.claim_term;
   for (uint32_t shard = 0; shard < shared_state_->shard_count; ++shard) {
     const Leader* leader = leaders_[shard].get();
-    gauges["records_held"] += indexes_[shard]->records().size();
+    gauges["records_held"] += indexes_[shard]->records().spaces().objects();
     gauges["bars"] += leader ? indexes_[shard]->bars().size() : 0;
     gauges["live_leases"] += leader ? indexes_[shard]->LiveLeases(now) : 0;
     gauges["live_claims"] += leader ? leader->claims.size() : 0;

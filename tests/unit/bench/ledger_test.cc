@@ -22,9 +22,20 @@ class LedgerTest : public testing::Test {
 };
 
 TEST_F(LedgerTest, AnUnconfirmedPutCannotStandInForAnObjectThatIsLost) {
-  ledger_[ledger_.Add()].flags |= Ledger::kFound;
-  ledger_.Add();
+  ledger_[ledger_.Add(ledger_.NewKeys(1))].flags |= Ledger::kFound;
+  ledger_.Add(ledger_.NewKeys(1));
   EXPECT_EQ(ledger_.TakeAudit(0).kept, 101u);
+}
+
+TEST(Prompts, AreCutAtEachGroupAndAtTheLongestRun) {
+  const Prompts prompts({.objects = 37, .object_bytes = 100}, /*most_run_bytes=*/1050);
+  std::vector<uint32_t> lengths;
+  for (ObjectNumber object = 0; object < prompts.first_objects(); ++object) {
+    const KeySpan keys = prompts.KeysOf(object);
+    lengths.push_back(keys.count);
+    for (KeyNumber key = keys.first; key < keys.end(); ++key) EXPECT_EQ(prompts.ObjectOf(key), object);
+  }
+  EXPECT_EQ(lengths, (std::vector<uint32_t>{2, 2, 4, 8, 10, 6, 2, 2, 1}));
 }
 
 TEST_F(LedgerTest, AMissIsExcusedOnlyWhileTooManyHoldersWereThemselvesSilent) {
