@@ -43,8 +43,14 @@ absl::StatusOr<bench::Report> Measure(RateFlags& flags, const bench::Fleet& flee
   }
   const auto pool = OpenPool(flags.pool, &fleet, flags.nodes);
   KVTARN_TRY(pool.status());
-  return bench::MeasureRate(flags.options, fleet, bench::PoolOpener((*pool)->client_options(), {}),
-                            (*pool)->servers());
+  const bench::RateOptions& options = flags.options;
+  auto report = bench::MeasureRate(options, fleet, bench::PoolOpener((*pool)->client_options(), {}), (*pool)->servers());
+  if (report.ok() && !options.publishes && spec.ssd_bytes == 0) {
+    const uint64_t held = bench::Total((*pool)->Survey(), &wire::NodeStats::memory_used_bytes);
+    const uint64_t stored = bench::kRestoredPrompts * options.chunks * options.chunk_bytes;
+    (*report)["bytes_a_byte"] = bench::Figure(static_cast<double>(held) / static_cast<double>(stored));
+  }
+  return report;
 }
 
 absl::Status Rate(RateFlags& flags) {
@@ -68,6 +74,7 @@ void AddBenchRateCommand(Command& bench) {
   auto& flags = rate.Keep<RateFlags>();
   bench::RateOptions& options = flags.options;
   rate.Add("--publish", options.publishes, "Time publishes, and not restores");
+  rate.Add("--in-turns", options.in_turns, "Publish one to four chunks in each call, as an agent does");
   rate.Add("--clients", options.clients, "Client processes on the server", 1, 64);
   rate.Add("--chunks", options.chunks, "Chunks in one round of calls, which the clients share", 1, 4096);
   rate.AddSize("--chunk-bytes", options.chunk_bytes, "The size of each chunk", 1, kMaxObjectBytes);

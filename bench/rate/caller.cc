@@ -12,8 +12,7 @@
 namespace kvtarn::bench {
 namespace {
 
-// Restores take these in turn, so that the largest are not in the processor's cache.
-constexpr uint64_t kPrompts = 4;
+constexpr size_t kMostChunksOfTurn = 4;
 constexpr size_t kCheckingThreads = 8;
 constexpr Duration kTimeout = 1min;
 
@@ -24,6 +23,7 @@ class Prompts {
  public:
   Prompts(const RateOptions& options, const Tape& tape, const StoreOpener& open)
       : tape_(tape),
+        in_turns_(options.in_turns),
         chunks_(options.chunks / options.clients),
         chunk_bytes_(options.chunk_bytes),
         memory_(chunks_ * chunk_bytes_),
@@ -32,8 +32,19 @@ class Prompts {
   size_t chunks() const { return chunks_; }
 
   size_t Publish(uint64_t prompt) {
+    const std::vector<uint64_t> ids = Ids(prompt);
+    Random dice(prompt);
+    size_t stored = 0;
+    for (size_t end = 0; stored == end && end < chunks_;) {
+      end = in_turns_ ? std::min(end + 1 + dice.Below(kMostChunksOfTurn), chunks_) : chunks_;
+      stored += Publish(std::span(ids).first(stored), std::span(ids).subspan(stored, end - stored));
+    }
+    return stored;
+  }
+
+  size_t Publish(std::span<const uint64_t> prefix, std::span<const uint64_t> ids) {
     const auto stored = std::make_shared<std::promise<size_t>>();
-    Store::Publishing call{.ids = Ids(prompt), .deadline = Now() + kTimeout};
+    Store::Publishing call{.ids = {ids.begin(), ids.end()}, .deadline = Now() + kTimeout, .prefix = {prefix.begin(), prefix.end()}};
     for (const uint64_t id : call.ids) call.chunks.push_back(tape_.Chunk(id, chunk_bytes_));
     call.done = [stored](const std::vector<PutResult>& results) {
       const auto failed = [](PutResult result) { return result != PutResult::kStored; };
@@ -80,6 +91,7 @@ class Prompts {
   }
 
   const Tape& tape_;
+  const bool in_turns_;
   const size_t chunks_;
   const size_t chunk_bytes_;
   const uint64_t first_id_ = FreshSeed();
@@ -117,7 +129,7 @@ void CallerTally::Add(const CallerTally& other) {
 CallerTally Call(const RateOptions& options, const Member& member, Rounds& rounds, const Tape& tape,
                  const StoreOpener& open, const std::vector<Server>& servers) {
   Prompts prompts(options, tape, open);
-  for (uint64_t prompt = 0; !options.publishes && prompt < kPrompts; ++prompt) {
+  for (uint64_t prompt = 0; !options.publishes && prompt < kRestoredPrompts; ++prompt) {
     if (prompts.Publish(prompt) < prompts.chunks())
       throw std::runtime_error("the prompts could not be stored");
   }
@@ -127,7 +139,7 @@ CallerTally Call(const RateOptions& options, const Member& member, Rounds& round
   const auto play = [&](Duration length) {
     CallerTally tally;
     for (; rounds.Agree(member, tally.seconds < ToSeconds(length)); ++round) {
-      const uint64_t prompt = options.publishes ? round : round % kPrompts;
+      const uint64_t prompt = options.publishes ? round : round % kRestoredPrompts;
       CpuMeter meter(servers);
       if (member.index() == 0) meter.Read();
       const double cpu_before = OwnCpuSeconds();

@@ -12,8 +12,12 @@
 
 namespace kvtarn::bench {
 
+// Restores take so many prompts in turn, so that the largest are not in the processor's cache.
+inline constexpr uint64_t kRestoredPrompts = 4;
+
 struct RateOptions {
   bool publishes = false;
+  bool in_turns = false;  // A prompt is published as an agent's grows, by one to four chunks in each call.
   uint32_t nodes = 8;
   uint32_t clients = 1;
   uint32_t chunks = 64;  // In a round. The clients share them.

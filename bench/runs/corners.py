@@ -32,6 +32,7 @@ def rate(flags: str, cases: dict[str, str]) -> Corner:
         "share of link": "share_of_link",
         "CPU s/GB": "cpu_s_per_gb/total",
         "streams CPU s/GB": "streams/cpu_s_per_gb",
+        "bytes a byte": "bytes_a_byte",
         "failed": "failed_chunks",
         "wrong": "wrong_chunks",
     }
@@ -59,12 +60,13 @@ def main_job(flags: str) -> Corner:
 
 CALLS = {"restore": "", "publish": "--publish"}
 DISTANT_CALLS = {f"{name}-2ms": f"{flags} --round-trip=2ms" for name, flags in CALLS.items()}
+AGENT_CALLS = {f"agent-{name}": f"{flags} --in-turns" for name, flags in CALLS.items()}
 FAULTS = [f"{kind}:node" for kind in ("none", "kill", "pause", "cut", "link", "jumbo")]
 FAULTS += [f"{kind}:meta" for kind in ("kill", "pause", "cut")]
 
 CORNERS = {
     "fast": rate("", CALLS | DISTANT_CALLS),
-    "small": rate("--chunk-bytes=224KiB --chunks=512", CALLS),
+    "small": rate("--chunk-bytes=224KiB --chunks=2000", CALLS | AGENT_CALLS),
     "shared": rate("--link=2.5 --link-queue=4MB --chunks=4 --foreign-streams=4", CALLS),
     "narrow": main_job("--scale=0.25 --load=70% --mtu=9000 --link-queue=4MB"),
     "wide": main_job("--wide --nodes=64 --link=0.1 --load=50%"),
