@@ -46,6 +46,15 @@ void Xor(std::span<const std::byte* const> inputs, std::span<Tile> seen, std::sp
 
 }  // namespace
 
+void AppendPiece(const ConstPieces& object, uint32_t data_pieces, uint32_t piece, ConstPieces& bytes) {
+  static constexpr Padding kZeros{};
+  const uint64_t size = SizeOf(object);
+  const uint64_t length = PieceBytes(static_cast<uint32_t>(size), data_pieces);
+  AppendSlice(object, piece * length, length, bytes);
+  const uint64_t end = (piece + 1) * length;
+  if (end > size) bytes.push_back(std::span(kZeros).first(std::min(end - size, length)));
+}
+
 Checksum ChecksumOf(std::span<const Checksum> piece_sums, const Checksum& binding) {
   KVTARN_CHECK(!piece_sums.empty());
   if (piece_sums.size() == 1) return piece_sums.front() + binding;

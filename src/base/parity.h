@@ -30,17 +30,8 @@ constexpr uint32_t DataPiecesFor(uint32_t most, size_t nodes, size_t racks) {
                                          std::max<size_t>(racks, 2) - 1, std::max<size_t>(nodes, 3) - 2}));
 }
 
-// Where each of the object's data pieces lies, in `object` and then `padding`.
-template <typename Byte>
-std::vector<std::vector<std::span<Byte>>> CutInto(std::vector<std::span<Byte>> object, uint32_t data_pieces,
-                                                  std::type_identity_t<std::span<Byte>> padding) {
-  const uint64_t length = PieceBytes(static_cast<uint32_t>(SizeOf(object)), data_pieces);
-  object.push_back(padding);
-  std::vector<std::vector<std::span<Byte>>> pieces;
-  for (uint32_t piece = 0; piece < data_pieces; ++piece)
-    pieces.push_back(Slice(object, piece * length, length));
-  return pieces;
-}
+// Appends one data piece of the object, with its padding.
+void AppendPiece(const ConstPieces& object, uint32_t data_pieces, uint32_t piece, ConstPieces& bytes);
 
 // An object's checksum, from the sums of its data pieces in order and its key's binding (base/key.h).
 Checksum ChecksumOf(std::span<const Checksum> piece_sums, const Checksum& binding);

@@ -9,7 +9,6 @@ namespace kvtarn::client {
 namespace {
 
 constexpr int kMaxAttempts = 6;
-constexpr Padding kZeros{};
 
 }  // namespace
 
@@ -194,15 +193,10 @@ std::vector<std::pair<Address, Put::Copy>> Put::UnsentCopies() const {
 }
 
 // That piece of each key, end to end.
-ConstPieces Put::BytesOf(uint32_t piece, uint64_t stride) const {
-  const uint64_t offset = std::min(piece * stride, member_bytes_);
-  const uint64_t length = std::min(stride, member_bytes_ - offset);
+ConstPieces Put::BytesOf(uint32_t piece, uint32_t data_pieces) const {
   ConstPieces bytes;
   bytes.reserve(keys_.size());
-  for (const PutKey* key : keys_) {
-    AppendSlice(key->bytes, offset, length, bytes);
-    if (length < stride) bytes.push_back(std::span(kZeros).first(stride - length));
-  }
+  for (const PutKey* key : keys_) AppendPiece(key->bytes, data_pieces, piece, bytes);
   return bytes;
 }
 
@@ -211,9 +205,9 @@ WritePart Put::Take(const Copy& copy) {
   const Object object = FromWire(object_);
   const uint32_t piece = copy.target % object.piece_count();
   WritePart part{
-      .from = BytesOf(piece % object.data_pieces, object.stride()), .stripe = stripe_, .piece = piece};
+      .from = BytesOf(piece % object.data_pieces, object.data_pieces), .stripe = stripe_, .piece = piece};
   for (uint32_t other = 1; piece == object.data_pieces && other < piece; ++other)
-    part.xor_with.push_back(BytesOf(other, object.stride()));
+    part.xor_with.push_back(BytesOf(other, object.data_pieces));
   *part.request.mutable_object() = object_;
   *part.request.mutable_target() = targets_[copy.target].target;
   part.request.set_depth(keys_.front()->depth);

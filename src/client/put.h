@@ -79,7 +79,7 @@ class Put {
   void ClaimAnew(Instant now, Keys keys);
   bool IsOwnTicket(const wire::ClaimAnswer& answer) const;
   RunMembers Members(std::span<const Checksum> stride_sums = {}) const;
-  ConstPieces BytesOf(uint32_t piece, uint64_t stride) const;
+  ConstPieces BytesOf(uint32_t piece, uint32_t data_pieces) const;
   void Settle(PutKey& key, PutResult result);
   bool is_run() const { return keys_.size() > 1; }
   void RefreshTargets(const wire::ClaimAnswer& answer);

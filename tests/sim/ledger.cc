@@ -159,7 +159,7 @@ void Ledger::CheckServed(const Process& node, const wire::Read& request, uint64_
   const ReplicaFacts& served = replica(request.replica());
   const ObjectFacts* facts = served.object;
   if (facts != nullptr && facts->garbled) return;
-  const bool right = facts != nullptr && facts->put != nullptr && facts->key == FromWire(request.key()) &&
+  const bool right = facts != nullptr && !facts->puts.empty() && facts->key == FromWire(request.key()) &&
                      offset + bytes.size() <= served.RightBytes().size() &&
                      std::memcmp(&served.RightBytes()[offset], bytes.data(), bytes.size()) == 0;
   if (!right) scheduler_.Fail("served", node.name(), " gave other bytes for replica ", request.replica());

@@ -118,7 +118,7 @@ std::optional<Time> Restorer::Read(const KeyFacts& key) {
   last_hit_ = 0;
   const bool read = world_.Get(client(), key.item, 1s) == StopReason::kNone;
   if (last_hit_ == 0 || world_.ledger.object(last_hit_).key != key.item.key.key) return std::nullopt;
-  const Time put_at = world_.ledger.object(last_hit_).put->began_at;
+  const Time put_at = world_.ledger.object(last_hit_).puts.front()->began_at;
   if (put_at < key.void_before)
     dice_.Fail("undone", "object ", last_hit_, " has outlived the call at ", ToSeconds(key.void_before));
   return read ? std::optional(put_at) : std::nullopt;

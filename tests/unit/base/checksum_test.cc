@@ -44,6 +44,25 @@ TEST(PayloadSum, NoticesSwappedBlocksAndOneFlippedBit) {
   EXPECT_NE(PayloadSum({all}), sum);
 }
 
+TEST(PayloadSummer, EachStrideHasOneSumHoweverTheReplicaIsCut) {
+  constexpr uint32_t kMembers = 3;
+  for (const uint64_t stride : {uint64_t{1}, uint64_t{57'345}, kBlockBytes, 2 * kBlockBytes + 5}) {
+    const auto bytes = RandomBytes(kMembers * stride);
+    const BlockGrid grid(static_cast<uint32_t>(stride));
+    PayloadSummer whole(0, bytes.size(), grid);
+    for (size_t at = 0; at < bytes.size(); at += 10'000)
+      whole.Add(std::span(bytes).subspan(at, std::min<size_t>(10'000, bytes.size() - at)));
+
+    StrideSums by_block(kMembers);
+    for (uint64_t at = 0; at < bytes.size(); at = grid.Next(at))
+      by_block[at / stride] += PayloadSum({std::span(bytes).subspan(at, grid.Next(at) - at)}, at, grid);
+    EXPECT_EQ(whole.stride_sums(), by_block) << stride;
+    EXPECT_EQ(whole.sum(), by_block[0] + by_block[1] + by_block[2]);
+    EXPECT_EQ(by_block[0], PayloadSum({std::span(bytes).first(stride)}));
+    EXPECT_NE(by_block[0], PayloadSum({std::span(bytes).first(stride)}, stride, grid));
+  }
+}
+
 TEST(PayloadSummer, ABrokenReadKeepsOnlyItsFinishedBlocks) {
   const auto bytes = RandomBytes(2 * kBlockBytes);
   PayloadSummer summer(0, bytes.size());

@@ -12,7 +12,6 @@ namespace {
 
 using Bytes = std::vector<std::byte>;
 
-constexpr Padding kZeros{};
 
 Bytes RandomBytes(Random& random, size_t size) {
   Bytes bytes(size);
@@ -43,8 +42,9 @@ TEST(Parity, AnyPieceIsRebuiltFromTheOthersWhateverTheSize) {
       SCOPED_TRACE(testing::Message() << size << " bytes in " << k);
       const Bytes object = RandomBytes(random, size);
       const size_t cut = random.Below(size);
-      const auto data =
-          CutInto(ConstPieces{std::span(object).first(cut), std::span(object).subspan(cut)}, k, kZeros);
+      std::vector<ConstPieces> data(k);
+      for (uint32_t piece = 0; piece < k; ++piece)
+        AppendPiece({std::span(object).first(cut), std::span(object).subspan(cut)}, k, piece, data[piece]);
 
       Bytes padded;
       std::vector<Checksum> sums;

@@ -137,5 +137,41 @@ TEST(ReplicaTable, DrivesShareTheRecordsAndTheFullestGivesWay) {
   EXPECT_TRUE(table.Reserve(fresh));
 }
 
+Object RunOf(uint64_t group, uint32_t members) {
+  std::vector<RunMember> list(members);
+  for (uint64_t i = 0; i < members; ++i) list[i] = {.high = group + i * (kShardBits + 1), .low = i};
+  return {.key = {.high = group, .low = UINT64_MAX}, .size_bytes = members, .member_count = members, .members = RunMembers(list)};
+}
+
+TEST(ReplicaTable, MemoryLendsItsPagesToRecordsBeyondTheirShare) {
+  constexpr uint64_t kRuns = 10'000;  // Each counts as three records, of 320 bytes.
+  std::vector<std::byte> memory(16 << 20);
+  ReplicaTable table(memory, {.drives = 1, .ssd_replicas = 3000, .lendable_replicas = 3 * kRuns - 3000}, /*secret=*/1);
+  uint64_t released_bytes = 0;
+  table.OnExposedSpaceFreed([&](std::span<std::byte> pages) { released_bytes += pages.size(); });
+  table.OpenDrive({}, 1 << 30, kSectorBytes);
+  for (uint64_t n = 1; n <= kRuns + 1; ++n) {
+    ASSERT_EQ(table.Reserve(*table.Add(ReplicaId{n}, RunOf(n, 16), wire::SSD)), n <= kRuns);
+    table.SettleLoan();
+  }
+  EXPECT_EQ(released_bytes, 8 << 20);
+  EXPECT_EQ(table.memory().free_bytes(), memory.size() - released_bytes);
+
+  for (uint64_t n = 1001; n <= kRuns; ++n) table.Drop(*table.Find(ReplicaId{n}));
+  table.SettleLoan();
+  EXPECT_EQ(table.memory().free_bytes(), memory.size());
+}
+
+TEST(ReplicaTable, HoldsTheMembersOfARun) {
+  ReplicaTable table({}, {}, /*secret=*/1);
+  const Object run = RunOf(7, 3);
+  table.Add(ReplicaId{1}, run, wire::MEMORY);
+  table.SetShardCount(64);
+  EXPECT_TRUE(table.Holds(run.KeyAt(2)));
+  EXPECT_FALSE(table.Holds(RunOf(7, 4).KeyAt(3)));
+  table.Drop(*table.Find(ReplicaId{1}));
+  EXPECT_FALSE(table.Holds(run.KeyAt(2)));
+}
+
 }  // namespace
 }  // namespace kvtarn::node
