@@ -52,9 +52,10 @@ Replicas Summands(const Leader& leader, const Record& record, const Replica& acc
 bool AddUp(Leader& leader, const Record& record, const Replica& accused, const wire::Complaint& complaint) {
   const Object& object = record.object;
   const Replicas summands = Summands(leader, record, accused);
-  if (summands.empty() || !(object.has_parity() || complaint.has_binding())) return false;
+  if (summands.empty() || !(object.has_parity() || object.is_run() || complaint.has_binding())) return false;
   const auto compare = [&leader, object, first = summands.front().id,
-                        binding = FromWire(complaint.binding())](const std::vector<Checksum>& sums) {
+                        binding = object.is_run() ? kRunBinding : FromWire(complaint.binding())](
+                           const std::vector<Checksum>& sums) {
     if (object.has_parity() ? MatchesPieces(object.checksum, sums)
                             : ChecksumOf(sums, binding) == object.checksum)
       return;
