@@ -17,6 +17,8 @@ struct Settings {
   std::string local_node;
   uint64_t machine = 0;  // As in wire::Lookup.
   Timing timing;
+  // A run is evicted and relayed whole, and a longer one is no faster (journal/runs-of-bytes.md).
+  uint64_t most_run_bytes = 8 << 20;
 };
 
 struct Context {

@@ -32,7 +32,7 @@ struct RangeReads::Draft {
 void RangeReads::Review(size_t chunk) {
   Recount(chunk);
   if (wanted_by_chunk_[chunk] > 0) offering_.insert(chunk);
-  some_failed_ |= chunk < begun_ && chunks_[chunk].outcome().value_or(StopReason::kNone) != StopReason::kNone;
+  some_failed_ |= chunks_[chunk].has_unneeded_ranges();
 }
 
 void RangeReads::Recount(size_t chunk) {
@@ -42,7 +42,7 @@ void RangeReads::Recount(size_t chunk) {
 }
 
 void RangeReads::CancelUnneeded() {
-  const auto settled = [&](const Part& part) { return chunks_[part.chunk].outcome().has_value(); };
+  const auto settled = [&](const Part& part) { return chunks_[part.chunk].ended(); };
   for (Request& request : requests_) {
     if (std::ranges::all_of(request.parts, settled)) request.transfer.Cancel(context_.mover);
   }
@@ -166,9 +166,9 @@ void RangeReads::Watch(Instant now, Request& request, const InboundLink& link) {
 // Its server's node is about to receive the same bytes for later readers, over the same link.
 bool RangeReads::JoinsCrowd(Instant now, Request& request) {
   const auto has_relay = [&](const Part& part) { return chunks_[part.chunk].HasRelayFor(now, part.range); };
-  const TransferProgress& progress = request.transfer.history.progress;
-  if (progress.moved_bytes + progress.awaited_bytes > 0 || !std::ranges::all_of(request.parts, has_relay))
-    return false;
+  const TransferHistory& history = request.transfer.history;
+  const bool nearly_done = history.progress.moved_bytes + history.progress.awaited_bytes > history.bytes / 2;
+  if (nearly_done || !std::ranges::all_of(request.parts, has_relay)) return false;
   KVTARN_REACHED("client_joined_a_crowd");
   request.transfer.Cancel(context_.mover);
   return true;
@@ -176,10 +176,7 @@ bool RangeReads::JoinsCrowd(Instant now, Request& request) {
 
 void RangeReads::FailLostChunks(const Request& request) {
   for (const Part& part : request.parts) {
-    ChunkRead& read = chunks_[part.chunk];
-    if (!read.lost() || read.outcome()) continue;
-    read.Fail(*read.lost());
-    changed_(part.chunk);
+    if (chunks_[part.chunk].FailLost()) changed_(part.chunk);
   }
 }
 
@@ -229,7 +226,7 @@ void RangeReads::Finish(Instant now, Requests::iterator position, const std::vec
 void RangeReads::LeaveRelaysAt(const KnownNode& node) {
   ++relays_given_up_;
   for (size_t chunk = 0; chunk < chunks_.size(); ++chunk) {
-    if (chunks_[chunk].outcome()) continue;
+    if (chunks_[chunk].ended()) continue;
     chunks_[chunk].LeaveRelaysAt(node);
     changed_(chunk);
   }
