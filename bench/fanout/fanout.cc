@@ -235,6 +235,7 @@ absl::Status Rush::PlacePrompts(Client& client) {
     KVTARN_TRY(Publish(client, tape_, OtherPrompt(i)));
   }
   KVTARN_TRY(Publish(client, tape_, hot_));  // Last, so that a small pool does not evict it.
+  std::vector<std::string> prefix = hot_.keys;
   for (uint64_t name = kFiller;; ++name) {
     const absl::StatusOr<Whereabouts> where = Locate(pool_, hot_);
     KVTARN_TRY(where.status());
@@ -245,7 +246,9 @@ absl::Status Rush::PlacePrompts(Client& client) {
           absl::StrFormat("only %.0f%% of the prompt was pushed out to SSD", 100 * where_.on_ssd_share));
     }
     // What continues a prompt goes to the same nodes, so the rest of the pool need not be filled.
-    KVTARN_TRY(Publish(client, tape_, {options_.run_id, name, kFillerChunks, hot_.chunk_bytes}, hot_.keys));
+    const Prompt filler(options_.run_id, name, kFillerChunks, hot_.chunk_bytes);
+    KVTARN_TRY(Publish(client, tape_, filler, prefix));
+    prefix = filler.keys;  // Only a few branches of one chunk follow it.
   }
   record_.set_holders(where_.holders.size());
   record_.set_on_ssd_share(where_.on_ssd_share);

@@ -184,8 +184,9 @@ void RangeReads::NoteLate(Instant now, Request& request, Lateness lateness) {
   KnownNode& node = request.node();
   request.late = true;
   node.late_at = now;
-  // Silence, or a trickle from a disk, says nothing about the node's link.
-  const bool slow = lateness == Lateness::kSlowLink || (lateness != Lateness::kSilent && !request.from_ssd);
+  // A link that has just slowed holds up its reminders too, and so looks silent. A late disk is another
+  // matter.
+  const bool slow = lateness == Lateness::kSlowLink || lateness == Lateness::kSilent || !request.from_ssd;
   if (slow && node.reported_at < now - timing().node_heartbeat) {
     node.reported_at = now;
     context_.pending_requests.ReportSlow(node.address);

@@ -1,12 +1,15 @@
 #include "node/copies/relay_fetch.h"
 
 #include "base/probe.h"
+#include "peer/order/gauge.h"
 
 namespace kvtarn::node {
 namespace {
 
 // About so many of a restore's pieces share a link at a time.
 constexpr uint64_t kPiecesAtOnce = 8;
+// A crowd's step is what its reader takes in this time, which is many round trips.
+constexpr Duration kStepTime = 40ms;
 
 }  // namespace
 
@@ -31,8 +34,26 @@ std::optional<wire::TransferStatus> RelayFetch::Poll(Instant now) {
   return std::nullopt;
 }
 
+uint64_t RelayFetch::NextStepBytes() const {
+  const Object& object = reservation_->replica().object;
+  const uint64_t rest = object.piece_bytes() - fetched_bytes_;
+  const uint64_t step = std::max<uint64_t>(plan_.bytes_per_s / (1s / kStepTime), BlockBytes() * 3 / 2);
+  if (plan_.bytes_per_s == 0 || rest <= step) return rest;
+  return object.grid().Floor(fetched_bytes_ + step) - fetched_bytes_;
+}
+
+// How long the reader needs for all that comes before the next step in its prompt.
+Duration RelayFetch::TimeToReach() const {
+  if (plan_.bytes_per_s == 0) return 0s;
+  const Object& object = reservation_->replica().object;
+  const uint64_t before = uint64_t{cause_.depth()} * (object.size_bytes / object.key_count()) +
+                          fetched_bytes_ * object.data_pieces;
+  return std::min(order::TimeToCarry(before, static_cast<double>(plan_.bytes_per_s)),
+                  context_.timing.LongestPlan());
+}
+
 void RelayFetch::Ask(Instant now) {
-  const uint64_t bytes = PieceBytesOf(plan_.object) - fetched_bytes_;
+  const uint64_t bytes = NextStepBytes();
   ReadPart part{.into = Slice(reservation_->bytes(), fetched_bytes_, bytes),
                 .grid = reservation_->replica().object.grid()};
   wire::Read& request = part.request;
@@ -75,7 +96,7 @@ Job RelayFetch::JobFor(uint64_t bytes) const {
   return {.id = cause_.replica(),
           .began_at = caused_at_ - std::min(FromMicros(cause_.job().waited_us()), timing.longest_restart),
           .lacking_bytes = bytes,
-          .due = caused_at_ + due_in - head_start};
+          .due = caused_at_ + due_in + TimeToReach() - head_start};
 }
 
 void RelayFetch::Watch(Instant now) {
@@ -88,7 +109,7 @@ void RelayFetch::Watch(Instant now) {
   const Duration time_left =
       std::max(FromMicros(std::min(cause_.job().time_left_us(), ToMicros(timing.LongestPlan()))),
                timing.max_lease / 2);
-  const uint64_t bytes = PieceBytesOf(plan_.object);
+  const uint64_t bytes = transfer_->history.bytes;
   const double share = static_cast<double>(bytes) /
                        static_cast<double>(std::max(bytes, cause_.job().lacking_bytes() / kPiecesAtOnce));
   // A crowd goes only by a rate that is proven, since a wrong move overloads the next source.
@@ -117,6 +138,7 @@ void RelayFetch::Answered(Instant now, const PartResult& result) {
   fetched_bytes_ += result.bytes;
   fetched_sum_ += result.sum;
   if (fetched_bytes_ == PieceBytesOf(plan_.object)) return Verify(result.stored_sum);
+  if (result.status == wire::OK) return Ask(now);
 
   KVTARN_REACHED("relay_lost_its_source");
   ++context_.sources_failed;

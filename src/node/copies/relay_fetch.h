@@ -3,6 +3,10 @@
 // The sources are the copies above it in its tree, and then the replicas. One that breaks, is silent for long
 // or has a slow link is left for the next, which carries on from the last whole block. So a relay that fails
 // gives its children to its parent, and nobody further down, nor any leader, has to know.
+//
+// A crowd's copy is fetched in steps, each of them due when its reader would come to it. A source thus feeds
+// its children abreast. If it gave one the whole prompt first, the last child's branch would only begin when
+// the first could have ended.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -46,6 +50,8 @@ class RelayFetch {
  private:
   const wire::Location& source() const { return plan_.sources[next_source_]; }
   void Ask(Instant now);
+  uint64_t NextStepBytes() const;
+  Duration TimeToReach() const;
   Job JobFor(uint64_t bytes) const;
   void Answered(Instant now, const PartResult& result);
   void Verify(const Checksum& stored_sum);

@@ -26,6 +26,10 @@ Duration TimeToSend(const Fleet& fleet, const Node& node, const Object& object) 
 
 }  // namespace
 
+uint64_t CrowdBytesPerSecond(const Fleet& fleet) {
+  return std::max(fleet.usual_link_bytes_per_s(), kSlowestBytesPerSecond) / 2;
+}
+
 Demand::Need Demand::Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
                            std::optional<NodeId> readers_node) {
   // Several readers on one server swamp their own link, whatever the replicas could do.

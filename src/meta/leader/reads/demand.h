@@ -9,6 +9,9 @@
 
 namespace kvtarn::meta {
 
+// The pace at which each reader of a crowd can expect its prompt.
+uint64_t CrowdBytesPerSecond(const Fleet& fleet);
+
 // Of one object.
 struct Demand {
   // Whose link a copy would spare.

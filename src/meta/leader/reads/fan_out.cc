@@ -84,6 +84,7 @@ void FanOut::SendThroughRelays(const Record& record, const wire::Lookup& request
   wire::Plan& plan = leadership_.shared_state().plan;
   BeginPlan(object, request, answer, plan);
   plan.set_for_one_server(leadership_.now() >= hot.crowd_until);
+  if (!plan.for_one_server()) plan.set_bytes_per_s(CrowdBytesPerSecond(leadership_.fleet()));
   const auto& replicas = plan.holders();
   const auto piece_of = [&](const wire::Plan::Place& each) {
     return object.PieceOf(ReplicaId{each.replica()});
@@ -161,12 +162,10 @@ void FanOut::Send(const Way& way, std::optional<NodeId> readers_node, wire::Look
   if (!readers_node || !CanCopyTo(way, *readers_node)) {
     relay = crowd ? AtOrAbove(way, ParentOfNewLeaf(way)) : Relay();
   } else if (!way.tree.members.contains(*readers_node)) {
-    // One server's readers need nobody between them and the replica, and a new crowd may be no more than
-    // those.
+    // One server's readers need nobody between them and the replica.
     const TreePlan::Place place = way.plan.InnerPlaceOf(*readers_node);
-    const Relay parent = !crowd || way.tree.members.empty()
-                             ? Relay()
-                             : AtOrAbove(way, place ? way.plan.ParentOf(*place) : ParentOfNewLeaf(way));
+    const Relay parent =
+        !crowd ? Relay() : AtOrAbove(way, place ? way.plan.ParentOf(*place) : ParentOfNewLeaf(way));
     relay = Add(way, *readers_node, parent);
   }
   if (!relay) return;
