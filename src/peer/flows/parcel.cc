@@ -33,15 +33,29 @@ FrameParcel::FrameParcel(std::string header, std::vector<Cargo> cargo)
   }
 }
 
-std::span<const std::byte> FrameParcel::Offer(Run& run, uint64_t most) {
+// A block of it, however many runs that takes, so that scattered bytes cost no more system calls.
+void FrameParcel::MakeParity(std::span<Run> runs) {
+  ConstPieces inputs;
+  uint64_t left = kBlockBytes;
+  for (const Run& run : runs) {
+    if (run.supply != runs.front().supply || left == 0) break;
+    left -= inputs.emplace_back(run.bytes.first(std::min<uint64_t>(run.bytes.size(), left))).size();
+  }
+  std::span<const std::byte> parity = runs.front().supply->parity->Apply(inputs);
+  for (size_t i = 0; i < inputs.size(); ++i) {
+    runs[i].parity = parity.first(inputs[i].size());
+    parity = parity.subspan(inputs[i].size());
+  }
+}
+
+std::span<const std::byte> FrameParcel::Offer(std::span<Run> runs, uint64_t most) {
+  Run& run = runs.front();
   const auto bytes = run.bytes.first(std::min<uint64_t>(run.bytes.size(), most));
   if (run.supply == nullptr) return bytes;
   run.entered = run.supply->gate.Enter();
   if (!run.entered) return Zeros(bytes.size());
   if (!run.supply->parity) return bytes;
-  if (run.parity.empty())
-    run.parity =
-        run.supply->parity->Apply({run.bytes.first(std::min<uint64_t>(run.bytes.size(), kBlockBytes))});
+  if (run.parity.empty()) MakeParity(runs);
   return run.parity;
 }
 
@@ -63,12 +77,16 @@ ssize_t FrameParcel::SendSome(Sink sink) {
   std::array<std::span<const std::byte>, kMostPieces> pieces;
   size_t count = 0;
   uint64_t offered = 0;
-  for (Run& run : std::span(runs_).subspan(next_)) {
+  bool has_parity = false;
+  for (const Run& run : std::span(runs_).subspan(next_)) {
     if (run.lent != lent || count == kMostPieces || offered >= most) break;
-    const auto piece = pieces[count++] = Offer(run, most - offered);
-    offered += piece.size();
     // More parity would overwrite that which has been offered.
-    if (piece.size() < run.bytes.size() || !run.parity.empty()) break;
+    if (has_parity && run.parity.empty()) break;
+    const auto piece = Offer(std::span(runs_).subspan(next_ + count), most - offered);
+    pieces[count++] = piece;
+    offered += piece.size();
+    has_parity = !run.parity.empty();
+    if (piece.size() < run.bytes.size()) break;
   }
 
   const ssize_t result =

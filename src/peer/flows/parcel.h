@@ -43,8 +43,9 @@ class FrameParcel final : public Parcel {
     bool entered = false;                    // Its supply's gate.
   };
 
-  // The run's next bytes, `most` at most. Settle must follow, with how many of them were taken.
-  static std::span<const std::byte> Offer(Run& run, uint64_t most);
+  // The first run's next bytes, `most` at most. Settle must follow, with how many of them were taken.
+  static std::span<const std::byte> Offer(std::span<Run> runs, uint64_t most);
+  static void MakeParity(std::span<Run> runs);
   static void Settle(Run& run, uint64_t taken);
 
   const std::string header_;
