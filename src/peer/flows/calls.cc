@@ -206,9 +206,9 @@ void WriteCall::OnGrant(Instant now, uint64_t until) {
   if (until <= framed()) return;
   if (framed() == 0) PrepareSums();
   const uint64_t bytes = until - framed();
-  Send(now, {.bytes = Slice(part_.write().from, framed(), bytes),
-             .lent = !is_parity_ && hub().WorthLending(bytes),
-             .supply = supply_});
+  ConstPieces slice = Slice(part_.write().from, framed(), bytes);
+  const bool lent = !is_parity_ && hub().WorthLending(bytes / slice.size());  // Each piece is a loan.
+  Send(now, {.bytes = std::move(slice), .lent = lent, .supply = supply_});
   if (framed() == size() && makes_sum()) connection()->Out().WakeWhenSent(id());
   SendSumIfKnown(now);
 }
