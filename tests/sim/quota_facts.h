@@ -34,7 +34,8 @@ class QuotaFacts {
  private:
   static uint64_t PieceBytes(const wire::Object& object) {
     const uint32_t pieces = std::max(object.data_pieces(), 1u);
-    return (object.size_bytes() + pieces - 1) / pieces;
+    const uint64_t keys = std::max(object.member_count(), 1U);
+    return (object.size_bytes() / keys + pieces - 1) / pieces * keys;
   }
 
   void Sent(const wire::Message& message) {

@@ -88,7 +88,7 @@ TEST_F(Runs, OneThatPartlyExistsStoresTheRest) {
   Boot(kPieces);
   const Items run = NewGroup();
   ASSERT_EQ(Put(run[1]), kStored);
-  EXPECT_THAT(Publish(run), ElementsAre(kStored, kExists, kStored, kStored));
+  ASSERT_THAT(Publish(run), ElementsAre(kStored, kExists, kStored, kStored));
   EXPECT_EQ(ObjectOf(run[0]).keys.size(), 3U);
   EXPECT_THAT(Restore(run), Each(true));
   EXPECT_THAT(Publish(run), Each(kExists));
