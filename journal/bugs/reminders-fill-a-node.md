@@ -14,4 +14,5 @@ That thread could be the node's actor, which sends its heartbeats.
 
 The *respite* is a quarter of a second for each thousand busy connections, up to three. A reminder says how long it is, so readers do not take the pause for a stall. They notice that such a node has died up to 0.75 s later.
 
-Two places do not yet allow for it. `Dialled::NoteCancel` may retire a sound connection, which costs a dial. And a repair from such a node has only 0.75 s to spare before its reservation counts as stalled.
+Two places at first did not allow for it. `Dialled::NoteCancel` could retire a sound connection, which cost a dial. And a repair from such a node had only 0.75 s to spare before its reservation counted as stalled.
+Both now count silence from the respite's end (`PeersTest.ACancelKeepsASilentConnectionOnlyUntilItsRespiteHasEnded`, `CopierTest.ASourcesRespiteIsNoPartOfAStall`).

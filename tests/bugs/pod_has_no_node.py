@@ -25,13 +25,13 @@ def connect_from(address: str) -> None:
 
 
 assert os.getppid() == 1, "this changes routes and mounts, so run it with tests/bugs/one"
-connect_from(HOST)
 pool = new_pool(nodes=3, memory="64MiB", token="a-token-for-the-pod-test")
 [(key, data)] = save(pool.client(), "hot", 1, MIB).items()
 
 boot_id = pool.dir / "boot_id"
 boot_id.write_text("another machine\n")
 shell(f"mount --bind {boot_id} /proc/sys/kernel/random/boot_id")
+connect_from(HOST)
 pool.add_node("own")
 connect_from(POD)
 readers = [pool.client(threads=1) for _ in range(2)]
