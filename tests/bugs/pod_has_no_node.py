@@ -1,4 +1,4 @@
-"""Readers in a pod have another address than their server's node, and so each fetch a hot chunk for themselves.
+"""Readers in a pod have another address than their server's node, and so share no copy of a hot chunk.
 
 This gives one node and the readers a boot id that the other nodes lack, and the
 readers an address that no node has.
