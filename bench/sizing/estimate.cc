@@ -14,7 +14,7 @@ namespace {
 constexpr double kReadsPerServer = 20'000;
 constexpr double kPutsPerServer = 2'500;
 constexpr uint32_t kFewestServers = 3;
-constexpr double kFill = 0.95;
+constexpr double kFill = 0.99;
 
 uint32_t StoredBytes(const PoolSize& pool, uint32_t chunk_bytes) {
   const uint32_t pieces =
