@@ -5,6 +5,12 @@
 #include "wire/convert.h"
 
 namespace kvtarn::client {
+namespace {
+
+// Each costs this thread about a microsecond, in which the first ones' frames could have left.
+constexpr size_t kMostLookupsInATurn = 256;
+
+}  // namespace
 
 RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, RestoreRequest request,
                          std::function<void(ReadResult)> done)
@@ -23,7 +29,8 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
             agenda_.Add(chunk);
             Wake();
           }),
-      failed_from_(request.keys.size()) {
+      failed_from_(request.keys.size()),
+      next_lookup_(failed_from_) {
   chunks_.reserve(request.keys.size());
   chunk_reads_.reserve(request.keys.size());
   for (uint32_t i = 0; i < request.keys.size(); ++i) {
@@ -49,12 +56,17 @@ Instant RestoreCall::Advance(Instant now) {
   while (const std::optional<size_t> chunk = agenda_.Take(now)) Review(now, *chunk);
   Settle();
   reads_.Ask(now, readable_);
-  if (now >= renew_at_) RenewLeases(now);
+  if (now >= renew_at_ && next_lookup_ >= failed_from_) {
+    renew_at_ = kNever;
+    next_lookup_ = settled_;
+  }
+  LookUpMore(now);
 
   if (settled_ == chunks_.size() && (reads_.idle() || KVTARN_MUTANT("call_ends_before_its_transfers"))) {
     Report(now);
     return kNever;
   }
+  if (next_lookup_ < failed_from_) return now;
   return std::min({agenda_.next_at(), renew_at_, reads_.watch_at()});
 }
 
@@ -112,13 +124,15 @@ void RestoreCall::Report(Instant now) {
 
 // ---- Leases ----
 
-// All its chunks are looked up together, which is one frame for each metadata server.
-void RestoreCall::RenewLeases(Instant now) {
-  renew_at_ = kNever;
-  if (settled_ == chunks_.size()) return;
-  const Duration term = LeaseTerm(now);
-  for (size_t chunk = settled_; chunk < failed_from_; ++chunk) {
-    if (!chunks_[chunk].outcome && lookups_[chunk].unanswered == Tag{}) LookUp(now, chunk, term);
+// A turn's lookups are one frame for each metadata server. So a long prompt's head is being read while its
+// tail is looked up.
+void RestoreCall::LookUpMore(Instant now) {
+  next_lookup_ = std::max(next_lookup_, settled_);
+  if (next_lookup_ < failed_from_) {
+    const Duration term = LeaseTerm(now);
+    for (const size_t end = std::min(failed_from_, next_lookup_ + kMostLookupsInATurn); next_lookup_ < end; ++next_lookup_) {
+      if (!chunks_[next_lookup_].outcome && lookups_[next_lookup_].unanswered == Tag{}) LookUp(now, next_lookup_, term);
+    }
   }
   // The last lookups are still unanswered.
   if (renew_at_ == kNever) renew_at_ = now + timing().restore_lease / 2;
@@ -127,7 +141,7 @@ void RestoreCall::RenewLeases(Instant now) {
 // A term that most restores do not outlast: twice what the link needs for this one. If it is slower than
 // that, each renewal lasts as long as it has taken so far, so that a slow pool is not asked ever more.
 Duration RestoreCall::LeaseTerm(Instant now) const {
-  const uint64_t bytes = chunks_[settled_].found ? reads_.lacking_bytes() : buffer_bytes_;
+  const uint64_t bytes = chunks_[settled_].found && readable_ >= failed_from_ ? reads_.lacking_bytes() : buffer_bytes_;
   const uint64_t rate = context_.mover.inbound().bytes_per_s;
   const Duration alone = rate == 0 ? 0s : FromMicros(bytes * 1'000'000 / rate);
   const Duration expected = std::min(std::max(2 * alone, now - started_at_), deadline() - now);

@@ -39,7 +39,7 @@ class RestoreCall final : public Call {
   void Found(size_t chunk, const wire::LookupAnswer& hit, Instant lease_until);
   void FailFrom(size_t first, StopReason why);
   void Settle();
-  void RenewLeases(Instant now);
+  void LookUpMore(Instant now);
   Duration LeaseTerm(Instant now) const;
   void LookUp(Instant now, size_t chunk, Duration term);
   bool WaitsForWriter(Instant now, size_t chunk, const Answer& answer, bool own_put);
@@ -65,6 +65,7 @@ class RestoreCall final : public Call {
   size_t settled_ = 0;   // The chunks before this one have their outcome.
   size_t readable_ = 0;  // The chunks before this one cannot turn out to lie behind a miss.
   size_t failed_from_;   // The chunks from this one on have their outcome too.
+  size_t next_lookup_;   // The first chunk that the present pass of lookups has yet to reach.
   Instant renew_at_ = Instant::min();
 };
 
