@@ -130,8 +130,10 @@ void RestoreCall::LookUpMore(Instant now) {
   next_lookup_ = std::max(next_lookup_, settled_);
   if (next_lookup_ < failed_from_) {
     const Duration term = LeaseTerm(now);
-    for (const size_t end = std::min(failed_from_, next_lookup_ + kMostLookupsInATurn); next_lookup_ < end; ++next_lookup_) {
-      if (!chunks_[next_lookup_].outcome && lookups_[next_lookup_].unanswered == Tag{}) LookUp(now, next_lookup_, term);
+    for (const size_t end = std::min(failed_from_, next_lookup_ + kMostLookupsInATurn); next_lookup_ < end;
+         ++next_lookup_) {
+      if (!chunks_[next_lookup_].outcome && lookups_[next_lookup_].unanswered == Tag{})
+        LookUp(now, next_lookup_, term);
     }
   }
   // The last lookups are still unanswered.
@@ -141,7 +143,8 @@ void RestoreCall::LookUpMore(Instant now) {
 // A term that most restores do not outlast: twice what the link needs for this one. If it is slower than
 // that, each renewal lasts as long as it has taken so far, so that a slow pool is not asked ever more.
 Duration RestoreCall::LeaseTerm(Instant now) const {
-  const uint64_t bytes = chunks_[settled_].found && readable_ >= failed_from_ ? reads_.lacking_bytes() : buffer_bytes_;
+  const uint64_t bytes =
+      chunks_[settled_].found && readable_ >= failed_from_ ? reads_.lacking_bytes() : buffer_bytes_;
   const uint64_t rate = context_.mover.inbound().bytes_per_s;
   const Duration alone = rate == 0 ? 0s : FromMicros(bytes * 1'000'000 / rate);
   const Duration expected = std::min(std::max(2 * alone, now - started_at_), deadline() - now);

@@ -100,7 +100,7 @@ class Recorder:
 
     def remove(self, namespace: str, key: str, timeout: float = PATIENT_S) -> None:
         call = self._begin("remove", namespace, [key], timeout)
-        confirmed = self._clients[namespace].remove(key, timeout=timeout)
+        confirmed = self._clients[namespace].remove(pool_key(key), timeout=timeout)
         self.note(id=call, end=time.time(), results=[confirmed])
 
     def clear(self, namespace: str, timeout: float = PATIENT_S) -> bool:

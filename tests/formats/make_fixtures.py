@@ -11,7 +11,7 @@ from pathlib import Path
 import kvtarn
 from fleet import NODES, TOKEN, Fleet
 from harness import KIB, MIB, run, wait_until
-from stored_pool import ABSENT_NODE, Item, StoredPool
+from stored_pool import ABSENT_NODE, COMMITS, Item, StoredPool
 
 SMALL, LARGE = 40 * KIB + 1, 600 * KIB + 1  # The large are cut into pieces.
 REMOVES_THAT_MOVE_A_HORIZON = 4400
@@ -46,7 +46,8 @@ def put_some(fleet: Fleet, namespace: str, prefix: str) -> list[Item]:
 
 
 def places_of(fleet: Fleet, item: Item) -> list[str]:
-    lines = fleet.run("explain", item.key, f"--namespace={item.namespace}").splitlines()
+    key = ["--hex", item.pool_key().hex()] if item.group else [item.key]
+    lines = fleet.run("explain", *key, f"--namespace={item.namespace}").splitlines()
     return [line for line in lines if line.split()[:1] == ["replica"]]
 
 
@@ -150,7 +151,8 @@ def make_absent(name: str) -> None:
 
 
 if __name__ == "__main__":
-    (commit,) = sys.argv[1:]
-    make_whole(f"{commit}-stopped", signal.SIGTERM)
-    make_whole(f"{commit}-killed", signal.SIGKILL)
-    make_absent(f"{commit}-absent")
+    (release,) = sys.argv[1:]
+    make_whole(f"{release}-stopped", signal.SIGTERM)
+    make_whole(f"{release}-killed", signal.SIGKILL)
+    if release in COMMITS:
+        make_absent(f"{release}-absent")

@@ -75,6 +75,7 @@ class RestoreCallTest : public testing::Test, private Mover {
   std::map<std::string, PartResult> refusals_;  // How the transfers with these nodes end.
   InboundLink link_{.bytes_per_s = 1000 * kMiB, .horizon = 4ms};
   uint64_t started_ = 0;
+  uint64_t lookups_ = 0;
   mutable uint64_t looks_ = 0;
   std::set<std::string> stopped_;  // Nodes that are listed, but refuse connections.
   std::map<TransferId, Running> running_;
@@ -104,6 +105,7 @@ class RestoreCallTest : public testing::Test, private Mover {
       ForEachLookup(lookup, [&](uint64_t tag, const Key& key) {
         if (lookup.failed_relay() != 0) pace_.erase(relay_);
         wire::LookupAnswer& answer = *answers.add_lookup_answers();
+        ++lookups_;
         answer.set_tag(tag);
         answer.set_outcome(holders_absent_ ? wire::LookupAnswer::UNAVAILABLE : wire::LookupAnswer::HIT);
         const auto [sum, added] = sums_.try_emplace(key.high);
@@ -193,6 +195,23 @@ TEST_F(RestoreCallTest, ReadsOnFromANodeThatIsCalledAbsentOnlyWhileSomeStreamAdv
 }
 
 // The healthy node is left during its pause, for the one that hangs, and must be tried again.
+TEST_F(RestoreCallTest, LooksUpALongPromptInSeveralTurnsAndNoFurtherThanItsFirstGap) {
+  pace_ = {{"a", kMiB}};
+  const Outcome& whole = Restore(100, 5s, 2000);
+  Pass(2ms);
+  EXPECT_GT(started_, 0U);
+  EXPECT_LT(lookups_, 2000U);
+  Pass(20ms);
+  EXPECT_TRUE(IsWhole(whole.result));
+  EXPECT_EQ(std::exchange(lookups_, 0), 2000U);
+
+  holders_absent_ = true;
+  const Outcome& none = Restore(100, 5s, 2000);
+  Pass(20ms);
+  EXPECT_EQ(none.result.value().stopped_by, StopReason::kUnavailable);
+  EXPECT_LT(lookups_, 500U);
+}
+
 TEST_F(RestoreCallTest, ComesBackToANodeThatPausedBrieflyWhenTheOtherHangs) {
   pace_ = {{"a", 0}, {"b", 0}};
   const Outcome& outcome = Restore(8 * kMiB);
