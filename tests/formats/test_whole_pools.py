@@ -6,7 +6,7 @@ import time
 
 import pytest
 from fleet import NODES, Fleet
-from stored_pool import RELEASES, Load, StoredPool
+from stored_pool import COMMITS, RELEASES, Load, StoredPool
 
 WHOLE_POOLS = [f"{release}-{ending}" for release in RELEASES for ending in ("stopped", "killed")]
 
@@ -49,9 +49,9 @@ def test_it_opens_whole_and_again_after_new_calls(load: Load, name: str) -> None
     check_whole(pool)
 
 
-@pytest.mark.parametrize("release", RELEASES)
-def test_memory_is_kept_without_a_token_and_through_a_long_stop(load: Load, release: str) -> None:
-    pool = load(f"{release}-stopped", token=None, stopped_for_s=30 * 60)
+@pytest.mark.parametrize("commit", COMMITS)
+def test_memory_is_kept_without_a_token_and_through_a_long_stop(load: Load, commit: str) -> None:
+    pool = load(f"{commit}-stopped", token=None, stopped_for_s=30 * 60)
     pool.fleet.start(*NODES, *pool.fleet.metas)
     check_whole(pool)
 
