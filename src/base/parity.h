@@ -30,17 +30,8 @@ constexpr uint32_t DataPiecesFor(uint32_t most, size_t nodes, size_t racks) {
                                          std::max<size_t>(racks, 2) - 1, std::max<size_t>(nodes, 3) - 2}));
 }
 
-// Where each of the object's data pieces lies, in `object` and then `padding`.
-template <typename Byte>
-std::vector<std::vector<std::span<Byte>>> CutInto(std::vector<std::span<Byte>> object, uint32_t data_pieces,
-                                                  std::type_identity_t<std::span<Byte>> padding) {
-  const uint64_t length = PieceBytes(static_cast<uint32_t>(SizeOf(object)), data_pieces);
-  object.push_back(padding);
-  std::vector<std::vector<std::span<Byte>>> pieces;
-  for (uint32_t piece = 0; piece < data_pieces; ++piece)
-    pieces.push_back(Slice(object, piece * length, length));
-  return pieces;
-}
+// Appends one data piece of the object, with its padding.
+void AppendPiece(const ConstPieces& object, uint32_t data_pieces, uint32_t piece, ConstPieces& bytes);
 
 // An object's checksum, from the sums of its data pieces in order and its key's binding (base/key.h).
 Checksum ChecksumOf(std::span<const Checksum> piece_sums, const Checksum& binding);
@@ -55,7 +46,7 @@ class XorFilter {
  public:
   // The range is one that a PayloadSummer takes. Each of `others` is as long as it, and may be where the
   // results are put. With `sum_inputs` it also sums what goes in.
-  XorFilter(std::vector<ConstPieces> others, uint64_t offset, bool sum_inputs = false);
+  XorFilter(std::vector<ConstPieces> others, uint64_t offset, bool sum_inputs = false, BlockGrid grid = {});
   XorFilter(const XorFilter&) = delete;
 
   // The next bytes of the range, XORed. The result is good until the next call.
@@ -65,6 +56,9 @@ class XorFilter {
   // `others`.
   Checksum sum() const { return summer_.sum(); }
   std::vector<Checksum> input_sums() const;
+  // The same by stride. Those of the inputs are end to end.
+  const StrideSums& stride_sums() const { return summer_.stride_sums(); }
+  StrideSums input_stride_sums() const;
 
  private:
   std::vector<ConstPieces> others_;
