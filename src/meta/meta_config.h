@@ -18,6 +18,7 @@ struct MetaConfig {
   Timing timing;
   std::optional<uint32_t> least_piece_bytes = {};  // For the simulator, whose objects are tiny.
   std::optional<uint32_t> bars_per_pack = {};      // Likewise, since its Removes are few.
+  uint32_t lanes = 1;                              // See lane.h.
   bool no_fan_out = false;
   bool keep_leaders = false;  // Never hand a shard over merely to even the load.
 };

@@ -18,23 +18,24 @@ bool HasMap(uint64_t pool, uint64_t version, const PoolRecord& record) {
 }  // namespace
 
 MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Archive& archive,
-                       Executor backups)
+                       const Executor& backups, const Workers& workers)
     : random_(random),
       etcd_(etcd),
       archive_(archive),
-      replicator_(config, random, etcd, outbox(),
-                  [this, &random, config, backups](const PoolRecord& record, ShardLog& log) -> Replicated& {
-                    shards_.emplace(record.shards.size(), record.default_replicas, config.timing, random, log,
-                                    outbox());
-                    shards_->UseArchive(archive_, record.id);
-                    if (config.bars_per_pack) shards_->SetBarsPerPack(*config.bars_per_pack);
-                    shards_->ApplyBackupsWith(backups);
-                    if (config.no_fan_out) shards_->DisableFanOut();
-                    if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);
-                    for (const auto& [peer, name_space] : std::exchange(early_clients_, {}))
-                      Greeted(peer, name_space.first, name_space.second);
-                    return *shards_;
-                  }) {}
+      replicator_(
+          config, random, etcd, outbox(),
+          [this, &random, config, backups, workers](const PoolRecord& record, ShardLog& log) -> Replicated& {
+            shards_.emplace(record.shards.size(), record.default_replicas, config.timing, random, log,
+                            outbox(), config.lanes, workers);
+            shards_->UseArchive(archive_, record.id);
+            if (config.bars_per_pack) shards_->SetBarsPerPack(*config.bars_per_pack);
+            shards_->ApplyBackupsWith(backups);
+            if (config.no_fan_out) shards_->DisableFanOut();
+            if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);
+            for (const auto& [peer, name_space] : std::exchange(early_clients_, {}))
+              Greeted(peer, name_space.first, name_space.second);
+            return *shards_;
+          }) {}
 
 std::optional<absl::Status> MetaServer::outcome() const {
   if (replicator_.record_store().found_behind() && !(restitution_ && restitution_->over()))
@@ -154,10 +155,10 @@ Instant MetaServer::Poll(Instant now) {
   replicator_.Advance(now);
   for (const Address& asker : replicator_.TakeRetireAskers())
     *outbox().To(asker).mutable_meta_status() = Status(now);
-  if (shards_) Redirect();
   if (shards_) shards_->FollowQuotas(record(), replicator_.self());
   if (shards_) shards_->TellOfAwaitedNodes(now, record(), replicator_.self());
   const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
+  if (shards_) Redirect();
   return std::min(index_wakes, replicator_.Flush(now));
 }
 

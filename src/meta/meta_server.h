@@ -11,10 +11,12 @@ namespace kvtarn::meta {
 class MetaServer : public Actor {
  public:
   // No call to `etcd` or `archive` may end after this object has been destroyed. `backups`, if given, applies
-  // the entries of the shards that this server does not lead.
-  MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Archive& archive, Executor backups = {});
+  // the entries of the shards that this server does not lead. `workers` runs the lanes.
+  MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Archive& archive,
+             const Executor& backups = {}, const Workers& workers = {});
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
+  Duration Backlog() const override { return shards_ ? shards_->Backlog() : 0s; }
   void Greeted(const Address& peer, NamespaceId id, const std::string& name) override;
   void Disconnected(Instant now, const Address& peer) override;
   void Overwhelmed(size_t frames) override;

@@ -1,5 +1,5 @@
 // The seam between replication, which treats a shard as a log of opaque entries, and the index, which knows
-// nothing of backups or etcd. Both sides live in one actor, on one thread.
+// nothing of backups or etcd. Both sides live in one actor.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -72,7 +72,7 @@ class Replicated {
   virtual void RoundDone(Instant now, ShardId shard, Round round) = 0;
 };
 
-// Replication, as a shard's leader uses it.
+// Replication, as a shard's leader uses it. The leaders of different shards may do so at once (lane.h).
 class ShardLog {
  public:
   virtual ~ShardLog() = default;

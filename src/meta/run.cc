@@ -16,12 +16,15 @@
 #include "meta/tenants/saved_names.h"
 #include "net/actor_loop.h"
 #include "net/clock.h"
+#include "net/thread.h"
 
 namespace kvtarn::meta {
 namespace {
 
 // etcd may be starting at the same time as this server.
 constexpr Duration kEtcdPatience = 15s;
+// Beyond this, the part of a turn that one thread does alone is the limit (journal/lanes.md).
+constexpr int kMostLanes = 4;
 
 // Once any member has shown that it holds a pool, --etcd is right, and a quorum is waited for however long it
 // takes. So it is while a member is there but silent. Returns Cancelled if told to stop meanwhile.
@@ -59,10 +62,13 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   GatewayEtcd etcd(options.etcd, loop);
   GatewayArchive archive(options.etcd, loop);
   Random random(FreshSeed());
-  asio::thread_pool backups(1);
-  MetaServer server(options.config, random, etcd, archive, [&](std::packaged_task<void()> task) {
+  MetaConfig config = options.config;
+  config.lanes = std::clamp(net::UsableCores() / 2, 1, kMostLanes);
+  asio::thread_pool backups(config.lanes);
+  const auto apply = [&](std::packaged_task<void()> task) {
     asio::post(backups, [task = std::move(task)]() mutable { task(); });
-  });
+  };
+  MetaServer server(config, random, etcd, archive, apply, loop.StartWorkers(config.lanes));
   SavedNames saved_names(options.etcd);
   const auto exchange_names = [&](Instant now) {
     if (Namespaces* namespaces = server.namespaces()) saved_names.Serve(now, *namespaces);

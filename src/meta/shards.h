@@ -12,30 +12,35 @@
 #include "meta/leader/time_budget.h"
 #include "meta/replicated.h"
 #include "wire/actor.h"
+#include "wire/stint.h"
 
 namespace kvtarn::meta {
 
+class ApplyQueue;
 class Archive;
 class Fleet;
 class Index;
+class Lanes;
 class Namespaces;
 class NodeRegister;
 enum class NodeId : uint32_t;
-struct SharedState;
-struct Leader;
+struct Counters;
+struct ServerState;
 struct PoolRecord;
 
 // No method of ShardLog may call back into this object.
 class Shards : public Replicated {
  public:
+  // Without `workers`, the lanes work one after another.
   Shards(uint32_t shard_count, uint32_t default_replicas, const Timing& timing, Random& random, ShardLog& log,
-         Outbox& outbox);
+         Outbox& outbox, uint32_t lanes = 1, Workers workers = {});
   ~Shards() override;
 
   // Before any shard is led. Without one, nothing outlives the shards' copies.
   void UseArchive(Archive& archive, PoolId pool);
-  // The entries of the shards that this server does not lead are then applied by the executor.
-  void ApplyBackupsWith(Executor executor);
+  // The entries of the shards that this server does not lead are then applied by the executor, which is given
+  // as many tasks at once as there are lanes.
+  void ApplyBackupsWith(const Executor& executor);
   // For comparison: readers then go to an object's replicas, however many they are.
   void DisableFanOut();
   // For tests, whose objects are tiny.
@@ -46,7 +51,9 @@ class Shards : public Replicated {
 
   // Acts on the items of clients and nodes, heartbeats included, and on Explain and NamespacesRequest.
   // Ignores the rest. A client's request for a shard that this server does not lead is deferred.
+  // What is for a leader waits for Poll, and Backlog is as in wire/actor.h.
   void Receive(Instant now, const Address& from, const wire::Message& message);
+  Duration Backlog() const;
   void Disconnected(Instant now, const Address& peer);
   // Call it before every Poll.
   void FollowQuotas(const PoolRecord& record, Incarnation self);
@@ -80,26 +87,22 @@ class Shards : public Replicated {
   void RoundDone(Instant now, ShardId shard, Round round) override;
 
  private:
-  void ReceiveFromClient(const Address& from, const wire::Message& message);
-  void ReceiveFromNode(const wire::Message& message);
-  void SendDueFrees(NodeId node, const wire::Message& message);
-  void Hear(const Address& from, const wire::Message& message);
-  void Prefetch(const wire::Message& message) const;
-  void PrefetchTombstone(uint32_t shard, uint64_t replica) const;
-  // The leader of the shard, about to be used; or null.
-  Leader* Wake(ShardId shard);
-  Instant DoChores(Instant now);
+  std::optional<NodeId> Hear(const Address& from, const wire::Message& message);
+  void HearOfNodes(const Address& from, const wire::Message& message);
+  void Tick(Instant now);
+  void FollowTenants();
+  Instant EnforceQuotas(Instant now);
+  ApplyQueue& UnappliedOf(ShardId shard) const { return *unapplied_[Raw(shard) % unapplied_.size()]; }
 
-  std::unique_ptr<SharedState> shared_state_;
+  Outbox& outbox_;
+  std::unique_ptr<ServerState> server_;
+  std::unique_ptr<Counters> counters_;           // Each lane has its own as well.
   std::unique_ptr<NodeRegister> node_register_;  // If there is an archive.
   std::vector<std::unique_ptr<Index>> indexes_;
-  std::vector<std::unique_ptr<Leader>> leaders_;  // Null for a shard that this server does not lead.
-  std::vector<Instant> polls_due_;                // By shard.
-  std::vector<Instant> chores_due_;               // By shard.
-  uint64_t generations_version_ = 0;
-  uint64_t unfiled_version_ = 0;
+  std::vector<std::unique_ptr<ApplyQueue>> unapplied_;
+  std::unique_ptr<Lanes> lanes_;
+  std::pair<uint64_t, uint64_t> tenants_versions_;
   uint64_t record_version_ = 0;  // That quotas last followed.
-  uint32_t last_chores_ = 0;     // The shard whose turn it last was.
   Instant next_news_of_nodes_ = Instant::min();
   TimeBudget chore_budget_;
 };

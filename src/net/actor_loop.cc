@@ -14,7 +14,9 @@
 #include "net/admission.h"
 #include "net/clock.h"
 #include "net/forward.h"
+#include "net/lane_threads.h"
 #include "net/rejections.h"
+#include "net/stint_mail.h"
 #include "net/thread.h"
 #include "wire/frame.h"
 
@@ -36,24 +38,6 @@ constexpr size_t kParsingBytes = 256 << 10;
 // So many connections stay on the actor's own thread, where a frame costs no other thread a wake. In a small
 // pool that is all of them. The other servers' always do, or their rounds would wait behind a crowd.
 constexpr size_t kOwnLines = 64;
-// With fewer, no thread spins: the cores are worth more than the latency.
-constexpr size_t kLinesOfACrowd = 512;
-
-// Runs a loop, without letting its thread sleep while events are close together. Waking a thread takes longer
-// than handling a frame, and a lookup passes through six threads. Four thousand events a second keep it
-// awake.
-void RunEagerly(asio::io_context& io, const std::atomic<bool>& crowded) {
-  constexpr Duration kShortGap = 1ms;
-  constexpr int kMostCredit = 128;
-  int credit = 0;
-  for (Instant last_event = Now(); !io.stopped();) {
-    const bool eager = crowded && credit > kMostCredit / 2 && Now() - last_event < kShortGap;
-    if ((eager ? io.poll_one() : io.run_one()) == 0) continue;
-    const Instant now = Now();
-    const bool short_gap = now - std::exchange(last_event, now) < kShortGap;
-    credit = std::clamp(credit + (short_gap ? 1 : -32), 0, kMostCredit);
-  }
-}
 
 }  // namespace
 
@@ -71,10 +55,21 @@ class ActorLoop::Impl {
       station.thread = std::jthread([this, &station] {
         pthread_setname_np(pthread_self(), "kvtarn-io");
         PreferShortWaits();
-        RunEagerly(station.io, crowded_);
+        station.io.run();
       });
     }
     admission_.emplace(std::move(listener), identity_, io_, std::bind_front(&Impl::Accept, this));
+  }
+
+  Workers StartWorkers(size_t count) {
+    lane_threads_ = std::make_unique<LaneThreads>(count);
+    stint_mail_ = StintMail(count);
+    return [this](std::span<Stint* const> stints) {
+      lane_threads_->Run(stints, [&](size_t place) {
+        stints[place]->Work();
+        stint_mail_.Encode(place, stints[place]->outbox(), lines_);
+      });
+    };
   }
 
   void TuneDialled(Tune tune) { stations_.front()->io_thread.TuneDialled(tune); }
@@ -83,7 +78,7 @@ class ActorLoop::Impl {
     actor_ = &actor;
     PreferShortWaits();
     ScheduleTurn();
-    stations_.size() > 1 ? RunEagerly(io_, crowded_) : void(io_.run());
+    io_.run();
     admission_.reset();
     for (const auto& station : stations_) {
       station->Stop();
@@ -164,21 +159,22 @@ class ActorLoop::Impl {
 
   void TakeTurn() {
     turn_scheduled_ = false;
-    if (crowded_ != (lines_.size() >= kLinesOfACrowd)) crowded_ = !crowded_;
     Instant now = Now();
     const size_t dropped = inbox_.Collect(now);
     if (dropped > 0 || WaitOfWorkUnderWay(now) > kFarBehind) actor_->Overwhelmed(dropped);
     for (const Urgency urgency : {kReplication, kLookupsUnderWay, kNewLookups, kWorkUnderWay, kNodesWork,
                                   kHeartbeats, kNewPuts, kMonitoring}) {
-      for (const Instant end = now + SliceOf(now, urgency); inbox_.Has(urgency) && now < end; now = Now()) {
+      const Instant end = now + actor_->Backlog() + SliceOf(now, urgency);
+      for (; inbox_.Has(urgency) && now + actor_->Backlog() < end; now = Now())
         Receive(now, inbox_.Take(urgency));
-      }
       if (inbox_.Has(urgency)) ScheduleTurn();
     }
     actor_->HasUnread(inbox_.WaitOfNodes(now) + WaitOfShipments(now));
     const Instant wake = actor_->Poll(now);
     for (auto& [peer, batch] : actor_->outbox().Take()) Send(peer, *batch);
+    stint_mail_.Join([&](size_t io_thread) -> Shipment& { return stations_[io_thread]->shipment; });
     Ship();
+    parsed_.reset();
     WakeBy(wake);
   }
 
@@ -227,8 +223,8 @@ class ActorLoop::Impl {
     }
     if (line.hung_up) return;
 
-    google::protobuf::Arena arena(parsing_space_.get(), kParsingBytes);
-    wire::Message& batch = *google::protobuf::Arena::CreateMessage<wire::Message>(&arena);
+    if (!parsed_ || actor_->Backlog() == 0s) parsed_.emplace(parsing_space_.get(), kParsingBytes);
+    wire::Message& batch = *google::protobuf::Arena::CreateMessage<wire::Message>(&*parsed_);
     if (!batch.ParseFromArray(arrival.frame.data(), static_cast<int>(arrival.frame.size()))) {
       KVTARN_LOG(kWarn, "hanging up on a peer that sent a malformed frame");
     } else if (!line.rights.Screen(batch)) {
@@ -320,9 +316,11 @@ class ActorLoop::Impl {
   Actor* actor_ = nullptr;
   bool serving_ = false;
   std::atomic<bool> turn_scheduled_ = false;
-  std::atomic<bool> crowded_ = false;
   Inbox inbox_{[this] { ScheduleTurn(); }};
   const std::unique_ptr<char[]> parsing_space_ = std::make_unique_for_overwrite<char[]>(kParsingBytes);
+  std::optional<google::protobuf::Arena> parsed_;
+  std::unique_ptr<LaneThreads> lane_threads_;
+  StintMail stint_mail_{0};
   uint64_t last_line_ = 0;
   absl::flat_hash_map<Address, LinePtr> lines_;
   std::vector<std::unique_ptr<Station>> stations_;
@@ -336,6 +334,7 @@ class ActorLoop::Impl {
 ActorLoop::ActorLoop(Identity identity) : impl_(std::make_unique<Impl>(std::move(identity))) {}
 ActorLoop::~ActorLoop() = default;
 void ActorLoop::Serve(Fd listener, int threads) { impl_->Serve(std::move(listener), threads); }
+Workers ActorLoop::StartWorkers(size_t stints) { return impl_->StartWorkers(stints); }
 void ActorLoop::TuneDialled(Tune tune) { impl_->TuneDialled(tune); }
 void ActorLoop::Run(Actor& actor) { impl_->Run(actor); }
 void ActorLoop::Stop() { impl_->Stop(); }

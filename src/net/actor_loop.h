@@ -11,6 +11,7 @@
 #include "net/identity.h"
 #include "net/socket.h"
 #include "wire/actor.h"
+#include "wire/stint.h"
 
 namespace kvtarn::net {
 
@@ -26,6 +27,9 @@ class ActorLoop {
   // threads. Zero means one for every four cores, up to two; on a smaller machine the actor's thread makes
   // them.
   void Serve(Fd listener, int threads);
+
+  // Before Run: starts threads on which the actor can have so many stints done at once.
+  Workers StartWorkers(size_t stints);
 
   // Before Run: applies this to each connection that it dials, once that is open.
   void TuneDialled(Tune tune);

@@ -18,6 +18,10 @@ class Actor {
   // `now` is read after the message arrived. The message is well formed, but its values may be anything.
   virtual void Receive(Instant now, const Address& from, const wire::Message& message) = 0;
 
+  // About how long the next Poll will spend on what Receive has put off. While that is not zero, the shell
+  // keeps the messages that it made on an arena.
+  virtual Duration Backlog() const { return {}; }
+
   // A caller has named this namespace in its Hello. It comes before the caller's first message.
   virtual void Greeted(const Address& /*peer*/, NamespaceId /*id*/, const std::string& /*name*/) {}
 

@@ -17,6 +17,13 @@ void AppendFrame(const google::protobuf::MessageLite& message, std::string& outp
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output.data() + output.size() - length));
 }
 
+void AppendFrame(std::span<const std::string_view> parts, std::string& output) {
+  uint32_t length = 0;
+  for (const std::string_view part : parts) length += part.size();
+  output.append(reinterpret_cast<const char*>(&length), sizeof length);
+  for (const std::string_view part : parts) output.append(part);
+}
+
 // A serialized message is its fields end to end, and any selection of them is a message too.
 void AppendFrames(const google::protobuf::Message& batch, uint32_t max_bytes, std::string& output) {
   using google::protobuf::internal::WireFormatLite;

@@ -3,6 +3,7 @@
 
 #include <google/protobuf/message.h>
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -16,6 +17,8 @@ inline constexpr uint32_t kMaxClientFrameBytes = 256 << 10;
 enum class FrameState { kComplete, kIncomplete, kMalformed };
 
 void AppendFrame(const google::protobuf::MessageLite& message, std::string& output);
+// The same for a message in parts, each of which is an encoded message of its type.
+void AppendFrame(std::span<const std::string_view> parts, std::string& output);
 // The same for a batch of independent items, which goes in as many frames as `max_bytes` calls for.
 // An item is an element of a repeated field, or a field that is a message, and goes in one frame. Any other
 // field says something of the batch as a whole, as `detoured` does, and goes in every frame.

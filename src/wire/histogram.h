@@ -22,4 +22,10 @@ inline void Observe(wire::Histogram& histogram, Duration duration) {
   histogram.set_sum_us(histogram.sum_us() + ToMicros(duration));
 }
 
+inline void AddTo(wire::Histogram& total, const wire::Histogram& part) {
+  total.mutable_counts()->Resize(std::max(total.counts_size(), part.counts_size()), 0);
+  for (int i = 0; i < part.counts_size(); ++i) total.set_counts(i, total.counts(i) + part.counts(i));
+  total.set_sum_us(total.sum_us() + part.sum_us());
+}
+
 }  // namespace kvtarn

@@ -25,7 +25,7 @@ class MetaHost final : public Process {
     const Settings& settings = stage_.settings;
     random_.emplace(scheduler_.random().Next());
     server_.emplace(meta::MetaConfig{name(), name(), settings.shards, settings.replicas, settings.timing,
-                                     settings.least_piece_bytes, settings.bars_per_pack},
+                                     settings.least_piece_bytes, settings.bars_per_pack, settings.lanes},
                     *random_, etcd_, etcd_);
     server_->Greeted("a client of the limited tenant", kLimitedNamespace, kLimitedName);
     return *server_;

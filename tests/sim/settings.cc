@@ -67,6 +67,7 @@ Settings Settings::Draw(uint64_t seed) {
   }
   if (dice.Chance(0.4)) settings.drives = dice.Between(2, 3);
   if (dice.Chance(0.3)) settings.bars_per_pack = dice.Between(1, 3);
+  settings.lanes = dice.Between(1, 3);
   return settings;
 }
 
@@ -77,10 +78,11 @@ std::string Settings::RackOf(size_t process_index) const {
 std::string Settings::Describe() const {
   const auto ms = [](Duration duration) { return duration / 1ms; };
   return absl::StrCat(metas, " metas, ", nodes, " nodes of ", memory_bytes, "+", drives, "x", ssd_bytes,
-                      " bytes in ", racks, " racks, ", clients, " clients, ", shards, " shards, ", replicas,
-                      " replicas; in ms: max_lease ", ms(timing.max_lease), ", grace ", ms(timing.grace),
-                      ", claim_term ", ms(timing.claim_term), ", node_absent ", ms(timing.node_absent),
-                      ", copy_silence ", ms(timing.copy_silence), ", resend ", ms(timing.resend));
+                      " bytes in ", racks, " racks, ", clients, " clients, ", shards, " shards, ", lanes,
+                      " lanes, ", replicas, " replicas; in ms: max_lease ", ms(timing.max_lease), ", grace ",
+                      ms(timing.grace), ", claim_term ", ms(timing.claim_term), ", node_absent ",
+                      ms(timing.node_absent), ", copy_silence ", ms(timing.copy_silence), ", resend ",
+                      ms(timing.resend));
 }
 
 }  // namespace kvtarn::sim

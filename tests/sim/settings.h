@@ -33,6 +33,7 @@ struct Settings {
   uint64_t cap_bytes_per_s = 0;   // What each node keeps to.
   uint64_t least_range_bytes = LinkSettings().least_range_bytes;
   uint32_t bars_per_pack = 512;
+  uint32_t lanes = 2;  // Of each metadata server.
   Timing timing;
 };
 

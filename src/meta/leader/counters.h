@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "wire/admin.pb.h"
+#include "wire/histogram.h"
 
 namespace kvtarn::meta {
 
@@ -74,12 +75,13 @@ struct Counters {
   wire::Histogram lookup_latency;
   wire::Histogram eviction_age;
 
+  // Adds them to those that the status has.
   void Report(wire::MetaStatus& status) const {
-#define KVTARN_REPORT(name) (*status.mutable_counters())[#name] = name;
+#define KVTARN_REPORT(name) (*status.mutable_counters())[#name] += name;
     KVTARN_LEADER_COUNTERS(KVTARN_REPORT)
 #undef KVTARN_REPORT
-    *status.mutable_lookup_latency() = lookup_latency;
-    *status.mutable_eviction_age() = eviction_age;
+    AddTo(*status.mutable_lookup_latency(), lookup_latency);
+    AddTo(*status.mutable_eviction_age(), eviction_age);
   }
 };
 

@@ -17,7 +17,6 @@ namespace {
 Leadership::Leadership(SharedState& shared_state, Index& index, ShardId shard, Epoch epoch,
                        Succession succession)
     : shared_state_(shared_state), index_(index), shard_(shard), epoch_(epoch) {
-  ++shared_state.shards_led;
   quotas().StartLeading(shard);
   index_.records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
     namespaces().Add(name.name_space, name.generation, holdings);
@@ -32,7 +31,6 @@ Leadership::Leadership(SharedState& shared_state, Index& index, ShardId shard, E
 }
 
 Leadership::~Leadership() {
-  --shared_state_.shards_led;
   quotas().StopLeading(shard_);
   index_.records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
     namespaces().Subtract(name.name_space, name.generation, holdings);

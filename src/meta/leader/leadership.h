@@ -33,8 +33,8 @@ class Leadership {
   Fleet& fleet() const { return shared_state_.fleet; }
   Racks& racks() { return racks_; }
   const Racks& racks() const { return racks_; }
-  Namespaces& namespaces() const { return shared_state_.namespaces; }
-  Quotas& quotas() const { return shared_state_.quotas; }
+  TenantView& namespaces() const { return shared_state_.namespaces; }
+  Quotas& quotas() const { return shared_state_.namespaces.quotas(); }
   Counters& counters() const { return shared_state_.counters; }
 
   // Until the grace period of a rebuild is over, the index may lack objects and leases that exist (R10).
@@ -85,6 +85,7 @@ class Leadership {
     item.set_tag(caller.tag);
     return item;
   }
+  size_t answers_held() const { return answers_.size(); }
   void RoundDone(Instant at, Round round) {
     answers_.Release(at, round, shared_state_.outbox, counters().lookup_latency);
     for (; !unsent_tickets_.empty() && unsent_tickets_.front().first <= round; unsent_tickets_.pop_front())

@@ -34,6 +34,17 @@ void AddActivity(const Activity& activity, wire::Usage& usage) {
 
 }  // namespace
 
+void Activity::operator+=(const Activity& more) {
+  hits += more.hits;
+  misses_unknown += more.misses_unknown;
+  misses_writing += more.misses_writing;
+  misses_absent += more.misses_absent;
+  misses_rebuilding += more.misses_rebuilding;
+  misses_held += more.misses_held;
+  evictions += more.evictions;
+  eviction_age_s += more.eviction_age_s;
+}
+
 template <typename Visit>
 void Namespaces::ForEachMatch(std::string_view pattern, Visit visit) {
   for (auto it = by_name_.lower_bound(PrefixOf(pattern)); it != by_name_.end() && Covers(pattern, it->first);

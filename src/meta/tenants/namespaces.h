@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "meta/index/spaces.h"
+#include "meta/leader/relaxed.h"
 #include "meta/replicated.h"
 #include "meta/tenants/quotas.h"
 #include "wire/actor.h"
@@ -29,6 +30,8 @@ namespace kvtarn::meta {
 
 // Totals since this server started.
 struct Activity {
+  void operator+=(const Activity& more);
+
   uint64_t hits = 0;
   uint64_t misses_unknown = 0;
   uint64_t misses_writing = 0;
@@ -152,7 +155,7 @@ class Namespaces {
 
   ClearedPrefixes prefixes_;  // As last applied.
   uint64_t followed_version_ = 0;
-  uint64_t names_found_cleared_ = 0;
+  Relaxed<uint64_t> names_found_cleared_;
 
   absl::btree_set<NamespaceId> unsaved_;
   Instant next_find_{};  // Zero if a namespace has become nameless since the last errands.

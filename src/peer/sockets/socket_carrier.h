@@ -9,8 +9,8 @@
 
 #include "net/actor_loop.h"
 #include "net/admission.h"
+#include "net/brief_mutex.h"
 #include "peer/endpoint.h"
-#include "peer/sockets/brief_mutex.h"
 #include "peer/sockets/loops.h"
 
 namespace kvtarn {

@@ -113,6 +113,7 @@ void LeaderTest::Settle() {
   for (bool quiet = false; !quiet;) {
     wake_ = leader_->Poll(now_);
     if (rounds_finish_) leader_->RoundDone(now_, kShard, Round{++rounds_done_});
+    wake_ = leader_->Poll(now_);
     const Outbox::Batches batches = outbox_.Take();
     quiet = batches.empty();
     for (const auto& [peer, message] : batches) {

@@ -168,7 +168,7 @@ void CopyTickets::Send(const Object& object, Slot target, const CopyTicket& tick
   order.set_purpose(ticket.purpose);
   order.set_protects(ticket.protects);
   order.set_into_room(ticket.into_room);
-  Namespaces& namespaces = leadership_.namespaces();
+  TenantView& namespaces = leadership_.namespaces();
   if (ticket.purpose == wire::CopyOrder::REPAIR && namespaces.QuotaOf(object.key.name_space) != nullptr)
     order.set_name_space(std::string(namespaces.NameOf(object.key.name_space)));
 }

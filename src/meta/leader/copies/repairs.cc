@@ -137,7 +137,7 @@ bool Repairs::IsShort(const Record& record) const {
 Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const {
   const Object& object = record.object;
   const auto load = [&](const Replica* replica) {
-    return std::pair(sessions_.NodeOf(replica->slot).repairs, replica->tier);
+    return std::pair(sessions_.NodeOf(replica->slot).repairs.get(), replica->tier);
   };
   std::array<const Replica*, kMaxDataPieces + 1> best{};  // Of each piece.
   for (const Replica& replica : record.replicas) {
@@ -214,7 +214,7 @@ std::optional<NodeId> Repairs::ChooseTarget(const Record& record, const Replica*
   bool passed_over = false;
   const std::optional<NodeId> chosen = placement.Choose(object, object.group, staying, [&](NodeId node) {
     if (!suits(node)) return false;
-    const bool avoided = leadership_.now() < fleet[node].avoided_until;
+    const bool avoided = leadership_.now() < fleet[node].avoided_until.get();
     passed_over |= avoided;
     return !avoided;
   });
@@ -281,12 +281,13 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
       return true;
     }
     // A node into which repairs fail keeps its room for good, and must not draw them all.
-    if (roomy && !(may_evict && leadership_.now() < shared_state.fleet[*roomy].avoided_until)) target = roomy;
+    if (roomy && !(may_evict && leadership_.now() < shared_state.fleet[*roomy].avoided_until.get()))
+      target = roomy;
   }
   Node& node = shared_state.fleet[*target];
   if (node.repairs >= kMaxRepairsPerNode) return false;
   const bool into_room = HasRoom(node, object);
-  if (!into_room) node.overflow_bytes -= std::min<uint64_t>(node.overflow_bytes, object.piece_bytes());
+  if (!into_room) node.overflow_bytes.Reduce(object.piece_bytes());
   if (spreading) KVTARN_REACHED("replica_moved_to_another_rack");
   if (precaution) KVTARN_REACHED("restarting_node_replaced_at_once");
   // The copy lands in memory, as a Put does, and its node demotes it.

@@ -103,7 +103,7 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   const bool arrived = incarnation != node.incarnation || !node.present();
   // It is forgotten once the node may have become smaller, or is half empty.
   if (node.overfilled)
-    node.overflow_bytes += node.published_bytes - std::min(node.published_bytes, RoomOf(node.stats));
+    node.overflow_bytes += node.published_bytes - std::min(node.published_bytes.get(), RoomOf(node.stats));
   if (incarnation != node.incarnation || 2 * static_cast<double>(RoomOf(node.stats)) > node.capacity_bytes())
     node.overflow_bytes = 0;
   if (incarnation != node.incarnation) {

@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/timing.h"
 #include "meta/control/node_order.h"
+#include "meta/leader/relaxed.h"
 #include "wire/actor.h"
 #include "wire/room.h"
 
@@ -19,7 +20,7 @@ namespace kvtarn::meta {
 // A node's place in the fleet's table. It means nothing to another server.
 enum class NodeId : uint32_t {};
 
-// What a lookup reads comes first, in one cache line.
+// What a lookup reads comes first, in one cache line. A leader may change only what is Relaxed.
 struct alignas(64) Node {
   enum class Presence : uint8_t {
     kPresent,
@@ -54,10 +55,10 @@ struct alignas(64) Node {
   // It is restarting, but another rack's node is absent too. Its replicas are kept, and meanwhile made again
   // elsewhere.
   bool replace_now = false;
-  uint32_t repairs = 0;  // Those in progress that it sends or receives, in parts of kWholeRepair.
+  Relaxed<uint32_t> repairs = 0;  // Those in progress that it sends or receives, in parts of kWholeRepair.
   // Repairs into it that have failed in a row, and until when others are therefore tried first.
-  uint32_t failed_repairs = 0;
-  Instant avoided_until{};
+  Relaxed<uint32_t> failed_repairs = 0;
+  Relaxed<Instant> avoided_until{};
   Duration back_within{};  // Counted from its last heartbeat. Zero unless it has said that it is restarting.
   std::string address;     // Where it serves bytes.
   // How fast it sends: what it has measured, within the operator's cap. Zero until either is known.
@@ -66,14 +67,14 @@ struct alignas(64) Node {
   uint64_t heartbeats = 0;  // For the restart gate.
   // Of this server's tickets: those that are live, and those published since the last
   // heartbeat. These belong to Claims.
-  uint64_t claimed_bytes = 0;
-  uint64_t published_bytes = 0;
-  bool lacked_room = false;  // For a repair, since its last heartbeat.
+  Relaxed<uint64_t> claimed_bytes = 0;
+  Relaxed<uint64_t> published_bytes = 0;
+  Relaxed<bool> lacked_room = false;  // For a repair, since its last heartbeat.
   // How much of this server's Puts it has had no room for, less what repairs have since evicted on the
   // strength of that (copies/repairs.h).
-  uint64_t overflow_bytes = 0;
-  bool overfilled = false;  // This server's last Put on it was not into room.
-  Address connection;       // Where it hears this server.
+  Relaxed<uint64_t> overflow_bytes = 0;
+  Relaxed<bool> overfilled = false;  // This server's last Put on it was not into room.
+  Address connection;                // Where it hears this server.
   std::string name;
   std::string rack;
   // Equal for the nodes that share a label. A node that has none is a rack of its own. Zero until this server
@@ -88,8 +89,6 @@ struct alignas(64) Node {
   Duration arrived_after{};  // How long this server had been listening when the node last became present.
   uint32_t unattached_shards = 0;
   wire::NodeStats stats;
-  // Evicted replicas, whose FREEs are to go with the answer to its next heartbeat. This belongs to Removals.
-  std::vector<std::pair<ShardId, ReplicaId>> frees_due;
   bool said_it_restarts = false;  // In its last heartbeat. The wait for it may have ended since.
   uint64_t host = 0;              // The Message.sender_host of its heartbeats.
 };

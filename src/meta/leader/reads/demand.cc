@@ -34,8 +34,9 @@ bool Demand::Count(SharedState& shared_state, const Sessions& sessions, const Re
                            record.object.size_bytes >= kLeastRelayedBytes;
   last_readers_node = readers_node;
   last_read_at = shared_state.now;
-  const bool group_swamped = SwampsGroup(shared_state, sessions, record);
-  const bool swamped = SwampsReplicas(shared_state, sessions, record) || group_swamped;
+  const bool replicas_swamped = SwampsReplicas(shared_state, sessions, record);
+  const std::lock_guard lock(shared_state.server.demand_mutex);
+  const bool swamped = SwampsGroup(shared_state, sessions, record) || replicas_swamped;
 
   // Whole copies share their readers, and each data piece has them all.
   const Object& read = record.object;
@@ -43,8 +44,8 @@ bool Demand::Count(SharedState& shared_state, const Sessions& sessions, const Re
   bool uneven = false;
   for (const Replica& replica : record.replicas) {
     if (read.has_parity() && read.IsParity(replica.id)) continue;
-    uneven |= shared_state.holder_loads.Add(shared_state.now, sessions.NodeIdOf(replica.slot), bytes,
-                                            shared_state.fleet.heard());
+    uneven |= shared_state.server.holder_loads.Add(shared_state.now, sessions.NodeIdOf(replica.slot), bytes,
+                                                   shared_state.fleet.heard());
   }
   return same_server || (swamped && uneven);
 }
@@ -78,8 +79,8 @@ bool Demand::SwampsGroup(SharedState& shared_state, const Sessions& sessions, co
   if (shared_state.fleet.heard() <= width) return false;  // There is nowhere to spread to.
 
   const Instant now = shared_state.now;
-  Instant& until = shared_state.group_demands.Of({read.key.name_space, read.group},
-                                                 [&](const PromptId&, Instant busy) { return busy <= now; });
+  Instant& until = shared_state.server.group_demands.Of(
+      {read.key.name_space, read.group}, [&](const PromptId&, Instant busy) { return busy <= now; });
   const Node& node = sessions.NodeOf(record.replicas.front().slot);
   // This server sees only its own shards' share of the prompt's chunks.
   const Duration share = TimeToSend(shared_state.fleet, node, read) * read.data_pieces *

@@ -12,7 +12,7 @@ constexpr size_t kMaxStranded = 4096;
 // Of one leader, and of all on a server together. A long turn keeps the server from reading the answers.
 constexpr uint32_t kRemindersPerTurn = 64;
 constexpr uint32_t kServersRemindersPerTurn = 256;
-constexpr size_t kMaxFreesDue = 256;  // For one node.
+constexpr size_t kMaxFreesDue = 256;  // For one node, in one lane.
 
 uint64_t& CounterOf(Counters& counters, Cause cause) {
   switch (cause) {
@@ -122,7 +122,9 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
   } else if (cause == Cause::kEvicted && !proposed && !leased && CanWaitForHeartbeat(replica.slot)) {
     KVTARN_REACHED("free_waits_for_heartbeat");
     Bury(replica.id, {.key = key, .stays = Tombstone::Until::kFreedOrNodeGone, .nodes = {node}});
-    sessions_.NodeOf(replica.slot).frees_due.emplace_back(leadership_.shard(), replica.id);
+    leadership_.shared_state()
+        .FreesDueTo(sessions_.NodeIdOf(replica.slot))
+        .emplace_back(leadership_.shard(), replica.id);
     // One heartbeat brings the node its FREE, and the next one confirms it.
     lagging_.Set(
         leadership_.now() + 2 * leadership_.timing().node_heartbeat + leadership_.timing().verdict_wait,
@@ -134,7 +136,7 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
 
 bool Removals::CanWaitForHeartbeat(Slot slot) const {
   return sessions_.IsReachable(slot) && sessions_.NodeOf(slot).unhurried &&
-         sessions_.NodeOf(slot).frees_due.size() < kMaxFreesDue;
+         leadership_.shared_state().FreesDueTo(sessions_.NodeIdOf(slot)).size() < kMaxFreesDue;
 }
 
 void Removals::SendDueFree(NodeId node, ReplicaId replica) {

@@ -155,7 +155,7 @@ Instant SavedBars::Poll(bool may_begin_rewrite) {
   if (waiting_.empty() && !leadership_.index().bar_state()->format_unsaved) {
     if (!progress_.rewrite) return kNever;
     // A server's rewrites take turns, since its other shards' Removes wait in the same line for the archive.
-    if (now < shared_state.next_rewrite_of_bars) return shared_state.next_rewrite_of_bars;
+    if (now < shared_state.next_rewrite_of_bars.get()) return shared_state.next_rewrite_of_bars;
     shared_state.next_rewrite_of_bars = now + leadership_.timing().resend;
   }
   BeginWrite();

@@ -249,9 +249,9 @@ void Claims::Wait(LiveClaim& claim, Writer writer) {
 void Claims::CountOnNodes(const LiveClaim& claim, int sign) {
   const uint64_t bytes = claim.ticket.object.piece_bytes();
   for (const Ticket::Target& target : claim.ticket.targets) {
-    uint64_t& claimed = leadership_.fleet()[target.node].claimed_bytes;
+    Relaxed<uint64_t>& claimed = leadership_.fleet()[target.node].claimed_bytes;
     // A node that has been forgotten meanwhile has lost its count.
-    claimed = sign > 0 ? claimed + bytes : claimed - std::min(claimed, bytes);
+    sign > 0 ? claimed += bytes : claimed.Reduce(bytes);
   }
   if (Quota* quota = leadership_.namespaces().QuotaOf(claim.ticket.object.key.name_space)) {
     for (const std::string& node : claim.spread_on)

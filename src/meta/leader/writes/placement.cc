@@ -55,6 +55,7 @@ size_t Placement::WidthFor(size_t replicas, size_t nodes) {
 
 void Placement::Hear(NodeId id) {
   if (Raw(id) >= members_.size()) members_.resize(Raw(id) + 1);
+  due_.resize(members_.size());
   Member& member = members_[Raw(id)];
   const Node& node = fleet_[id];
   if (member.name == 0) {
@@ -101,6 +102,7 @@ std::optional<Placement::Layout> Placement::Place(GroupId group, uint32_t size_b
   });
   if (!placed) return std::nullopt;
   // Parity is seldom read, so no node should get more than its share of it.
+  const std::lock_guard lock(mutex_);
   std::swap(layout.nodes.back(), layout.nodes[random_.Below(layout.nodes.size())]);
   return layout;
 }
@@ -149,10 +151,19 @@ std::vector<NodeId> Placement::OthersFirst(const Object& object) const {
   return nodes;
 }
 
-bool Placement::Widen(GroupId group, Filter suits, absl::FunctionRef<bool(const Ranking&, Filter)> attempt) {
-  Ranking& ranking = recent_[Mix(Raw(group), 0) % recent_.size()];
-  if (ranking.group != group || ranking.fleet_version != fleet_.version()) Rank(group, kCandidates, ranking);
+Placement::Ranking Placement::RecentRanking(GroupId group) {
+  Ranking& recent = recent_[Mix(Raw(group), 0) % recent_.size()];
+  std::unique_lock lock(mutex_);
+  if (recent.group == group && recent.fleet_version == fleet_.version()) return recent;
+  lock.unlock();
+  Ranking ranking;
+  Rank(group, kCandidates, ranking);
+  lock.lock();
+  return recent = ranking;
+}
 
+bool Placement::Widen(GroupId group, Filter suits, absl::FunctionRef<bool(const Ranking&, Filter)> attempt) {
+  const Ranking ranking = RecentRanking(group);
   const auto usable = [&](NodeId id) { return fleet_[id].takes_replicas() && suits(id); };
   const auto comfortable = [&](NodeId id) {
     return members_[Raw(id)].age >= kOverfull * ranking.median_age && !fleet_[id].slow && usable(id);
@@ -247,6 +258,7 @@ NodeList Placement::TakeTurns(const Ranking& ranking, const NodeList& group, siz
   absl::InlinedVector<Turn, 12> turns;
   double latest = 0;
   double longest = 0;
+  const std::lock_guard lock(mutex_);
   for (const NodeId id : group) {
     const Member& member = members_[Raw(id)];
     const double correction = member.age == kNeverEvicts || ranking.mean_age == 0
@@ -258,25 +270,24 @@ NodeList Placement::TakeTurns(const Ranking& ranking, const NodeList& group, siz
     const double weight =
         std::max(member.capacity, ranking.nodes.size() > kWidest ? ranking.capacity / kWidest : 0);
     turns.push_back({id, std::max(size_bytes, kLeastTurnBytes) / (weight * correction)});
-    latest = std::max(latest, member.due);
+    latest = std::max(latest, due_[Raw(id)]);
     longest = std::max(longest, turns.back().length);
   }
   // A node that has been idle is owed two or three turns at most, or it would get the whole of the next
   // prompt.
   for (const NodeId id : group) {
-    double& due = members_[Raw(id)].due;
+    double& due = due_[Raw(id)];
     if (due < latest - 3 * longest) due = latest - (2 + random_.Fraction()) * longest;
   }
 
   NodeList chosen;
   while (chosen.size() < count) {
     const auto next = std::ranges::min_element(turns, {}, [&](const Turn& turn) {
-      return std::pair(!IsApart(turn.node, chosen) && !KVTARN_MUTANT("racks_ignored"),
-                       members_[Raw(turn.node)].due);
+      return std::pair(!IsApart(turn.node, chosen) && !KVTARN_MUTANT("racks_ignored"), due_[Raw(turn.node)]);
     });
     chosen.push_back(next->node);
     // A little unevenness keeps the order changing, so that no two nodes always hold the same objects.
-    members_[Raw(next->node)].due += next->length * (0.9 + 0.2 * random_.Fraction());
+    due_[Raw(next->node)] += next->length * (0.9 + 0.2 * random_.Fraction());
     turns.erase(next);
   }
   return chosen;

@@ -25,6 +25,7 @@
 #include "base/parity.h"
 #include "base/random.h"
 #include "meta/leader/nodes/fleet.h"
+#include "net/brief_mutex.h"
 
 namespace kvtarn::meta {
 
@@ -39,7 +40,8 @@ class Placement {
   // How many nodes make a group, for objects of so many replicas in a pool of so many nodes.
   static size_t WidthFor(size_t replicas, size_t nodes);
 
-  // After each of the node's heartbeats; and when it has gone.
+  // After each of the node's heartbeats; and when it has gone. The rest may be called by several lanes at
+  // once.
   void Hear(NodeId node);
   void Forget(NodeId node);
 
@@ -62,9 +64,7 @@ class Placement {
   std::vector<NodeId> OthersFirst(const Object& object) const;
 
   // A node without a label is a rack of its own.
-  bool ShareRack(NodeId one, NodeId other) const {
-    return MemberOf(one).rack == MemberOf(other).rack || one == other;
-  }
+  bool ShareRack(NodeId one, NodeId other) const { return RackOf(one) == RackOf(other) || one == other; }
 
   // The simulator's objects are tiny.
   void set_least_piece_bytes(uint32_t bytes) { least_piece_bytes_ = bytes; }
@@ -77,21 +77,21 @@ class Placement {
     double capacity = 0;
     double age = 0;        // At which it evicts, in seconds. Infinite while it has room.
     double eagerness = 1;  // For more turns, because it is not quite full.
-    double due = 0;        // When its next turn is, in bytes for each unit of weight.
   };
   // A group's candidates, the best first.
   struct Ranking {
     GroupId group{};
     uint64_t fleet_version = 0;
-    std::vector<NodeId> nodes;
+    absl::InlinedVector<NodeId, 32> nodes;
     double capacity = 0;
     double median_age = 0;
     double mean_age = 0;  // Of those that are full, or zero.
   };
 
-  Member MemberOf(NodeId node) const {
-    return Raw(node) < members_.size() ? members_[Raw(node)] : Member{.rack = Raw(node)};
+  uint64_t RackOf(NodeId node) const {
+    return Raw(node) < members_.size() ? members_[Raw(node)].rack : Raw(node);
   }
+  Ranking RecentRanking(GroupId group);
   void Rank(GroupId group, size_t candidates, Ranking& ranking) const;
   // Calls `attempt` with ever more nodes to choose from, until it succeeds.
   bool Widen(GroupId group, Filter suits, absl::FunctionRef<bool(const Ranking&, Filter)> attempt);
@@ -102,10 +102,13 @@ class Placement {
   NodeList TakeTurns(const Ranking& ranking, const NodeList& group, size_t count, uint32_t size_bytes);
 
   const Fleet& fleet_;
-  Random& random_;
   uint32_t least_piece_bytes_ = kLeastPieceBytes;
   std::vector<Member> members_;  // By node.
   absl::btree_set<std::pair<uint64_t, NodeId>> ring_;
+
+  BriefMutex mutex_;  // For the rest.
+  Random& random_;
+  std::vector<double> due_;         // By node: when its next turn is, in bytes for each unit of weight.
   std::array<Ranking, 64> recent_;  // A prompt's chunks come together.
 };
 

@@ -24,7 +24,7 @@ uint64_t LargestWithoutRoom(const SharedState& shared_state, const Placement::La
 
 bool HasRoomForPut(const SharedState& shared_state, NodeId id, uint64_t bytes, bool after_heartbeat) {
   const Node& node = shared_state.fleet[id];
-  const uint64_t unreported = (node.claimed_bytes + (after_heartbeat ? 0 : node.published_bytes)) *
+  const uint64_t unreported = (node.claimed_bytes + (after_heartbeat ? 0 : node.published_bytes.get())) *
                               shared_state.shard_count / std::max<uint64_t>(shared_state.shards_led, 1);
   const uint64_t used = node.stats.memory_used_bytes() + node.stats.ssd_used_bytes();
   const uint64_t capacity = CapacityOf(node.stats);

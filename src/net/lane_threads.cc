@@ -1,0 +1,73 @@
+#include "net/lane_threads.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/check.h"
+#include "net/clock.h"
+#include "net/thread.h"
+
+namespace kvtarn::net {
+namespace {
+
+// Less work than this, in all, is done before another thread could wake.
+constexpr Duration kWorthSharing = 60us;
+// A busy server's next turn comes sooner than this, and would be over before a sleeping thread woke.
+constexpr Duration kLongestSpin = 200us;
+
+template <typename Value>
+Value AwaitChange(const std::atomic<Value>& value, Value from) {
+  for (const Instant until = Now() + kLongestSpin; value == from;)
+    Now() < until ? std::this_thread::yield() : value.wait(from);
+  return value;
+}
+
+}  // namespace
+
+LaneThreads::LaneThreads(size_t stints) : posts_(stints) {
+  for (size_t place = 1; place < stints; ++place)
+    posts_[place].thread = std::jthread([=, this] { Serve(place); });
+}
+
+LaneThreads::~LaneThreads() {
+  for (Post& post : posts_) post.Tell(kStopped);
+}
+
+void LaneThreads::Run(std::span<Stint* const> stints, absl::FunctionRef<void(size_t)> work) {
+  KVTARN_CHECK(stints.size() <= posts_.size());
+  absl::InlinedVector<size_t, 8> due;
+  Duration length{};
+  for (size_t place = 0; place < stints.size(); ++place) {
+    const Duration own = stints[place]->Length();
+    if (own > 0s) due.push_back(place);
+    length += own;
+  }
+  const size_t kept = length < kWorthSharing ? due.size() : 1;
+  const auto offered = std::span(due).subspan(kept);
+  work_.emplace(work);
+  for (const size_t place : offered) posts_[place].Tell(kOffered);
+  for (const size_t place : std::span(due).first(kept)) work(place);
+  for (const size_t place : offered) {
+    if (State state = kOffered; posts_[place].state.compare_exchange_strong(state, kIdle)) work(place);
+  }
+  for (const size_t place : offered) AwaitChange(posts_[place].state, kBusy);
+}
+
+void LaneThreads::Post::Tell(State news) {
+  state = news;
+  ++tellings;
+  tellings.notify_one();
+}
+
+void LaneThreads::Serve(size_t place) {
+  pthread_setname_np(pthread_self(), "kvtarn-lane");
+  PreferShortWaits();
+  Post& post = posts_[place];
+  for (uint32_t heard = 0; post.state != kStopped; heard = AwaitChange(post.tellings, heard)) {
+    if (State state = kOffered; !post.state.compare_exchange_strong(state, kBusy)) continue;
+    (*work_)(place);
+    post.state = kIdle;
+    post.state.notify_one();
+  }
+}
+
+}  // namespace kvtarn::net

@@ -1,0 +1,43 @@
+#include "net/stint_mail.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "wire/frame.h"
+
+namespace kvtarn::net {
+
+void StintMail::Encode(size_t stint, Outbox& outbox, const absl::flat_hash_map<Address, LinePtr>& lines) {
+  auto& [parts, bytes] = bags_[stint];
+  for (const auto& [peer, batch] : outbox.Take()) {
+    const auto found = lines.find(peer);
+    if (found == lines.end()) continue;
+    const Line& line = *found->second;
+    line.rights.Sign(*batch);
+    const size_t begin = bytes.size();
+    batch->AppendToString(&bytes);
+    parts.push_back({line.id, stint, begin, bytes.size() - begin, line.io_thread});
+  }
+}
+
+void StintMail::Join(absl::FunctionRef<Shipment&(size_t)> shipment_of) {
+  for (const Bag& bag : bags_) parts_.insert(parts_.end(), bag.parts.begin(), bag.parts.end());
+  if (parts_.empty()) return;
+  std::ranges::sort(parts_);
+  for (auto part = parts_.begin(); part != parts_.end();) {
+    auto& [parcels, frames] = shipment_of(part->io_thread);
+    const uint64_t line = part->line;
+    absl::InlinedVector<std::string_view, 8> encoded;
+    for (; part != parts_.end() && part->line == line; ++part)
+      encoded.push_back(std::string_view(bags_[part->stint].bytes).substr(part->begin, part->size_bytes));
+    const size_t before = frames.size();
+    wire::AppendFrame(encoded, frames);
+    parcels.push_back({line, frames.size() - before});
+  }
+  parts_.clear();
+  for (Bag& bag : bags_) {
+    bag.parts.clear();
+    bag.bytes.clear();
+  }
+}
+
+}  // namespace kvtarn::net
