@@ -22,7 +22,8 @@ Duration LengthOf(const wire::Inventory& page) {
 
 }  // namespace
 
-Lanes::Lanes(ServerState& server, uint32_t count, Workers workers) : workers_(std::move(workers)) {
+Lanes::Lanes(ServerState& server, uint32_t count, Workers workers, Outbox& outbox)
+    : copies_messages_(!workers), workers_(workers ? std::move(workers) : OneAfterAnother(outbox)) {
   while (lanes_.size() < count) stints_.push_back(&lanes_.emplace_back(server));
   by_shard_.assign(server.shard_count, &lanes_.front());
 }
@@ -34,7 +35,7 @@ Lane& Lanes::Assign(ShardId shard) {
 
 void Lanes::Deal(const Address& from, const wire::Message& message, std::optional<NodeId> node,
                  std::optional<NodeId> beating) {
-  const wire::Message& lasting = message.GetArena() != nullptr ? message : copies_.emplace_back(message);
+  const wire::Message& lasting = copies_messages_ ? copies_.emplace_back(message) : message;
   const Sender& sender = senders_.emplace_back(Sender{from, lasting, node.value_or(NodeId{})});
   if (node) DealNodesItems(sender);
   if (beating) {

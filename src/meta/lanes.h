@@ -9,7 +9,9 @@ namespace kvtarn::meta {
 
 class Lanes {
  public:
-  Lanes(ServerState& server, uint32_t count, Workers workers);
+  // Whoever lends `workers` also keeps each message until Work, as Actor::Backlog says. Without them,
+  // messages are copied, and the lanes work one after another and speak through `outbox`.
+  Lanes(ServerState& server, uint32_t count, Workers workers, Outbox& outbox);
 
   auto begin() { return lanes_.begin(); }
   auto end() { return lanes_.end(); }
@@ -20,8 +22,7 @@ class Lanes {
   Lane& Assign(ShardId shard);
 
   // Gives each item of a client or a node to its lane. `node` is the one that the message names, if it is
-  // known, and `beating` the one whose heartbeat the fleet has taken from it. A message on an arena must last
-  // until Work.
+  // known, and `beating` the one whose heartbeat the fleet has taken from it.
   void Deal(const Address& from, const wire::Message& message, std::optional<NodeId> node,
             std::optional<NodeId> beating);
   // About how long that has given the busiest lane to do.
@@ -33,6 +34,7 @@ class Lanes {
   void DealClientsItems(const Sender& sender);
   void DealNodesItems(const Sender& sender);
 
+  const bool copies_messages_;
   const Workers workers_;
   std::deque<Lane> lanes_;
   std::vector<Stint*> stints_;  // The same.

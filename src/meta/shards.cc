@@ -31,8 +31,7 @@ Shards::Shards(uint32_t shard_count, uint32_t default_replicas, const Timing& ti
       counters_(std::make_unique<Counters>()),
       indexes_(shard_count),
       unapplied_(lanes),
-      lanes_(
-          std::make_unique<Lanes>(*server_, lanes, workers ? std::move(workers) : OneAfterAnother(outbox))) {
+      lanes_(std::make_unique<Lanes>(*server_, lanes, std::move(workers), outbox)) {
   for (auto& index : indexes_) index = std::make_unique<Index>(server_->pages);
   for (auto& queue : unapplied_) queue = std::make_unique<ApplyQueue>();
 }

@@ -245,7 +245,7 @@ class ActorLoop::Impl {
       found = lines_.emplace(peer, Dial(peer)).first;
     }
     const Line& line = *found->second;
-    line.rights.Sign(batch);
+    if (peer.front() == kInboundMark) return stint_mail_.Add(line, batch);
     auto& [parcels, frames] = stations_[line.io_thread]->shipment;
     const size_t before = frames.size();
     if (identity_.name_space.empty()) {
@@ -320,7 +320,7 @@ class ActorLoop::Impl {
   const std::unique_ptr<char[]> parsing_space_ = std::make_unique_for_overwrite<char[]>(kParsingBytes);
   std::optional<google::protobuf::Arena> parsed_;
   std::unique_ptr<LaneThreads> lane_threads_;
-  StintMail stint_mail_{0};
+  StintMail stint_mail_{1};
   uint64_t last_line_ = 0;
   absl::flat_hash_map<Address, LinePtr> lines_;
   std::vector<std::unique_ptr<Station>> stations_;

@@ -7,16 +7,17 @@
 namespace kvtarn::net {
 
 void StintMail::Encode(size_t stint, Outbox& outbox, const absl::flat_hash_map<Address, LinePtr>& lines) {
-  auto& [parts, bytes] = bags_[stint];
   for (const auto& [peer, batch] : outbox.Take()) {
-    const auto found = lines.find(peer);
-    if (found == lines.end()) continue;
-    const Line& line = *found->second;
-    line.rights.Sign(*batch);
-    const size_t begin = bytes.size();
-    batch->AppendToString(&bytes);
-    parts.push_back({line.id, stint, begin, bytes.size() - begin, line.io_thread});
+    if (const auto found = lines.find(peer); found != lines.end()) Add(stint, *found->second, *batch);
   }
+}
+
+void StintMail::Add(size_t stint, const Line& line, wire::Message& batch) {
+  auto& [parts, bytes] = bags_[stint];
+  line.rights.Sign(batch);
+  const size_t begin = bytes.size();
+  batch.AppendToString(&bytes);
+  parts.push_back({line.id, stint, begin, bytes.size() - begin, line.io_thread});
 }
 
 void StintMail::Join(absl::FunctionRef<Shipment&(size_t)> shipment_of) {

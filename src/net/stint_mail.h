@@ -16,6 +16,8 @@ class StintMail {
 
   // Empties a stint's outbox. Different stints may do so at once.
   void Encode(size_t stint, Outbox& outbox, const absl::flat_hash_map<Address, LinePtr>& lines);
+  // For what the actor itself has to say, once no stint is at work.
+  void Add(const Line& line, wire::Message& batch) { Add(0, line, batch); }
   // Moves it all into the shipments of the lines' I/O threads.
   void Join(absl::FunctionRef<Shipment&(size_t io_thread)> shipment_of);
 
@@ -33,6 +35,8 @@ class StintMail {
     std::vector<Part> parts;
     std::string bytes;
   };
+
+  void Add(size_t stint, const Line& line, wire::Message& batch);
 
   std::vector<Bag> bags_;    // By stint.
   std::vector<Part> parts_;  // Kept for its capacity.

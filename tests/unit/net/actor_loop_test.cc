@@ -126,5 +126,68 @@ TEST(ActorLoop, SaysHowLongTheNodesFramesHaveWaited) {
   EXPECT_GE(server.most_unread, 2ms);
 }
 
+constexpr int kStints = 3;
+
+// It cannot end until all the others have begun.
+struct Answerer : Stint {
+  Duration Length() const override { return 1ms; }
+  void Work() override {
+    all_at_work->arrive_and_wait();
+    outbox().To(asker).add_lookup_answers()->set_tag(tag);
+  }
+
+  std::latch* all_at_work = nullptr;
+  Address asker;
+  uint64_t tag = 0;
+};
+
+struct ServerWithStints : Greeter {
+  void Receive(Instant, const Address& from, const wire::Message&) override { peer = from; }
+  Instant Poll(Instant) override {
+    if (peer.empty()) return kNever;
+    std::latch all_at_work(kStints);
+    std::array<Answerer, kStints> answerers;
+    std::vector<Stint*> stints;
+    for (Answerer& answerer : answerers) {
+      answerer.all_at_work = &all_at_work;
+      answerer.asker = peer;
+      answerer.tag = stints.size();
+      stints.push_back(&answerer);
+    }
+    workers(stints);
+    peer.clear();
+    return kNever;
+  }
+
+  Workers workers;
+};
+
+struct Asker : Greeter {
+  void Receive(Instant, const Address&, const wire::Message& message) override {
+    if (!first_frames_tags.empty()) return;
+    for (const wire::LookupAnswer& answer : message.lookup_answers())
+      first_frames_tags.push_back(answer.tag());
+    greeted.count_down();
+  }
+
+  std::vector<uint64_t> first_frames_tags;
+};
+
+TEST(ActorLoop, StintsWorkSideBySideAndTheirAnswersShareAFrame) {
+  Fd listener = *Listen("127.0.0.1:0");
+  ServerWithStints server;
+  Asker asker;
+  asker.peer = "127.0.0.1:" + std::to_string(LocalPort(listener));
+  ActorLoop serving({}), calling({});
+  serving.Serve(std::move(listener), 1);
+  server.workers = serving.StartWorkers(kStints);
+  const std::jthread threads[] = {std::jthread([&] { serving.Run(server); }),
+                                  std::jthread([&] { calling.Run(asker); })};
+  asker.greeted.wait();
+  EXPECT_EQ(asker.first_frames_tags, (std::vector<uint64_t>{0, 1, 2}));
+  serving.Stop();
+  calling.Stop();
+}
+
 }  // namespace
 }  // namespace kvtarn::net
