@@ -3,6 +3,7 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/wire_format_lite.h>
 
+#include "base/probe.h"
 #include "base/timing.h"
 #include "net/seats.h"
 
@@ -12,6 +13,8 @@ namespace {
 // A client's share is about a millisecond's work, so one that floods the server delays the others by no more.
 constexpr std::array<size_t, kUrgencies> kShareBytes = {4 << 20,  32 << 10, 256 << 10, 256 << 10,
                                                         32 << 10, 32 << 10, 32 << 10,  1 << 10};
+// A line that has more than this among the new lookups, or ahead of its turn, passes nobody.
+constexpr size_t kMostPassingBytes = 4 << 10;
 // Counted for each frame, so that empty ones are bounded too.
 constexpr size_t kOverheadBytes = 128;
 
@@ -29,6 +32,8 @@ void PrefetchLine(const Line& line) {
   __builtin_prefetch(&line.waiting_bytes, /*rw=*/1);
   __builtin_prefetch(&line.peer);
 }
+
+bool MayPass(const Line& line) { return line.waiting_bytes[kNewLookups] <= kMostPassingBytes; }
 
 // A node's frame begins with its name.
 bool HasHeartbeat(std::string_view frame) {
@@ -89,7 +94,8 @@ Urgency UrgencyOf(std::string_view frame) {
 
 void Inbox::Add(const LinePtr& line, std::string_view frame) {
   // A status is dear, and a queue of them would hold up the nodes' heartbeats.
-  const Urgency urgency = line->rights.monitors() ? kMonitoring : UrgencyOf(frame);
+  Urgency urgency = line->rights.monitors() ? kMonitoring : UrgencyOf(frame);
+  if (urgency == kLookupsUnderWay && !MayPass(*line)) urgency = kNewLookups;
   const bool impostor = urgency <= kNodesWork && !line->rights.unlimited();
   Add({line, impostor ? kNewPuts : urgency, /*ended=*/false, frame.size()}, frame);
 }
@@ -109,8 +115,10 @@ void Inbox::Add(Added added, std::string_view frame) {
 }
 
 bool Inbox::IsFull(const Line& line) {
+  const auto& waiting = line.waiting_bytes;
+  if (waiting[kLookupsUnderWay] + waiting[kNewLookups] > kShareBytes[kNewLookups]) return true;
   for (size_t urgency = 0; urgency < kUrgencies; ++urgency) {
-    if (line.waiting_bytes[urgency] > kShareBytes[urgency]) return true;
+    if (waiting[urgency] > kShareBytes[urgency]) return true;
   }
   return false;
 }
@@ -155,7 +163,12 @@ size_t Inbox::Shed(Instant now, Urgency urgency) {
 }
 
 Inbox::Arrival Inbox::Take(Urgency urgency) {
+  // Its line may have used up its right to pass since the frame came.
+  if (urgency == kLookupsUnderWay && !MayPass(*collected_[urgency].front().line) &&
+      LongestWait(now_, kNewLookups) > LongestWait(now_, urgency))
+    urgency = kNewLookups;
   Arrival arrival = Pop(urgency);
+  if (urgency == kLookupsUnderWay && !KVTARN_MUTANT("lookups_under_way_pass_for_free")) NotePassing(arrival);
   const Duration waited = now_ - arrival.collected_at;
   const bool from_node = urgency == kHeartbeats || urgency == kNodesWork;
   // One in each turn stays whole, or a queue that was long with inventories would stop eviction altogether.
@@ -174,7 +187,23 @@ Inbox::Arrival Inbox::Pop(Urgency urgency) {
   arrival.line->waiting_bytes[urgency] -= arrival.frame.size() + kOverheadBytes;
   if (arrival.line->buffered)
     arrival.line->buffered->Add(-std::ssize(arrival.frame) - int64_t{kOverheadBytes});
+  if (urgency == kNewLookups) EndPassings();
   return arrival;
+}
+
+// Only a client knows whether its lookups are under way. So those that it marks go first, but stay in its
+// line's share until their turn would have come. The line is then read no faster than if it had marked none.
+// One that floods the server soon has so much in its share that its marks count for nothing.
+void Inbox::NotePassing(const Arrival& arrival) {
+  passings_.push_back({arrival.line, arrival.frame.size() + kOverheadBytes, arrival.collected_at});
+  arrival.line->waiting_bytes[kNewLookups] += passings_.back().size_bytes;
+  EndPassings();
+}
+
+void Inbox::EndPassings() {
+  const Instant oldest = Has(kNewLookups) ? collected_[kNewLookups].front().collected_at : kNever;
+  for (; !passings_.empty() && passings_.front().collected_at < oldest; passings_.pop_front())
+    passings_.front().line->waiting_bytes[kNewLookups] -= passings_.front().size_bytes;
 }
 
 }  // namespace kvtarn::net

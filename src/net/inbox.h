@@ -94,7 +94,16 @@ class Inbox {
     size_t size_bytes;
   };
 
+  // A frame that was served as under way, ahead of new lookups that had come before it.
+  struct Passing {
+    LinePtr line;
+    size_t size_bytes;
+    Instant collected_at;
+  };
+
   void Add(Added added, std::string_view frame);
+  void NotePassing(const Arrival& arrival);
+  void EndPassings();
   size_t Shed(Instant now, Urgency urgency);
   Arrival Pop(Urgency urgency);
 
@@ -107,6 +116,7 @@ class Inbox {
   std::vector<Added> spare_;
   std::string spare_frames_;
   std::array<std::deque<Arrival>, kUrgencies> collected_;
+  std::deque<Passing> passings_;
   std::array<Instant, kUrgencies> short_at_{};  // When each queue was last short.
   Instant now_{};                               // Of the last Collect.
   std::array<bool, kUrgencies> taken_{};        // Whether a frame has been since then.

@@ -111,6 +111,38 @@ TEST_F(InboxTest, AServerThatIsBehindDropsNodesProposalsAndStaysCloseToTheirHear
   }
 }
 
+// In each millisecond, five frames come from a modest client, and a flooder sends for as long as its line is
+// read. The actor takes twenty, all but one of them from those under way if it can. Returns the modest
+// client's longest wait, and how many of the flooder's frames were served.
+std::pair<Duration, int> Flood(bool marked_under_way) {
+  Inbox inbox([] {});
+  const LinePtr flooder = std::make_shared<Line>(), modest = std::make_shared<Line>();
+  wire::Message message;
+  message.add_lookups();
+  const std::string honest = message.SerializeAsString();
+  message.set_lookups_under_way(marked_under_way);
+  Duration longest{};
+  int served = 0;
+  for (Instant now = Instant() + 1h; now < Instant() + 1h + 1s; now += 1ms) {
+    while (!Inbox::IsFull(*flooder)) inbox.Add(flooder, message.SerializeAsString());
+    for (int i = 0; i < 5; ++i) inbox.Add(modest, honest);
+    EXPECT_EQ(inbox.Collect(now), 0);
+    for (int i = 0; i < 20; ++i) {
+      const auto arrival = inbox.Take(i > 0 && inbox.Has(kLookupsUnderWay) ? kLookupsUnderWay : kNewLookups);
+      served += arrival.line == flooder;
+      if (arrival.line == modest) longest = std::max(longest, now - arrival.collected_at);
+    }
+  }
+  return {longest, served};
+}
+
+TEST(Inbox, AFlooderGainsNothingByCallingItsLookupsUnderWay) {
+  const auto [wait_beside_honest, honest_served] = Flood(false);
+  const auto [wait_beside_liar, liar_served] = Flood(true);
+  EXPECT_LE(wait_beside_liar, wait_beside_honest + 1ms);
+  EXPECT_LE(liar_served, honest_served + honest_served / 100);
+}
+
 TEST_F(InboxTest, ANarrowTokenCannotMakeTheNodesSeemToWait) {
   line_->rights = Rights(Scope{Scope::Level::kWrite, {"a"}}, "a", "");
   Add(1, [](wire::Message& message) { message.set_node("a"); });
