@@ -209,6 +209,7 @@ bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot targe
     leadership_.Commit(SetRecord{*record});
     // A drain lets the source go next, which must wait until this node knows that it holds the object.
     ++leadership_.counters().repairs;
+    ++repairs_made_;
     confirmations_.Await(record->object, {replica}, std::nullopt);
     return true;
   }

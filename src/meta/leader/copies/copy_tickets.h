@@ -44,6 +44,7 @@ class CopyTickets {
   bool IsDemoting(const Key& key) const;
   bool IsRepairing(const Key& key) const;
   size_t size() const { return size_; }
+  uint64_t repairs_made() const { return repairs_made_; }
   uint64_t repairs_ended() const { return repairs_ended_; }
 
   Instant Poll();
@@ -91,6 +92,7 @@ class CopyTickets {
   absl::flat_hash_map<Key, std::vector<CopyTicket>> tickets_;  // No list is empty.
   size_t size_ = 0;
   Timers<Name> lapses_;
+  uint64_t repairs_made_ = 0;
   uint64_t repairs_ended_ = 0;
 };
 

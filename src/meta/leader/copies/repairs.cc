@@ -6,12 +6,17 @@
 namespace kvtarn::meta {
 namespace {
 
-constexpr uint32_t kMaxRepairsPerServer = 256;
+// A server keeps so many going. In a large pool it keeps one for every few nodes, unless it is overwhelmed.
+constexpr uint32_t kRepairsPerServer = 256;
+constexpr uint32_t kNodesPerRepair = 2;
 constexpr uint32_t kMaxRepairsPerNode = 2 * Node::kWholeRepair;
-// Several times a shard's share of one node at the target's size, so that one search can put it all in order.
-constexpr size_t kMaxQueued = 4'096;
+// A shard's share of one rack at the target's size, so that one search can put it all in order.
+constexpr size_t kMaxQueued = 65'536;
 constexpr uint32_t kRowsPerStep = 512;
-constexpr size_t kJobsPerStep = 16;
+// A step tries the first jobs of the queue, and then some from where the last one left off. The first alone
+// may all be of one prompt, and so wait for the same few nodes.
+constexpr size_t kFirstJobsPerStep = 16;
+constexpr size_t kLaterJobsPerStep = 64;
 
 bool HasRoom(const Node& node, const Object& object) {
   return !node.lacked_room && HasRoomFor(node.stats, object.piece_bytes());
@@ -23,7 +28,7 @@ void Repairs::MakeWayFor(const Record& record, ReplicaId leaving) { Enqueue(reco
 
 void Repairs::TryToBypass(const Key& key, ReplicaId slow) {
   if (leadership_.rebuilding() || !leadership_.Admits(Leadership::Priority::kBackground)) return;
-  if (leadership_.shared_state().repairs < kMaxRepairsPerServer) Start(key, slow);
+  if (HasRoomToStart()) Start(key, slow);
 }
 
 Replicas Repairs::SuccessorsOf(const Record& record, const Replica& replica) const {
@@ -67,33 +72,51 @@ Instant Repairs::SearchDue() const {
   const Index& index = leadership_.index();
   const uint64_t findings = index.short_records() + index.surplus_records() + leadership_.racks().exposed();
   if (findings == 0 && !leadership_.fleet().hurried() && cursor_ == 0) return kNever;
+  // Another search would mostly find what is queued already.
+  if (cursor_ == 0 && queue_.size() > kMaxQueued / 16 && !queue_.begin()->short_of_nothing) return kNever;
   return std::max(next_search_, leadership_.RebuiltAt());
 }
 
 void Repairs::Step() {
   if (SearchDue() <= leadership_.now()) Search();
-  bool moved = false;
-  auto job = queue_.begin();
-  for (size_t i = 0;
-       i < kJobsPerStep && job != queue_.end() && leadership_.shared_state().repairs < kMaxRepairsPerServer;
-       ++i) {
-    if (!Start(job->key, job->leaving)) {
-      ++job;
-      continue;
-    }
-    moved = true;
-    queued_.erase(job->key);
-    job = queue_.erase(job);
+  const size_t queued = queue_.size();
+  const auto after_first = StartSome(queue_.begin(), kFirstJobsPerStep);
+  if (after_first != queue_.end()) {
+    const auto next = StartSome(queue_.lower_bound(std::max(resume_at_.value_or(*after_first), *after_first)),
+                                kLaterJobsPerStep);
+    resume_at_ = next != queue_.end() ? std::optional(*next) : std::nullopt;
   }
+  const bool moved = queue_.size() < queued;
   blocked_until_ = leadership_.now() + (moved ? Duration{} : leadership_.timing().resend / 4);
   blocked_at_repair_ = copies_.repairs_ended();
+}
+
+bool Repairs::HasRoomToStart() const {
+  const SharedState& shared_state = leadership_.shared_state();
+  const uint32_t by_nodes = shared_state.overwhelmed() ? 0 : shared_state.fleet.heard() / kNodesPerRepair;
+  return shared_state.repairs < std::max(kRepairsPerServer, by_nodes);
+}
+
+Repairs::Queue::iterator Repairs::StartSome(Queue::iterator job, size_t most) {
+  for (size_t i = 0; i < most && job != queue_.end() && HasRoomToStart(); ++i) {
+    if (Start(job->key, job->leaving)) {
+      queued_.erase(job->key);
+      job = queue_.erase(job);
+    } else {
+      ++job;
+    }
+  }
+  return job;
 }
 
 // A copy that fails, or finds no node, is simply found again by the next search.
 void Repairs::Search() {
   const Instant now = leadership_.now();
   const RecordTable& records = leadership_.index().records();
-  if (cursor_ == 0) search_began_ = now;
+  if (cursor_ == 0) {
+    search_began_ = now;
+    made_before_search_ = copies_.repairs_made();
+  }
   for (uint32_t rows = 0; rows < kRowsPerStep && cursor_ < records.end(); ++rows, ++cursor_) {
     if (!records.Holds(cursor_)) continue;
     const Record record = records.At(cursor_);
@@ -107,8 +130,9 @@ void Repairs::Search() {
   if (cursor_ < records.end()) return;
 
   cursor_ = 0;
-  // Searching takes a fifth of the time at most, however large the shard.
-  next_search_ = now + std::max<Duration>(leadership_.timing().claim_term, 4 * (now - search_began_));
+  // Searching in vain takes a fifth of the time at most, however large the shard.
+  const Duration rest = copies_.repairs_made() > made_before_search_ ? 0s : 4 * (now - search_began_);
+  next_search_ = now + std::max(leadership_.timing().claim_term, rest);
 }
 
 void Repairs::Enqueue(const Record& record, ReplicaId leaving, bool only_surplus) {

@@ -66,8 +66,13 @@ class Repairs {
     auto operator<=>(const Job&) const = default;
   };
 
+  using Queue = absl::btree_set<Job>;
+
   Instant SearchDue() const;
   void Search();
+  bool HasRoomToStart() const;
+  // Tries so many jobs, from that one on. Returns the next.
+  Queue::iterator StartSome(Queue::iterator job, size_t most);
   void Enqueue(const Record& record, ReplicaId leaving, bool only_surplus = false);
   // Returns false if the job must wait its turn.
   bool Start(const Key& key, ReplicaId leaving);
@@ -101,15 +106,17 @@ class Repairs {
   Rechecks& rechecks_;
   Surplus& surplus_;
 
-  absl::btree_set<Job> queue_;
+  Queue queue_;
+  std::optional<Job> resume_at_;  // Where the last step left off.
   absl::flat_hash_set<Key> queued_;
-  // The first jobs all found their nodes busy. They wait until then, or until one of this shard's repairs
-  // ends.
+  // The last step's jobs all found their nodes busy. They wait until then, or until one of this shard's
+  // repairs ends.
   Instant blocked_until_{};
   uint64_t blocked_at_repair_ = 0;
 
   RecordTable::Position cursor_ = 0;
   Instant search_began_{};
+  uint64_t made_before_search_ = 0;
   Instant next_search_{};
 };
 

@@ -66,12 +66,14 @@ void Placement::Hear(NodeId id) {
   member.capacity = std::max(node.capacity_bytes(), 1.0);
   const uint64_t age_us = node.stats.eviction_age_us();
   member.age = age_us == 0 ? kNeverEvicts : static_cast<double>(age_us) / 1e6;
+  age_us == 0 ? void(with_room_.insert(id)) : void(with_room_.erase(id));
   member.eagerness =
       age_us == 0 ? 1 : std::exp(kTurnsForRoom * std::clamp(FreeShareOf(node.stats), 0.0, kMostRoom));
 }
 
 void Placement::Forget(NodeId id) {
   if (Raw(id) >= members_.size()) return;
+  with_room_.erase(id);
   const uint64_t name = std::exchange(members_[Raw(id)].name, 0);
   for (size_t point = 0; point < kPointsPerNode; ++point) ring_.erase({Mix(name, ~point - 1), id});
 }
@@ -229,11 +231,8 @@ NodeList Placement::Gather(const Ranking& ranking, size_t width, size_t racks, F
 NodeList Placement::AnyWithRoom(GroupId group, Filter accepts) const {
   NodeList best;
   const auto score = [&](NodeId id) { return Mix(Raw(group), members_[Raw(id)].name); };
-  for (uint32_t i = 0; i < members_.size(); ++i) {
-    const NodeId id{i};
-    if (members_[i].name != 0 && members_[i].age == kNeverEvicts &&
-        (best.empty() || score(id) < score(best.front())) && accepts(id))
-      best = {id};
+  for (const NodeId id : with_room_) {
+    if ((best.empty() || score(id) < score(best.front())) && accepts(id)) best = {id};
   }
   return best;
 }

@@ -105,6 +105,7 @@ class Placement {
   uint32_t least_piece_bytes_ = kLeastPieceBytes;
   std::vector<Member> members_;  // By node.
   absl::btree_set<std::pair<uint64_t, NodeId>> ring_;
+  absl::btree_set<NodeId> with_room_;  // Those on the ring that do not evict.
 
   BriefMutex mutex_;  // For the rest.
   Random& random_;
