@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/key.h"
+#include "base/run.h"
 #include "kvtarn/limits.h"
 
 namespace kvtarn {
@@ -61,7 +62,9 @@ struct Object {
   uint32_t wanted_replicas = 0;
   uint32_t data_pieces = 1;
   GroupId group{};
-  Checksum checksum;  // Zero in a ticket, and on a node until it hears that the object is published.
+  Checksum checksum;          // Zero in a ticket, and on a node until it hears that the object is published.
+  uint32_t member_count = 0;  // Zero unless it is a run.
+  RunMembers members = {};    // Readers and relays are not given this.
 
   bool operator==(const Object&) const = default;
   Birth birth() const { return {epoch, id}; }
@@ -69,8 +72,17 @@ struct Object {
   bool has_parity() const { return data_pieces > 1; }
   // How many different pieces there are. Whole copies are all piece 0.
   uint32_t piece_count() const { return data_pieces + has_parity(); }
+  bool is_run() const { return member_count > 0; }
+  uint32_t key_count() const { return is_run() ? member_count : 1; }
+  // Whether it names all its keys, as KeyAt needs. A plain object always does.
+  bool has_list() const { return members.list().size() == member_count; }
+  Key KeyAt(uint32_t place) const { return is_run() ? members.list()[place].KeyIn(key.name_space) : key; }
+  // The length of one key's bytes, and of their share of each replica.
+  uint32_t member_bytes() const { return size_bytes / key_count(); }
+  uint32_t stride() const { return PieceBytes(member_bytes(), data_pieces); }
+  BlockGrid grid() const { return is_run() ? BlockGrid(stride()) : BlockGrid(); }
   // The length of each of its replicas.
-  uint32_t piece_bytes() const { return PieceBytes(size_bytes, data_pieces); }
+  uint32_t piece_bytes() const { return stride() * key_count(); }
   // The space that it takes with all the replicas that it wants.
   uint64_t stored_bytes() const { return ReplicaSpace(piece_bytes()) * wanted_replicas; }
 
@@ -82,7 +94,9 @@ struct Object {
   }
 
   bool HasValidSize() const {
-    return IsObjectSize(size_bytes) && data_pieces >= 1 && data_pieces <= kMaxDataPieces;
+    return IsObjectSize(size_bytes) && data_pieces >= 1 && data_pieces <= kMaxDataPieces &&
+           member_count != 1 && member_count <= kMaxRunMembers && size_bytes % key_count() == 0 &&
+           (members.list().empty() || has_list());
   }
   bool IsValid() const {
     return HasValidSize() && wanted_replicas >= 1 && wanted_replicas <= kMaxWantedReplicas &&

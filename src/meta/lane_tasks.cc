@@ -1,7 +1,7 @@
 // Which part of a leader decides each kind of item, and whether it may.
 #include "base/probe.h"
 #include "meta/lane.h"
-#include "wire/convert.h"
+#include "wire/joint_lookups.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -42,7 +42,9 @@ void Lane::Prefetch(std::span<const Task> tasks) {
     std::visit([](const auto* item) { __builtin_prefetch(item); }, task.item);
     const Leader* leader = Find(task.shard);
     if (leader == nullptr) continue;
-    if (IsOneOf<wire::Lookup, wire::Claim, wire::Eviction, wire::CopyRequest, wire::CopyProgress>(task))
+    if (IsOneOf<wire::Lookup, wire::Claim>(task))
+      prefetcher.AddHome(leader->leadership.index().records(), task.key);
+    if (IsOneOf<wire::Eviction, wire::CopyRequest, wire::CopyProgress>(task))
       prefetcher.Add(leader->leadership.index().records(), task.key);
   }
   for (const Task& task : tasks) {
@@ -74,7 +76,11 @@ Leader* Lane::Admit(const Task& task, Priority priority, std::optional<uint64_t>
 
 void Lane::Decide(const Task& task, const wire::Lookup& item) {
   if (Leader* leader = Admit(task, Priority::kLookup, item.tag()))
-    Lookup(*leader, task.sender->peer, item, task.sender->message.sender_host());
+    return Lookup(*leader, task.sender->peer, item, task.sender->message.sender_host());
+  // Its other keys are turned away likewise.
+  ForEachLookup(item, [&](uint64_t tag, const Key&) {
+    if (tag != item.tag()) Admit(task, Priority::kLookup, tag);
+  });
 }
 
 void Lane::Decide(const Task& task, const wire::Publish& item) {

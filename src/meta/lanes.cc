@@ -1,13 +1,14 @@
 #include "meta/lanes.h"
 
 #include "base/check.h"
-#include "wire/convert.h"
+#include "wire/joint_lookups.h"
 
 namespace kvtarn::meta {
 namespace {
 
 // Rough costs, by which a turn is kept short (journal/lanes.md).
 constexpr Duration kItemTakes = 2us;
+constexpr Duration kFurtherKeyTakes = 1us;
 constexpr Duration kOfferedReplicaTakes = 500ns;
 constexpr Duration kHeartbeatTakes = 200ns;
 
@@ -16,6 +17,9 @@ Key KeyOf(const wire::Publish& item) { return FromWire(item.object().key()); }
 Key KeyOf(const wire::Inventory&) { return {}; }
 
 Duration LengthOf(const auto&) { return kItemTakes; }
+Duration LengthOf(const wire::Lookup& lookup) {
+  return kItemTakes + static_cast<int>(KeysIn(lookup) - 1) * kFurtherKeyTakes;
+}
 Duration LengthOf(const wire::Inventory& page) {
   return kItemTakes + page.replicas_size() * kOfferedReplicaTakes;
 }

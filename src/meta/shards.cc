@@ -6,7 +6,7 @@
 #include "meta/lanes.h"
 #include "meta/leader/nodes/examiners.h"
 #include "meta/node_register.h"
-#include "wire/convert.h"
+#include "wire/joint_lookups.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -14,7 +14,7 @@ namespace {
 void Count(const wire::Message& message, Counters& counters) {
   ++counters.received_frames;
   counters.received_heartbeats += message.has_heartbeat();
-  counters.received_lookups += message.lookups_size();
+  for (const wire::Lookup& lookup : message.lookups()) counters.received_lookups += KeysIn(lookup);
   counters.received_claims += message.claims_size();
   counters.received_publishes += message.publishes_size();
   counters.received_reports += message.replica_reports_size() + message.verdict_requests_size();
@@ -241,7 +241,7 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   // Gauges: of all the copies here, then of the shards that this server leads.
   for (uint32_t shard = 0; shard < server_->shard_count; ++shard) {
     const Leader* leader = leader_of(shard);
-    gauges["records_held"] += indexes_[shard]->records().size();
+    gauges["records_held"] += indexes_[shard]->records().spaces().objects();
     gauges["bars"] += leader ? indexes_[shard]->bars().size() : 0;
     gauges["live_leases"] += leader ? indexes_[shard]->LiveLeases(now) : 0;
     gauges["live_claims"] += leader ? leader->claims.size() : 0;
