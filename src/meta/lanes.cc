@@ -8,7 +8,7 @@ namespace {
 
 // Rough costs, by which a turn is kept short (journal/lanes.md).
 constexpr Duration kItemTakes = 2us;
-constexpr Duration kFurtherKeyTakes = 1us;
+constexpr Duration kFurtherKeyTakes = 200ns;
 constexpr Duration kOfferedReplicaTakes = 500ns;
 constexpr Duration kHeartbeatTakes = 200ns;
 

@@ -227,7 +227,7 @@ class ActorLoop::Impl {
     wire::Message& batch = *google::protobuf::Arena::CreateMessage<wire::Message>(&*parsed_);
     if (!batch.ParseFromArray(arrival.frame.data(), static_cast<int>(arrival.frame.size()))) {
       KVTARN_LOG(kWarn, "hanging up on a peer that sent a malformed frame");
-    } else if (!line.rights.Screen(batch)) {
+    } else if (!line.rights.Screen(batch, arrival.frame)) {
       KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
       ++rejections.requests;
     } else {

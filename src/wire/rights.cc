@@ -1,11 +1,13 @@
 #include "wire/rights.h"
 
-#include <absl/strings/str_cat.h>
+#include <absl/container/inlined_vector.h>
+#include <google/protobuf/wire_format_lite.h>
 
 #include <algorithm>
 
 #include "base/key.h"
 #include "base/namespaces.h"
+#include "wire/convert.h"
 #include "wire/payload.pb.h"
 
 namespace kvtarn {
@@ -15,15 +17,41 @@ using Level = Scope::Level;
 
 std::string ProofOf(const std::string& pool_token, const wire::Object& object, const wire::Target& target) {
   const wire::Key& key = object.key();
-  const std::string numbers = absl::StrCat(
-      key.name_space(), " ", key.high(), " ", key.low(), " ", object.generation(), " ", object.epoch(), " ",
-      object.id(), " ", object.size_bytes(), " ", object.wanted_replicas(), " ", object.data_pieces(), " ",
-      object.group(), " ", object.member_count(), " ", target.replica(), " ", target.stamp());
-  return RepeatedMac(pool_token, {"ticket", numbers, target.node(), object.members()});
+  const uint64_t numbers[] = {key.name_space(),
+                              key.high(),
+                              key.low(),
+                              object.generation(),
+                              object.epoch(),
+                              object.id(),
+                              object.size_bytes(),
+                              object.wanted_replicas(),
+                              object.data_pieces(),
+                              object.group(),
+                              object.member_count(),
+                              target.replica(),
+                              target.stamp()};
+  return RepeatedMac(pool_token, {"ticket", Packed<uint64_t>(numbers), target.node(), object.members()});
 }
 
 std::string ProofOf(const std::string& pool_token, const wire::SignedPlan& plan) {
   return RepeatedMac(pool_token, {"plan", plan.plan()});
+}
+
+// Whether `allowed` accepts the number of every field in the message. Reflection would visit the absent ones
+// too, which takes longer than answering a lookup.
+bool AllFields(std::string_view encoded, absl::FunctionRef<bool(int)> allowed) {
+  using google::protobuf::internal::WireFormatLite;
+  google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(encoded.data()),
+                                               static_cast<int>(encoded.size()));
+  absl::InlinedVector<int, 16> fields;
+  while (!input.ExpectAtEnd()) {
+    const uint32_t tag = input.ReadTag();
+    if (!WireFormatLite::SkipField(&input, tag)) return false;
+    const int field = WireFormatLite::GetTagFieldNumber(tag);
+    if (fields.empty() || fields.back() != field) fields.push_back(field);
+  }
+  std::ranges::sort(fields);
+  return std::all_of(fields.begin(), std::ranges::unique(fields).begin(), allowed);
 }
 
 }  // namespace
@@ -90,15 +118,15 @@ void Rights::MarkTenant(wire::Message& batch) const {
 }
 
 // Kinds of item that are not named here, today's or tomorrow's, need the pool's token.
-bool Rights::Screen(wire::Message& batch) const {
+bool Rights::Screen(wire::Message& batch, std::string_view encoded) const {
   MarkTenant(batch);
   if (batch.has_namespaces_request()) Narrow(*batch.mutable_namespaces_request());
   if (unlimited()) return true;
   const auto all = [&](const auto& items, Level needed) {
     return std::ranges::all_of(items, [&](const auto& item) { return MayUse(item.key(), needed); });
   };
-  const auto allowed = [&](const google::protobuf::FieldDescriptor* field) {
-    switch (field->number()) {
+  const auto allowed = [&](int field) {
+    switch (field) {
       case wire::Message::kMapRequestFieldNumber:
       case wire::Message::kLookupsUnderWayFieldNumber:
       case wire::Message::kPingFieldNumber:
@@ -131,15 +159,13 @@ bool Rights::Screen(wire::Message& batch) const {
       case wire::Message::kClearsFieldNumber:
         return std::ranges::all_of(batch.clears(), [&](auto& each) { return MayClear(each); });
       default:
-        return false;
+        return wire::Message::descriptor()->FindFieldByNumber(field) == nullptr;
     }
   };
   if (scope_.level < Level::kWrite) {
     for (wire::Complaint& complaint : *batch.mutable_complaints()) complaint.clear_binding();
   }
-  std::vector<const google::protobuf::FieldDescriptor*> fields;
-  batch.GetReflection()->ListFields(batch, &fields);
-  return std::ranges::all_of(fields, allowed);
+  return AllFields(encoded, allowed);
 }
 
 bool Rights::Allows(const wire::NodeMessage& request, std::string_view node,

@@ -38,8 +38,8 @@ class Rights {
 
   // A reader's complaints are softened to requests for a recheck, so that it cannot evict anything. Requests
   // of which a tenant gets only a share are marked with the peer's tenant, whatever it wrote there itself. A
-  // listing is narrowed to what the token covers.
-  bool Screen(wire::Message& batch) const;
+  // listing is narrowed to what the token covers. `encoded` is what the batch was parsed from.
+  bool Screen(wire::Message& batch, std::string_view encoded) const;
   // A write needs a ticket for this very `node`. During a rotation its proof may be under any of the tokens.
   bool Allows(const wire::NodeMessage& request, std::string_view node,
               absl::FunctionRef<std::vector<std::string>()> pool_tokens) const;

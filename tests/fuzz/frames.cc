@@ -11,8 +11,17 @@ namespace {
 template <typename Message, typename Use>
 void ForEachFrame(std::string_view input, Use use) {
   Message message;
-  if (message.ParseFromArray(input.data(), static_cast<int>(input.size()))) use(message);
-  while (wire::TakeFrame(input, 4096, message) == wire::FrameState::kComplete) use(message);
+  const auto take = [&](std::string_view frame) {
+    if (!message.ParseFromArray(frame.data(), static_cast<int>(frame.size()))) return;
+    if constexpr (std::is_same_v<Message, wire::Message>) {
+      use(message, frame);
+    } else {
+      use(message);
+    }
+  };
+  take(input);
+  for (std::string_view frame; wire::TakeFrame(input, 4096, frame) == wire::FrameState::kComplete;)
+    take(frame);
 }
 
 }  // namespace
@@ -21,11 +30,11 @@ void Fuzz(std::string_view input) {
   const Rights reader({Scope::Level::kRead, {"chat/*"}}, "chat/model", "secret");
   const Rights writer({Scope::Level::kWrite, {"chat/*"}}, "chat/model", "secret");
   ForEachFrame<wire::Message>(input, [&](wire::Message& batch) {
-    if (reader.Screen(batch)) {
+    if (reader.Screen(batch, frame)) {
       KVTARN_CHECK(batch.claims().empty() && batch.publishes().empty() && batch.removes().empty() &&
                    batch.clears().empty() && !batch.has_heartbeat() && !batch.has_replication());
     }
-    if (writer.Screen(batch)) KVTARN_CHECK(batch.evictions().empty() && !batch.has_retire());
+    if (writer.Screen(batch, frame)) KVTARN_CHECK(batch.evictions().empty() && !batch.has_retire());
     writer.Sign(batch);
   });
   ForEachFrame<wire::NodeMessage>(input, [&](const wire::NodeMessage& request) {

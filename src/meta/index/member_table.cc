@@ -3,10 +3,16 @@
 #include "base/probe.h"
 
 namespace kvtarn::meta {
+namespace {
+
+// A reader searches once for a whole run, so longer chains cost it little (journal/runs-in-the-index.md).
+constexpr uint64_t kMembersPerBucket = 2;
+
+}  // namespace
 
 uint32_t MemberTable::Add(uint32_t run, NamespaceId name_space, std::span<const RunMember> list) {
   live_ += list.size();
-  buckets_.GrowTo(live_, HashOf);
+  buckets_.GrowTo(live_ / kMembersPerBucket + 1, HashOf);
   const uint32_t first = Allocate(static_cast<uint32_t>(list.size()));
   for (uint32_t place = 0; place < list.size(); ++place) {
     Row& row = rows_[first + place] = RowOf(list[place].KeyIn(name_space));
