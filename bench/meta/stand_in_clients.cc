@@ -308,7 +308,7 @@ class StandInClients : public Actor {
         break;
       case Kind::kRestore:
         if (!batch.failed && now - batch.scheduled < kEnginesPatience)
-          part_.gauges.Add(kLookupsInTime, batch.items.size());
+          part_.gauges.Add(kLookupsInTime, KeysIn(batch.items));
         ReadPrefix(now, batch);
         [[fallthrough]];
       case Kind::kLongLeases:

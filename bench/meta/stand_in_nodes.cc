@@ -7,8 +7,6 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
-
 #include "bench/meta/stand_ins.h"
 #include "bench/tape.h"
 #include "wire/convert.h"
@@ -107,12 +105,29 @@ class StandInNodes : public Actor {
 
   struct Queued {
     ObjectNumber object;
-    Millis used_at;  // Zero if that was before the run.
+    Millis used_at;     // Zero if that was before the run.
+    Millis rank;        // That, or when it was last proposed.
+    uint32_t turn = 0;  // Orders those of one rank.
+
+    std::pair<Millis, uint32_t> Warmth() const { return {rank, turn}; }
   };
 
   struct Tier {
-    std::deque<Queued> queue;  // The coldest first. Those that were freed linger.
-    int64_t excess = 0;        // Bytes beyond its capacity, less those proposed to make room.
+    void Add(const Queued& replica) {
+      queue.emplace_back(replica).turn = ++turns;
+      std::ranges::push_heap(queue, std::greater(), &Queued::Warmth);
+    }
+    std::optional<Queued> TakeColdest() {
+      if (queue.empty()) return std::nullopt;
+      std::ranges::pop_heap(queue, std::greater(), &Queued::Warmth);
+      const Queued coldest = queue.back();
+      queue.pop_back();
+      return coldest;
+    }
+
+    std::vector<Queued> queue;  // A heap. Those that were freed linger.
+    uint32_t turns = 0;
+    int64_t excess = 0;  // Bytes beyond its capacity, less those proposed to make room.
   };
 
   struct Node {
@@ -142,6 +157,12 @@ class StandInNodes : public Actor {
     Instant since = kNever;  // Of the wait for an answer.
     Instant resend_at;
     uint64_t sent_in_epoch = 0;
+  };
+
+  // A leader's latest KEEP of a replica.
+  struct Decline {
+    Instant until;
+    Millis looked_up_at = 0;
   };
 
   struct Copy {
@@ -201,8 +222,7 @@ class StandInNodes : public Actor {
     const MetaBenchOptions& options = part_.options;
     for (ObjectNumber object = ledger_.first_objects(); object-- > 0;) {
       for (const uint32_t number : ledger_.FirstNodesOf(object)) {
-        if (Plays(number))
-          NodeNumbered(number).tiers[ledger_.FirstTierOf(object)].queue.push_back({object, 0});
+        if (Plays(number)) NodeNumbered(number).tiers[ledger_.FirstTierOf(object)].Add({object, 0, 0});
       }
     }
     const auto per_node = static_cast<int64_t>(part_.stored_bytes_per_key * options.objects / options.nodes);
@@ -366,7 +386,7 @@ class StandInNodes : public Actor {
       if (has) Free(now, node, object, *replica);
       if (!verdict.needs_no_answer()) node.freed.emplace_back(object, verdict.replica());
     } else if (verdict.outcome() == wire::Verdict::KEEP) {
-      Keep(now, verdict.replica(), FromMicros(verdict.retry_after_us()));
+      Keep(now, verdict);
     } else if (verdict.outcome() != wire::Verdict::PENDING) {
       if (!has || !verdict.needs_no_answer())
         Report(node, object, verdict.replica(),
@@ -379,7 +399,7 @@ class StandInNodes : public Actor {
     replica.state = State::kPublished;
     node.shards[Raw(ShardFor(object))].listed_all = false;
     Tier& tier = node.tiers[replica.tier];
-    tier.queue.push_back({object, ledger_.ToMillis(now)});
+    tier.Add({object, ledger_.ToMillis(now), ledger_.ToMillis(now)});
     tier.excess += BytesOf(object);
     ++ledger_.ReplicasAt(node.number);
     // The replica that was demoted has become a spare, unless this frame frees it.
@@ -395,7 +415,7 @@ class StandInNodes : public Actor {
   void Free(Instant now, Node& node, ObjectNumber object, Replica& replica) {
     Ledger::Row& row = ledger_[object];
     const uint64_t id = replica.id;
-    declined_until_.erase(id);
+    declined_.erase(id);
     const uint8_t tier = replica.tier;
     const bool was_published = replica.state.exchange(State::kFreed) == State::kPublished;
     if (ledger_.ToMillis(now) < replica.leased_until) part_.gauges.Add(kLeaseViolations);
@@ -421,7 +441,9 @@ class StandInNodes : public Actor {
     }
   }
 
-  void Keep(Instant now, uint64_t id, Duration retry_after) {
+  void Keep(Instant now, const wire::Verdict& verdict) {
+    const uint64_t id = verdict.replica();
+    const Duration retry_after = FromMicros(verdict.retry_after_us());
     const auto found = proposals_.find(id);
     if (found == proposals_.end() || found->second.since == kNever) return;
     Proposal& proposal = found->second;
@@ -429,7 +451,8 @@ class StandInNodes : public Actor {
     Answered(now, proposal);
     if (proposal.motive == Motive::kMakeRoom) {
       part_.gauges.Add(kEvictionsDeclined);
-      declined_until_[id] = now + retry_after;
+      declined_[id] = {now + retry_after, ledger_.ToMillis(std::max(now - FromMicros(verdict.idle_us()),
+                                                                    ledger_.FromMillis(0)))};
     }
     if (proposal.motive == Motive::kDrain)
       return ResendAt(now + std::max(retry_after, timing_.resend / 2), id, proposal);
@@ -454,18 +477,24 @@ class StandInNodes : public Actor {
     proposal.node->leaving -= proposal.motive == Motive::kDrain;
   }
 
-  // The tier's coldest replica goes to the back of its queue, and is proposed unless it has been read since
-  // it last did. Returns false if there is none.
+  // The tier's coldest replica is proposed, unless it turns out to have been used since it was queued. Either
+  // way it is queued again. Returns false if there is none.
   bool ProposeColdest(Instant now, Node& node, wire::Tier tier, Motive motive) {
-    std::deque<Queued>& queue = node.tiers[tier].queue;
-    while (!queue.empty() && PublishedAt(node, queue.front().object, tier) == nullptr) queue.pop_front();
-    if (queue.empty()) return false;
-    const auto [object, used_at] = queue.front();
-    queue.pop_front();
+    std::optional<Queued> coldest = node.tiers[tier].TakeColdest();
+    while (coldest && PublishedAt(node, coldest->object, tier) == nullptr)
+      coldest = node.tiers[tier].TakeColdest();
+    if (!coldest) return false;
+    const auto [object, used_at, rank, turn] = *coldest;
     const Millis read_at = ledger_[object].read_at;
-    queue.push_back({object, std::max(used_at, read_at)});
-    const bool was_read = read_at > used_at && IsRead(object, *PublishedAt(node, object, tier), read_at);
-    if (!was_read || motive == Motive::kDrain) Propose(now, {&node, object, tier, motive, used_at});
+    const Replica& replica = *PublishedAt(node, object, tier);
+    const auto found = declined_.find(replica.id);
+    const Decline decline = found != declined_.end() ? found->second : Decline();
+    const Millis last_use =
+        std::max({used_at, decline.looked_up_at, IsRead(object, replica, read_at) ? read_at : 0});
+    const bool cold = last_use <= rank || motive == Motive::kDrain;
+    node.tiers[tier].Add({object, last_use, cold ? ledger_.ToMillis(now) : last_use});
+    if (cold && (now >= decline.until || motive == Motive::kDrain))
+      Propose(now, {&node, object, tier, motive, last_use});
     return true;
   }
 
@@ -541,9 +570,6 @@ class StandInNodes : public Actor {
     Node& node = *proposal.node;
     const Replica* replica = PublishedAt(node, proposal.object, proposal.tier);
     if (replica == nullptr || proposals_.contains(replica->id)) return false;
-    const auto declined = declined_until_.find(replica->id);
-    if (proposal.motive == Motive::kMakeRoom && declined != declined_until_.end() && now < declined->second)
-      return false;
     if (proposal.motive == Motive::kMakeRoom && proposal.tier == wire::MEMORY) {
       const bool admitted = node.writes_saved > 0 || part_.options.drive_writes_per_day == 0;
       proposal.demotion = admitted ? wire::Eviction::WANTED : wire::Eviction::TO_MATCH;
@@ -640,7 +666,7 @@ class StandInNodes : public Actor {
   Leaders leaders_{part_.seeds, timing_, random_};
   std::vector<Node> nodes_;
   absl::flat_hash_map<uint64_t, Proposal> proposals_;  // By replica.
-  absl::flat_hash_map<uint64_t, Instant> declined_until_;
+  absl::flat_hash_map<uint64_t, Decline> declined_;
   absl::btree_set<std::pair<Instant, uint64_t>> resends_;
   absl::btree_multimap<Instant, Copy> copies_;  // By when each is next reported.
   Instant next_beat_{};
