@@ -135,6 +135,8 @@ void Layout(Io& io, Kind& entry) {
     io.Fields(entry.key);
   } else if constexpr (std::is_same_v<Bare, DropMembers>) {
     io.Fields(entry.key, entry.members);
+  } else if constexpr (std::is_same_v<Bare, ListReplica>) {
+    io.Fields(entry.key, entry.replica.id, entry.replica.slot, entry.replica.tier);
   } else if constexpr (std::is_same_v<Bare, SetSession>) {
     io.Fields(entry.slot, entry.session.state, entry.session.id, entry.session.incarnation,
               entry.session.withheld);
@@ -164,12 +166,14 @@ void Layout(Io& io, Kind& entry) {
   }
 }
 
+bool IsValid(const Replica& replica) { return Raw(replica.slot) < kMaxSlots && replica.tier <= Tier::kSsd; }
+
+bool IsValid(const ListReplica& entry) { return IsValid(entry.replica); }
+
 bool IsValid(const SetRecord& entry) {
   const Record& record = entry.record;
   return record.object.IsValid() && record.live() != 0 && !record.replicas.empty() &&
-         std::ranges::all_of(record.replicas, [](const Replica& replica) {
-           return Raw(replica.slot) < kMaxSlots && replica.tier <= Tier::kSsd;
-         });
+         std::ranges::all_of(record.replicas, [](const Replica& replica) { return IsValid(replica); });
 }
 
 bool IsValid(const SetSession& entry) {

@@ -37,6 +37,13 @@ struct DropMembers {
   MemberSet members = 0;
 };
 
+// The record lists this replica too. A rebuild logs four of these for each record, at a quarter of a
+// SetRecord's size.
+struct ListReplica {
+  Key key;
+  Replica replica;
+};
+
 struct EraseRecord {
   Key key;
 };
@@ -91,7 +98,7 @@ struct SetBarState {
 };
 
 using Entry = std::variant<Lease, SetRecord, EraseRecord, SetSession, SetTombstone, EraseTombstone, SetGrace,
-                           SetCutoff, SetName, SetBar, EraseBar, SetBarState, DropMembers>;
+                           SetCutoff, SetName, SetBar, EraseBar, SetBarState, DropMembers, ListReplica>;
 
 // Appends the entry to `bytes`.
 void Encode(Instant now, const Entry& entry, std::string& bytes);

@@ -133,6 +133,18 @@ void Index::Do(Instant, const DropMembers& entry) {
   Count(record, -std::popcount(members));
 }
 
+void Index::Do(Instant, const ListReplica& entry) {
+  const auto position = records_.Locate(entry.key);
+  if (!position) return;  // A snapshot has yet to bring it.
+  Record record = records_.At(*position);
+  if (record.Find(entry.replica.id) != nullptr || record.replicas.size() == kMaxReplicasPerRecord) return;
+  const auto keys = static_cast<int>(record.live_keys());
+  Count(record, -keys);
+  record.replicas.push_back(entry.replica);
+  records_.Replace(*position, record);
+  Count(record, keys);
+}
+
 void Index::Do(Instant, const EraseRecord& entry) {
   const auto position = records_.Locate(entry.key);
   if (!position) return;

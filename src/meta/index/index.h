@@ -71,6 +71,7 @@ class Index {
  private:
   void Do(Instant now, const Lease& entry);
   void Do(Instant now, const SetRecord& entry);
+  void Do(Instant now, const ListReplica& entry);
   void Do(Instant now, const EraseRecord& entry);
   void Do(Instant now, const DropMembers& entry);
   void Do(Instant now, const SetSession& entry);

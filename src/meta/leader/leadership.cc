@@ -80,6 +80,16 @@ void Leadership::Commit(const Entry& entry) {
   if (const auto* set = std::get_if<SetRecord>(&entry)) LogName(set->record.object.key.name_space);
 }
 
+void Leadership::CommitLastReplica(const Record& record) {
+  const Key& key = record.object.key;
+  MoveInSpread(record);
+  Commit(ListReplica{key, record.replicas.back()});
+  KVTARN_INVARIANT(index_.Find(key)->replicas == record.replicas &&
+                   index_.Find(key)->leased_until == record.leased_until);
+  racks_.Review(record);
+  LogName(key.name_space);
+}
+
 void Leadership::LogName(NamespaceId id) {
   if (index_.names().contains(id)) return;
   const std::string_view name = namespaces().NameOf(id);

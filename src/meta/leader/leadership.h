@@ -70,6 +70,8 @@ class Leadership {
 
   // Applies the entry to this copy and logs it for the others.
   void Commit(const Entry& entry);
+  // For a record that is as the index has it, but for one more replica at its end.
+  void CommitLastReplica(const Record& record);
 
   // Logs the name of a namespace that has records here, if this server knows it and the index does not.
   void LogName(NamespaceId id);

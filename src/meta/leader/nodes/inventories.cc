@@ -172,8 +172,12 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   KVTARN_REACHED("replica_adopted");
   ++leadership_.counters().replicas_adopted;
   record->replicas.push_back(replica);
-  record->leased_until = std::max(record->leased_until, tombstone.leased_until);
-  leadership_.Commit(SetRecord{*record});
+  if (record->replicas.size() > 1 && record->leased_until >= tombstone.leased_until) {
+    leadership_.CommitLastReplica(*record);
+  } else {
+    record->leased_until = std::max(record->leased_until, tombstone.leased_until);
+    leadership_.Commit(SetRecord{*record});
+  }
   EndClaimsOn(object, record->live());
 }
 

@@ -48,10 +48,13 @@ void Racks::After(const Entry& entry) {
     const RecordTable::Position position = index_.records().Locate(drop->key).value();
     return Mark(position, Crowded(index_.records().At(position)) != nullptr);
   }
-  const auto* set = std::get_if<SetRecord>(&entry);
-  if (set == nullptr || !fleet_.has_racks()) return;
-  const bool exposed = Crowded(set->record) != nullptr && !KVTARN_MUTANT("changed_record_not_marked");
-  if (exposed || exposed_ > 0) Mark(index_.records().Locate(set->record.object.key).value(), exposed);
+  if (const auto* set = std::get_if<SetRecord>(&entry)) Review(set->record);
+}
+
+void Racks::Review(const Record& record) {
+  if (!fleet_.has_racks()) return;
+  const bool exposed = Crowded(record) != nullptr && !KVTARN_MUTANT("changed_record_not_marked");
+  if (exposed || exposed_ > 0) Mark(index_.records().Locate(record.object.key).value(), exposed);
 }
 
 void Racks::Mark(RecordTable::Position position, bool exposed) {

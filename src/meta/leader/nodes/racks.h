@@ -28,6 +28,8 @@ class Racks {
   // Applies to this object's tables an entry that the index is about to take, or has just taken.
   void Before(const Entry& entry);
   void After(const Entry& entry);
+  // The same for a record that has changed in another way.
+  void Review(const Record& record);
   // Call it whenever the fleet may have changed.
   void FollowLabels();
 
