@@ -38,6 +38,10 @@ constexpr size_t kParsingBytes = 256 << 10;
 // So many connections stay on the actor's own thread, where a frame costs no other thread a wake. In a small
 // pool that is all of them. The other servers' always do, or their rounds would wait behind a crowd.
 constexpr size_t kOwnLines = 64;
+// With so many connections, waking for each heartbeat would be most of an idle server's work. It takes a turn at least
+// this often instead.
+constexpr size_t kLinesOfACrowd = 512;
+constexpr Duration kHeartbeatsWait = 2ms;
 
 }  // namespace
 
@@ -160,7 +164,8 @@ class ActorLoop::Impl {
   void TakeTurn() {
     turn_scheduled_ = false;
     Instant now = Now();
-    const size_t dropped = inbox_.Collect(now);
+    const bool crowded = serving_ && lines_.size() >= kLinesOfACrowd;
+    const size_t dropped = inbox_.Collect(now, /*heartbeats_wait=*/crowded);
     if (dropped > 0 || WaitOfWorkUnderWay(now) > kFarBehind) actor_->Overwhelmed(dropped);
     for (const Urgency urgency : {kReplication, kLookupsUnderWay, kNewLookups, kWorkUnderWay, kNodesWork,
                                   kHeartbeats, kNewPuts, kMonitoring}) {
@@ -175,7 +180,7 @@ class ActorLoop::Impl {
     stint_mail_.Join([&](size_t io_thread) -> Shipment& { return stations_[io_thread]->shipment; });
     Ship();
     parsed_.reset();
-    WakeBy(wake);
+    WakeBy(crowded ? std::min(wake, now + kHeartbeatsWait) : wake);
   }
 
   Duration SliceOf(Instant now, Urgency urgency) const {

@@ -107,9 +107,10 @@ void Inbox::Add(Added added, std::string_view frame) {
   added.line->waiting_bytes[added.urgency] += frame.size() + kOverheadBytes;
   if (added.line->buffered) added.line->buffered->Add(std::ssize(frame) + int64_t{kOverheadBytes});
   std::unique_lock lock(mutex_);
+  const bool waits = heartbeats_wait_ && added.urgency == kHeartbeats;
+  const bool first = !waits && !std::exchange(woken_, true);
   added_.push_back(std::move(added));
   added_frames_.append(frame);
-  const bool first = added_.size() == 1;
   lock.unlock();
   if (first) wake_();
 }
@@ -123,7 +124,7 @@ bool Inbox::IsFull(const Line& line) {
   return false;
 }
 
-size_t Inbox::Collect(Instant now) {
+size_t Inbox::Collect(Instant now, bool heartbeats_wait) {
   now_ = now;
   taken_ = {};
   const size_t shed =
@@ -132,6 +133,8 @@ size_t Inbox::Collect(Instant now) {
     if (collected_[urgency].size() <= kShortQueueFrames) short_at_[urgency] = now;
   }
   std::unique_lock lock(mutex_);
+  woken_ = false;
+  heartbeats_wait_ = heartbeats_wait;
   spare_.swap(added_);
   spare_frames_.swap(added_frames_);
   lock.unlock();

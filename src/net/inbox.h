@@ -63,7 +63,7 @@ class Inbox {
     std::shared_ptr<const std::string> storage;  // Of all the frames that were collected together.
   };
 
-  // `wake` is called, on the adding thread, for the first arrival after each Collect.
+  // `wake` is called, on the adding thread, for the first arrival after each Collect that cannot wait.
   explicit Inbox(std::function<void()> wake) : wake_(std::move(wake)) {}
 
   void Add(const LinePtr& line, std::string_view frame);
@@ -73,7 +73,8 @@ class Inbox {
 
   // Makes what has been added available to Take. Drops new requests that have waited in a queue that does not
   // drain. Returns how many frames have lost requests, here or in Take, since the last call.
-  size_t Collect(Instant now);
+  // If `heartbeats_wait`, those that come before the next call wake nobody.
+  size_t Collect(Instant now, bool heartbeats_wait = false);
   bool Has(Urgency urgency) const { return !collected_[urgency].empty(); }
   Duration LongestWait(Instant now, Urgency urgency) const {
     return Has(urgency) ? now - collected_[urgency].front().collected_at : Duration{};
@@ -109,6 +110,8 @@ class Inbox {
 
   const std::function<void()> wake_;
   std::mutex mutex_;
+  bool woken_ = false;
+  bool heartbeats_wait_ = false;
   // Frames lie end to end, since malloc is slow with what one thread allocates and another frees.
   std::vector<Added> added_;
   std::string added_frames_;

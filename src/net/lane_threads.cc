@@ -14,10 +14,12 @@ constexpr Duration kWorthSharing = 60us;
 // A busy server's next turn comes sooner than this, and would be over before a sleeping thread woke.
 constexpr Duration kLongestSpin = 200us;
 
+// It does not yield, which on a busy machine would give the core away for milliseconds.
 template <typename Value>
 Value AwaitChange(const std::atomic<Value>& value, Value from) {
-  for (const Instant until = Now() + kLongestSpin; value == from;)
-    Now() < until ? std::this_thread::yield() : value.wait(from);
+  for (const Instant until = Now() + kLongestSpin; value == from;) {
+    if (Now() >= until) value.wait(from);
+  }
   return value;
 }
 
