@@ -348,10 +348,15 @@ class StandInClients : public Actor {
     const std::span<const Item> prefix(batch.items.begin(),
                                        std::ranges::find(batch.items, false, &Item::succeeded));
     const Millis at = ledger_.ToMillis(now);
+    first_read_at_ = std::min(first_read_at_, now);
+    const Duration memory_age =
+        part_.MemoryAge(promoted_keys_ * part_.count / ToSeconds(now - first_read_at_ + 1s));
     for (const Item& item : prefix) {
       const Millis before = ledger_[item.object].read_at.exchange(at);
       const Duration unread_for = before == 0 ? batch.unread_for : now - ledger_.FromMillis(before);
-      if (item.on_ssd && unread_for < part_.memory_age()) ledger_.rereads().Add({item.object, at});
+      if (!item.on_ssd || unread_for >= memory_age) continue;
+      ledger_.rereads().Add({item.object, at});
+      promoted_keys_ += ledger_[item.object].keys.count;
     }
     // A client cannot foresee how others will slow it. One restore in five is late enough to renew.
     const auto pace = std::chrono::duration_cast<Duration>(part_.chunk_time() * (0.5 + ToSeconds(Gap(2))));
@@ -628,6 +633,8 @@ class StandInClients : public Actor {
   uint64_t last_batch_ = 0;
   uint64_t long_lease_turn_ = 0;
   uint32_t removes_ = 0;
+  Instant first_read_at_ = kNever;
+  double promoted_keys_ = 0;
   ObjectNumber audited_ = part_.index;
 };
 

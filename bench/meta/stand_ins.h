@@ -41,9 +41,9 @@ struct Part {
     const double bytes_per_s = controls.load * options.puts_per_s * stored_bytes_per_key / options.nodes;
     return bytes_per_s * ToSeconds(Timing().unhurried_age) <= options.node_memory_bytes;
   }
-  // How long an object that nobody reads stays in memory.
-  Duration memory_age() const {
-    return FromSeconds(options.objects / 8.0 / (controls.load * options.puts_per_s + 1));
+  // How long an object that nobody reads stays in memory, while so many keys are promoted to it.
+  Duration MemoryAge(double promoted_per_s) const {
+    return FromSeconds(options.objects / 8.0 / (controls.load * options.puts_per_s + promoted_per_s + 1));
   }
 };
 

@@ -38,8 +38,8 @@ constexpr size_t kParsingBytes = 256 << 10;
 // So many connections stay on the actor's own thread, where a frame costs no other thread a wake. In a small
 // pool that is all of them. The other servers' always do, or their rounds would wait behind a crowd.
 constexpr size_t kOwnLines = 64;
-// With so many connections, waking for each heartbeat would be most of an idle server's work. It takes a turn at least
-// this often instead.
+// With so many connections, waking for each heartbeat would be most of an idle server's work. It takes a turn
+// at least this often instead.
 constexpr size_t kLinesOfACrowd = 512;
 constexpr Duration kHeartbeatsWait = 2ms;
 
