@@ -31,14 +31,14 @@ mtype = {
 #endif
 #define ON(safeguard) (OFF != safeguard)
 
-#ifndef KEYS
-#define KEYS 2
+#ifndef RUN_KEYS
+#define RUN_KEYS 2
 #endif
 #define OBJECTS 3
 #define BIT(key) (1 << (key))
 #define FIRST(set) ((set) & (256 - (set)))
 #define MINDED(set, safeguard) (ON(safeguard) -> (set) : FIRST(set))
-#define EACH_KEY for (k : 0 .. KEYS - 1)
+#define EACH_KEY for (k : 0 .. RUN_KEYS - 1)
 #define EACH_OBJECT for (o : 1 .. OBJECTS)
 
 /* Objects are numbered by their tickets, from 1. Sets of keys are bits. A cutoff is the next ticket's number. */
@@ -46,8 +46,8 @@ byte tickets;
 byte list[OBJECTS + 1];
 byte retries[OBJECTS + 1]; /* The published object of which its writer was in doubt, if any. */
 bool published[OBJECTS + 1];
-byte given[KEYS]; /* The latest cutoff. */
-byte bar[KEYS];
+byte given[RUN_KEYS]; /* The latest cutoff. */
+byte bar[RUN_KEYS];
 
 /* The index, and the leader's claims. */
 byte live[OBJECTS + 1];
@@ -125,8 +125,8 @@ hidden byte before[OBJECTS + 1];
 
 #define STEP(guard, action) :: d_step { guard -> action; Check() }
 #define RETRY(keys, first) STEP(tickets < OBJECTS && published[first] && !retries[first] && !(keys & ~list[first]), Claim(keys, first))
-#define WRITER(keys) STEP(tickets < OBJECTS && keys < BIT(KEYS), Claim(keys, 0)) RETRY(keys, 1) RETRY(keys, 2)
-#define REMOVER(key) STEP(key < KEYS, given[key % KEYS] = tickets + 1) STEP(key < KEYS && given[key % KEYS], Remove(key % KEYS))
+#define WRITER(keys) STEP(tickets < OBJECTS && keys < BIT(RUN_KEYS), Claim(keys, 0)) RETRY(keys, 1) RETRY(keys, 2)
+#define REMOVER(key) STEP(key < RUN_KEYS, given[key % RUN_KEYS] = tickets + 1) STEP(key < RUN_KEYS && given[key % RUN_KEYS], Remove(key % RUN_KEYS))
 #define OBJECT(n) \
   STEP(claimed[n], Publish(n)) \
   STEP(claimed[n], claimed[n] = false) /* It lapses, or the leader changes. */ \

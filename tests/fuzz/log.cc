@@ -37,7 +37,11 @@ void Fuzz(std::string_view input) {
     if (!index.records().Holds(row)) continue;
     const meta::Record record = index.records().At(row);
     const std::optional<meta::Record> copied = copy.Find(record.object.key);
-    KVTARN_CHECK(copied && copied->object == record.object && copied->replicas == record.replicas);
+    KVTARN_CHECK(copied && copy.WithList(copied->object) == index.WithList(record.object) &&
+                 copied->replicas == record.replicas && copied->dropped == record.dropped);
+    const Object object = index.WithList(record.object);
+    meta::ForEachPlace(record.live(),
+                       [&](uint32_t place) { KVTARN_CHECK(copy.records().HomeOf(object.KeyAt(place))); });
   }
 }
 

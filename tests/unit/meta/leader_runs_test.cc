@@ -238,6 +238,34 @@ TEST_F(LeaderRunsTest, UnsoundListsAreRefused) {
   EXPECT_EQ(Said(Ask(stray)), Of(ClaimAnswer::REFUSED, 0b10));
 }
 
+// Members, plain objects and runs' own keys are drawn from the same few keys, as no honest writer's would be.
+TEST_F(LeaderRunsTest, KeysThatCollideInEveryWayEachKeepOneHome) {
+  const Keys all = {1, 2, 3, 4, 5, 6, 7, 8};
+  Random random(1);
+  const auto any_key = [&] { return all[random.Below(all.size())]; };
+  std::vector<wire::Publish> written;
+  for (int step = 0; step < 5000; ++step) {
+    Keys members(random.Below(4));
+    std::ranges::generate(members, any_key);
+    wire::Claim claim = RunOf(members);
+    claim.set_size_bytes(600);
+    *claim.mutable_key() = KeyOf(any_key());
+    if (const ClaimAnswer ticket = Ask(claim); ticket.outcome() == ClaimAnswer::GRANTED)
+      written.push_back(WriteRun(ticket));
+    if (!written.empty() && random.Chance(0.5))
+      Publish(written.rbegin()[random.Below(std::min<size_t>(written.size(), 3))]);
+    if (random.Chance(0.3)) Remove(any_key());
+    if (random.Chance(0.02)) FailOver();
+    if (random.Chance(0.01)) {
+      Rebuild();
+      Pass(2 * timing_.grace);
+    }
+    const uint64_t misses = std::ranges::count(Objects(all), 0);
+    ASSERT_EQ(Status().leads(0).objects(), all.size() - misses) << "at step " << step;
+  }
+  EXPECT_GT(written.size(), 500);
+}
+
 TEST_F(LeaderRunsTest, ARunThatWouldFillItsNodesIsToBeSplit) {
   object_bytes_ = 256 << 10;
   nodes_["a"].memory_bytes = 1 << 20;
