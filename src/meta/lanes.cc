@@ -39,7 +39,9 @@ Lane& Lanes::Assign(ShardId shard) {
 
 void Lanes::Deal(const Address& from, const wire::Message& message, std::optional<NodeId> node,
                  std::optional<NodeId> beating) {
-  const wire::Message& lasting = copies_messages_ ? copies_.emplace_back(message) : message;
+  // One that is on no arena was not parsed by the shell, but made by the caller.
+  const bool is_kept = !copies_messages_ && message.GetArena() != nullptr;
+  const wire::Message& lasting = is_kept ? message : copies_.emplace_back(message);
   const Sender& sender = senders_.emplace_back(Sender{from, lasting, node.value_or(NodeId{})});
   if (node) DealNodesItems(sender);
   if (beating) {

@@ -38,5 +38,14 @@ TEST_F(LaneTest, ALeaderThatStopsSendsWhatItsRoundsCoveredAndDecidesNothingMore)
   EXPECT_EQ(heard_["late"].deferrals().at(0).reason(), wire::Deferral::NOT_LEADER);
 }
 
+TEST_F(LaneTest, AMessageThatTheShellDidNotParseNeedNotLast) {
+  AddNodes({"a", "b"});
+  wire::Message message;
+  message.add_lookups()->set_tag(1);
+  leader_->Receive(now_, "reader", message);
+  message.mutable_lookups(0)->set_tag(2);
+  EXPECT_EQ(Send("reader", {}).lookup_answers().at(0).tag(), 1);
+}
+
 }  // namespace
 }  // namespace kvtarn::meta

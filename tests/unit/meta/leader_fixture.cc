@@ -16,7 +16,7 @@ LeaderTest::LeaderTest(uint32_t default_replicas, Archive* archive)
 
 std::unique_ptr<Shards> LeaderTest::NewServer() {
   return std::make_unique<Shards>(1, default_replicas_, timing_, random_, static_cast<ShardLog&>(*this),
-                                  outbox_);
+                                  outbox_, /*lanes=*/2, OneAfterAnother(outbox_));
 }
 
 void LeaderTest::Append(ShardId shard, std::string_view entries) {
