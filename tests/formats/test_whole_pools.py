@@ -6,9 +6,9 @@ import time
 
 import pytest
 from fleet import NODES, Fleet
-from stored_pool import COMMITS, Load, StoredPool
+from stored_pool import COMMITS, RELEASES, Load, StoredPool
 
-WHOLE_POOLS = [f"{commit}-{ending}" for commit in COMMITS for ending in ("stopped", "killed")]
+WHOLE_POOLS = [f"{release}-{ending}" for release in RELEASES for ending in ("stopped", "killed")]
 
 
 def check_whole(pool: StoredPool) -> None:
