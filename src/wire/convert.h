@@ -43,7 +43,7 @@ std::string_view Packed(std::span<const Item> items) {
 template <typename Item>
 void ForEachPacked(std::string_view bytes, const auto& visit) {
   for (Item item; bytes.size() >= sizeof item; bytes.remove_prefix(sizeof item)) {
-    std::memcpy(&item, bytes.data(), sizeof item);
+    bytes.copy(reinterpret_cast<char*>(&item), sizeof item);
     visit(item);
   }
 }
