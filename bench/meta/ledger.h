@@ -157,7 +157,6 @@ class Ledger {
   Mailbox& long_leases() const { return header_->long_leases; }
   // Objects that were read from SSD so soon after their last read that their nodes would promote them.
   Mailbox& rereads() const { return header_->rereads; }
-  Mailbox& receipts() const { return header_->receipts; }
 
   // In keys.
   struct Audit {
@@ -173,7 +172,6 @@ class Ledger {
     std::atomic<KeyNumber> keys;
     Mailbox long_leases;
     Mailbox rereads;
-    Mailbox receipts;
   };
 
   struct alignas(64) Machine {

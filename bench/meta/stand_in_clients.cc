@@ -592,8 +592,6 @@ class StandInClients : public Actor {
   bool Published(Instant, Batch& batch, Item& item, const wire::PublishAnswer& answer) {
     if (answer.outcome() != wire::PublishAnswer::STORED) return StartOver(batch, item, std::nullopt);
     ledger_[item.object].flags |= Ledger::kStored;
-    static const bool kWriterTells = std::getenv("TRIAL_WRITER_TELLS") != nullptr;
-    if (kWriterTells) ledger_.receipts().Add({item.object, 1});
     part_.gauges.Add(kPuts, std::popcount(item.keys));
     return Done(item);
   }

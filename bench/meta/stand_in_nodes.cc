@@ -72,12 +72,6 @@ class StandInNodes : public Actor {
       Node& node = nodes_[beats_++ % nodes_.size()];
       if (Runs(node.number)) Beat(now, node);
     }
-    for (; const auto receipt = ledger_.receipts().At(next_receipt_); ++next_receipt_) {
-      for (Replica& replica : ledger_[receipt->object].replicas) {
-        if (replica.state == State::kSealed && Plays(replica.node))
-          Publish(now, NodeNumbered(replica.node), receipt->object, replica);
-      }
-    }
     if (running()) {
       TestLeases(now);
       Promote();
@@ -679,7 +673,6 @@ class StandInNodes : public Actor {
   uint64_t beats_ = 0;
   uint64_t next_long_lease_ = 0;
   uint64_t next_reread_ = 0;
-  uint64_t next_receipt_ = 0;
 };
 
 }  // namespace

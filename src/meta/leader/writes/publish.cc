@@ -116,12 +116,7 @@ void Publish(Leader& leader, const Address& from, const wire::Publish& request) 
   leader.leadership.counters().publishes += claimed.key_count();
   leader.leadership.Commit(
       SetRecord{{.object = claimed, .replicas = *replicas, .used_at = leader.leadership.now()}});
-  static const bool kWriterTells = std::getenv("TRIAL_WRITER_TELLS") != nullptr;
-  if (kWriterTells) {
-    leader.leadership.Answer<wire::PublishAnswer>(caller).set_outcome(wire::PublishAnswer::STORED);
-  } else {
-    leader.confirmations.Await(claimed, *replicas, caller);
-  }
+  leader.confirmations.Await(claimed, *replicas, caller);
   leader.claims.EndPublished(key);
 }
 
