@@ -33,8 +33,8 @@ class Leadership {
   Fleet& fleet() const { return shared_state_.fleet; }
   Racks& racks() { return racks_; }
   const Racks& racks() const { return racks_; }
-  Namespaces& namespaces() const { return shared_state_.namespaces; }
-  Quotas& quotas() const { return shared_state_.quotas; }
+  TenantView& namespaces() const { return shared_state_.namespaces; }
+  Quotas& quotas() const { return shared_state_.namespaces.quotas(); }
   Counters& counters() const { return shared_state_.counters; }
 
   // Until the grace period of a rebuild is over, the index may lack objects and leases that exist (R10).
@@ -70,6 +70,8 @@ class Leadership {
 
   // Applies the entry to this copy and logs it for the others.
   void Commit(const Entry& entry);
+  // For a record that is as the index has it, but for one more replica at its end.
+  void CommitLastReplica(const Record& record);
 
   // Logs the name of a namespace that has records here, if this server knows it and the index does not.
   void LogName(NamespaceId id);
@@ -85,6 +87,7 @@ class Leadership {
     item.set_tag(caller.tag);
     return item;
   }
+  size_t answers_held() const { return answers_.size(); }
   void RoundDone(Instant at, Round round) {
     answers_.Release(at, round, shared_state_.outbox, counters().lookup_latency);
     for (; !unsent_tickets_.empty() && unsent_tickets_.front().first <= round; unsent_tickets_.pop_front())
