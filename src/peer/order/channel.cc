@@ -186,6 +186,7 @@ Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisio
   if (full() && empty && neighbours_.use().idle() && gauge_.NoteIdle(now)) ping_at_ = now;
   while (Flow* flow = Next(now, sizes)) {
     if (paced_until_ > now) return paced_until_;
+    if (lines_[kRestores].owed() + lines_[kBackground].owed() == 0) gauge_.EndPause(now);
     // A range spans small flows, so that they share frames.
     const Line::Strand& strand = *flow->strand;
     for (uint64_t bytes = 0; flow != nullptr && 3 * bytes < 2 * sizes.range; flow = strand.waiting.first())

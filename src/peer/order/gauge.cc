@@ -10,6 +10,7 @@ constexpr int kWindowsPerSample = 12;
 constexpr uint64_t kRangesPerSample = 32;
 // A shaped link lets fewer ranges than this through at any speed.
 constexpr uint64_t kRangesBeyondABurst = 4;
+constexpr Duration kShortestBurst = 2ms;
 // A rate is forgotten after the link has been pressed for one or two periods without reaching it.
 constexpr Duration kPeriod = 2s;
 // So is a round trip, after one or two of these. Each begins with an idle link.
@@ -39,10 +40,20 @@ void Gauge::Carried(Instant now, uint64_t bytes) {
     EndSample(now);
 }
 
+// A pause says nothing of the link, which may have been idle or serving another process. But a shaped link
+// saves up for a burst meanwhile, so that much of it counts.
+void Gauge::EndPause(Instant now) {
+  const Duration pause = now - std::max(carried_at_, std::exchange(pause_ended_at_, now));
+  if (best() == 0) return;
+  const Duration burst =
+      std::max(kShortestBurst, TimeToCarry(kRangesBeyondABurst * least_range_bytes_, best()));
+  sample_.paused += pause - std::min(pause, burst);
+}
+
 void Gauge::EndSample(Instant now) {
   const Sample sample = std::exchange(sample_, {.began_at = now});
   const Duration took = now - sample.began_at;
-  const double seen = static_cast<double>(sample.bytes) / ToSeconds(took);
+  const double seen = static_cast<double>(sample.bytes) / ToSeconds(took - sample.paused);
   const bool pressed = sample.pressed > took * 3 / 4;
   if (pressed) {
     proven_until_ = now + kProofLasts;

@@ -25,6 +25,8 @@ class Gauge {
   enum class Pressure : uint8_t { kNone, kBackground, kRestores };
   void SetPressed(Instant now, Pressure pressure);
   void Carried(Instant now, uint64_t bytes);
+  // Bytes are granted, and none were under way.
+  void EndPause(Instant now);
   // A range is through, `took` after its grant. Meanwhile the link has carried `bytes`.
   void RangeEnded(Duration took, uint64_t bytes);
   void NoteRoundTrip(Duration took);
@@ -54,6 +56,7 @@ class Gauge {
   struct Sample {
     Instant began_at;
     uint64_t bytes = 0;
+    Duration paused{};
     Duration pressed{};
     Duration pressed_by_restores{};
     bool met_restores = false;
@@ -72,6 +75,7 @@ class Gauge {
   const uint64_t least_range_bytes_;
   uint64_t carried_bytes_ = 0;
   Instant carried_at_;
+  Instant pause_ended_at_;
   Pressure pressure_ = Pressure::kNone;
   Instant pressed_noted_at_;
   Sample sample_;

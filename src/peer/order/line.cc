@@ -121,6 +121,7 @@ void Line::Update(Flow& flow, const Progress& progress, int64_t charge) {
   strand.owed += progress.owed() - before.owed();
   strand.peer->owed += progress.owed() - before.owed();
   strand.peer->counted += progress.counted() - before.counted();
+  owed_ += progress.owed() - before.owed();
   counted_ += progress.counted() - before.counted();
 
   const bool waits = progress.ready > progress.granted;

@@ -123,6 +123,7 @@ class Line {
   uint64_t BytesAhead(const Work& work) const;
 
   uint64_t counted() const { return counted_; }
+  uint64_t owed() const { return owed_; }
   uint64_t backlog() const { return backlog_; }
   // Whether bytes are ready and not granted.
   bool waits() const { return waiting_flows_ > 0; }
@@ -137,6 +138,7 @@ class Line {
   FairShares<Tenant> waiting_;
   uint64_t last_number_ = 0;
   uint64_t counted_ = 0;
+  uint64_t owed_ = 0;
   uint64_t backlog_ = 0;
   size_t waiting_flows_ = 0;
 };
