@@ -39,6 +39,14 @@ Slack SlackOf(Direction direction) {
   return direction == Direction::kInbound ? kFetchersSlack : kSendersSlack;
 }
 
+// A range goes over one connection, which on a fast link is much slower than the link: it has one core at
+// each end and one socket's buffer, and some clouds cap it. The slack allows for only so much of that.
+Duration LagOf(uint64_t range_bytes) {
+  constexpr double kConnectionsBytesPerSecond = 5e9 / 8;
+  constexpr Duration kWithinSlack = 2ms;
+  return std::max(TimeToCarry(range_bytes, kConnectionsBytesPerSecond), kWithinSlack) - kWithinSlack;
+}
+
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
 int64_t Fine(uint64_t bytes) {
   if (KVTARN_MUTANT("sitting_on_grants_is_free")) return 0;
@@ -135,7 +143,7 @@ Channel::Sizes Channel::Measure() const {
   sizes.range = std::min((bytes_in(kRangeTime, 1) + least / 2) / least * least, kMostRangeBytes);
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
-  const Duration round_trip = gauge_.round_trip();
+  const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range);
   const std::array slacks = {
       SlackOf(direction_).Times(gauge_.gain()),
       (inbound() ? kFetchersBackgroundSlack : kSendersSlack).Times(gauge_.background_gain())};
