@@ -20,6 +20,7 @@ class Backlog {
   struct Total {
     uint64_t bytes = 0;
     size_t parts = 0;
+    uint64_t least_bytes = kLeastBytes;
   };
 
   Backlog() = default;
@@ -39,6 +40,10 @@ class Backlog {
   bool IsLow(uint64_t enough_bytes) const { return IsUnder(1, enough_bytes); }
   bool HasRoom(uint64_t enough_bytes) const { return IsUnder(2, enough_bytes); }
   uint64_t bytes() const { return own_.bytes; }
+  // The call has ended. If it was long enough to have found the link's pace, the next begins with that.
+  void Bequeath(uint64_t moved_bytes, uint64_t enough_bytes) {
+    if (moved_bytes > 2 * kLeastBytes) shared_->least_bytes = std::max(enough_bytes, kLeastBytes);
+  }
 
  private:
   static constexpr uint64_t kLeastBytes = 32 << 20;  // For a link whose rate is not known yet.
@@ -51,7 +56,7 @@ class Backlog {
   bool IsUnder(size_t times, uint64_t enough_bytes) const {
     if (own_.parts >= times * kMostParts || relayed_parts_ >= times * kMostRelayedParts) return false;
     const Total& all = shared_ != nullptr ? *shared_ : own_;
-    return all.parts < times * kLeastParts || all.bytes < times * kLeastBytes ||
+    return all.parts < times * kLeastParts || all.bytes < times * all.least_bytes ||
            own_.bytes < times * std::max(enough_bytes, kLeastOwnBytes);
   }
 

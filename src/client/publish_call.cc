@@ -70,6 +70,7 @@ Instant PublishCall::Advance(Instant now) {
     std::vector<PutResult> results;
     results.reserve(puts_.size());
     for (const Put& put : puts_) results.push_back(*put.result());
+    backlog_.Bequeath(written_bytes_, EnoughBytes(now));
     End();
     done_(std::move(results));
   }
@@ -128,9 +129,13 @@ void PublishCall::Watch(Instant now) {
   }
 }
 
-void PublishCall::MakeOffers(Instant now) {
+uint64_t PublishCall::EnoughBytes(Instant now) const {
   const double pace = static_cast<double>(written_bytes_) / ToSeconds(now - job_.began_at + 1us);
-  const auto enough_bytes = static_cast<uint64_t>(pace * ToSeconds(kOfferedAhead));
+  return static_cast<uint64_t>(pace * ToSeconds(kOfferedAhead));
+}
+
+void PublishCall::MakeOffers(Instant now) {
+  const uint64_t enough_bytes = EnoughBytes(now);
   if (!backlog_.IsLow(enough_bytes)) return;
   Draft draft;
   for (auto it = offering_.begin(); it != offering_.end() && backlog_.HasRoom(enough_bytes);

@@ -61,6 +61,7 @@ class PublishCall final : public Call {
   void Review(size_t put);
   void Settle();
   void Cancel(Offer& offer);
+  uint64_t EnoughBytes(Instant now) const;
   void MakeOffers(Instant now);
   void TakeCopies(size_t put, Draft& draft);
   void Finish(Instant now, Offers::iterator offer, const std::vector<PartResult>& results);
