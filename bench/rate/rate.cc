@@ -66,6 +66,12 @@ Report Summarize(const RateOptions& options, const Link& link, const CallerTally
 
 absl::StatusOr<Report> MeasureRate(const RateOptions& options, const Fleet& fleet, const StoreOpener& open,
                                    const std::vector<Server>& servers) {
+  // Before any connection is opened, since TCP tunes itself for good to the round trip that it first meets.
+  std::vector<Way> back = PayloadWays(options, options.round_trip > 0s ? options.nodes : 0, 0, options.nodes);
+  for (Way& way : back) std::swap(way.from, way.to);
+  const auto delay = Delay(fleet, back, options.round_trip);
+  KVTARN_TRY(delay.status());
+
   const Tape tape(kTapeBytes, options.chunk_bytes);
   const Shared<Rounds> rounds;
   rounds->Expect(options.clients);
@@ -75,10 +81,6 @@ absl::StatusOr<Report> MeasureRate(const RateOptions& options, const Fleet& flee
   });
   KVTARN_TRY(callers.AwaitReady(5min));
 
-  std::vector<Way> back = PayloadWays(options, options.round_trip > 0s ? options.nodes : 0, 0, options.nodes);
-  for (Way& way : back) std::swap(way.from, way.to);
-  const auto delay = Delay(fleet, back, options.round_trip);
-  KVTARN_TRY(delay.status());
   absl::StatusOr<std::unique_ptr<Streams>> foreign = nullptr;
   if (options.foreign_streams > 0)
     foreign = Streams::Start(fleet, PayloadWays(options, options.foreign_streams, options.nodes + 1, 2));
