@@ -18,15 +18,19 @@ using Tile = std::array<std::byte, kTileBytes>;
 // Each input is read once, and `seen` gets what was read. A writer's caller may be changing its buffer, and
 // sums from a second reading would vouch for a parity of other bytes.
 //
-// A line at a time, spelled out: at -O2 the compiler leaves a plain loop to go byte by byte.
-void Xor(std::span<const std::byte* const> inputs, std::span<Tile> seen, std::span<std::byte> result) {
-  using Lane __attribute__((vector_size(16))) = uint64_t;
-  constexpr size_t kLanes = 4;
+// A line at a time, spelled out: at -O2 the compiler leaves a plain loop to go byte by byte. The processor's
+// own prefetching stops while a tile is summed.
+template <typename Lane>
+[[gnu::always_inline]] inline void XorBy(std::span<const std::byte* const> inputs, std::span<Tile> seen,
+                                         std::span<std::byte> result) {
+  constexpr size_t kLanes = 64 / sizeof(Lane);
+  constexpr size_t kPrefetchBytes = 1 << 10;
   size_t at = 0;
   for (; at + kLanes * sizeof(Lane) <= result.size(); at += kLanes * sizeof(Lane)) {
     std::array<Lane, kLanes> line{};
     for (size_t input = 0; input < inputs.size(); ++input) {
       const std::byte* from = inputs[input] + at;
+      __builtin_prefetch(from + kPrefetchBytes);
 #pragma GCC unroll 4
       for (size_t i = 0; i < kLanes; ++i) {
         Lane lane{};
@@ -42,6 +46,20 @@ void Xor(std::span<const std::byte* const> inputs, std::span<Tile> seen, std::sp
     result[at] = {};
     for (size_t input = 0; input < inputs.size(); ++input) result[at] ^= seen[input][at] = inputs[input][at];
   }
+}
+
+#if defined(__x86_64__)
+[[gnu::target("avx512f")]] void XorWide(std::span<const std::byte* const> inputs, std::span<Tile> seen,
+                                        std::span<std::byte> result) {
+  XorBy<uint64_t __attribute__((vector_size(64)))>(inputs, seen, result);
+}
+#endif
+
+void Xor(std::span<const std::byte* const> inputs, std::span<Tile> seen, std::span<std::byte> result) {
+#if defined(__x86_64__)
+  if (__builtin_cpu_supports("avx512f")) return XorWide(inputs, seen, result);
+#endif
+  XorBy<uint64_t __attribute__((vector_size(16)))>(inputs, seen, result);
 }
 
 }  // namespace
