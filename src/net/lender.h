@@ -13,9 +13,6 @@
 
 namespace kvtarn::net {
 
-// Below this, a copy costs less than a loan and its receipt.
-inline constexpr uint64_t kLeastLoanBytes = 512 << 10;
-
 // Only whole pages are lent, so that a loan never exposes a neighbour's bytes.
 template <typename Byte>
 std::span<Byte> WholePages(std::span<Byte> bytes);

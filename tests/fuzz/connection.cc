@@ -48,6 +48,7 @@ class LoneNode {
   }
 
   void LetSend(uint64_t bytes) { plug_.may_send = bytes; }
+  void LetRead(size_t bytes) { plug_.bytes_per_read = bytes; }
   bool hung_up() const { return plug_.closed; }
 
   void Leave() {
@@ -293,6 +294,7 @@ void Fuzz(std::string_view bytes) {
     const int hitch = input.ConsumeIntegralInRange(0, 15);
     const size_t passed = hitch == 15 ? input.ConsumeIntegralInRange<size_t>(0, talk.size()) : talk.size();
     node.LetSend(hitch == 14 ? PickSize(input) : UINT64_MAX);
+    node.LetRead(PickReadBytes(input, passed));
     caller.Listen(node.Hear(std::string_view(talk).substr(0, passed), PickPause(input)));
     talk.erase(0, passed);
   }

@@ -18,6 +18,12 @@ inline uint32_t PickSize(FuzzedDataProvider& input) {
   return kSizes[input.ConsumeIntegralInRange<size_t>(0, input.ConsumeIntegralInRange(0, 7) == 7 ? 7 : 2)];
 }
 
+// How much of so many bytes one read brings. Mostly all, and otherwise little enough to split headers.
+inline size_t PickReadBytes(FuzzedDataProvider& input, size_t bytes) {
+  if (input.ConsumeIntegralInRange(0, 3) < 3) return SIZE_MAX;
+  return bytes / 64 + input.ConsumeIntegralInRange<size_t>(1, 16);
+}
+
 // Different for each `name`, and as long as any of kSizes.
 inline std::string_view Noise(uint8_t name, size_t size_bytes) {
   static const std::string kAll = [] {

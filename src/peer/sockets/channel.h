@@ -18,16 +18,19 @@ struct Channel : std::enable_shared_from_this<Channel> {
     if (stream) std::exchange(stream, nullptr)->Abort();
   }
 
-  // While a visitor leaves many parcels untaken, none of its requests is read.
+  bool narrow() const { return token != 0; }
+
+  // While a visitor leaves many parcels untaken, or is over its budget, none of its requests is read.
   bool pushes_back() const {
     constexpr size_t kMostParcels = 1024;
-    return rights && writer.parcels() > kMostParcels;
+    return held_back || (rights && writer.parcels() > kMostParcels);
   }
 
   // These do not change until CloseSocket.
   ConnectionId id{};
   std::shared_ptr<net::Stream> stream;
   std::optional<Rights> rights;  // A visitor's.
+  uint64_t token = 0;            // As in Party.
   std::string_view visited;      // The address of the node that it visits.
 
   // For the thread that has the connection.
@@ -44,6 +47,7 @@ struct Channel : std::enable_shared_from_this<Channel> {
 
   // It is closed as soon as no thread has it.
   std::atomic<bool> ended = false;
+  std::atomic<bool> held_back = false;  // By RequestBudgets. It changes only under the carrier's lock.
 
   // Epoll is told outside the carrier's lock, so two threads may race to do it. Each tells it the latest
   // wish, under this mutex. An event too many does no harm.

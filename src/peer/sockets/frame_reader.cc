@@ -10,29 +10,35 @@
 #include "wire/frame.h"
 
 namespace kvtarn {
-namespace {
 
-// A read goes this far beyond the payload that is expected. That bounds the requests which one read brings.
-constexpr uint64_t kReadAheadBytes = 16 << 10;
-
-}  // namespace
-
+// Payload keeps its place within a cache line, and a read ends with a block. So both copies are aligned, and
+// most blocks are summed whole.
 FrameReader::Outcome FrameReader::ReadSome(net::Stream& stream, Scratch& scratch, Listener& listener) {
-  const uint64_t wanted = std::min(scratch.bytes.size(), (intake_ ? intake_->left() : 0) + kReadAheadBytes);
-  const ssize_t got = stream.ReadNow(std::span(scratch.bytes).first(wanted));
+  const uint64_t left = intake_ ? intake_->left() : 0;
+  const uint64_t at = intake_ ? taken_bytes_ % kBlockBytes : 0;
+  const auto room =
+      std::span(scratch.bytes)
+          .subspan(at % kLineBytes, at + left > kBlockBytes ? kBlockBytes - at : left + kReadAheadBytes);
+  const ssize_t got = stream.ReadNow(room);
   if (got <= 0) return got == -EAGAIN ? Outcome::kDrained : Outcome::kEnded;
   read_at_ = Now();
   read_bytes_ += got;
-  for (std::string_view input(reinterpret_cast<const char*>(scratch.bytes.data()), got); !input.empty();) {
-    if (!(intake_ ? TakePayload(input, listener) : TakeHeader(input, scratch, listener)))
-      return Outcome::kEnded;
+  if (!Take(std::string_view(reinterpret_cast<const char*>(room.data()), got), scratch, listener))
+    return Outcome::kEnded;
+  return got == std::ssize(room) ? Outcome::kMore : Outcome::kDrained;
+}
+
+bool FrameReader::Take(std::string_view input, Scratch& scratch, Listener& listener) {
+  while (!input.empty()) {
+    if (!(intake_ ? TakePayload(input, listener) : TakeHeader(input, scratch, listener))) return false;
   }
-  return std::cmp_equal(got, wanted) ? Outcome::kMore : Outcome::kDrained;
+  return true;
 }
 
 bool FrameReader::TakePayload(std::string_view& input, Listener& listener) {
   const std::string_view bytes = input.substr(0, intake_->left());
   input.remove_prefix(bytes.size());
+  taken_bytes_ += bytes.size();
   intake_->Take(std::as_bytes(std::span(bytes)));
   return intake_->left() > 0 || listener.Landed(std::move(intake_));
 }
@@ -40,9 +46,11 @@ bool FrameReader::TakePayload(std::string_view& input, Listener& listener) {
 bool FrameReader::TakeHeader(std::string_view& input, Scratch& scratch, Listener& listener) {
   if (!partial_.empty()) ExtendPartial(input);
   std::string_view joined = partial_;
+  std::string_view& source = partial_.empty() ? input : joined;
+  const size_t source_bytes = source.size();
   google::protobuf::Arena arena(scratch.parsing.data(), scratch.parsing.size());
   auto& frame = *google::protobuf::Arena::CreateMessage<wire::NodeMessage>(&arena);
-  const wire::FrameState state = wire::TakeFrame(partial_.empty() ? input : joined, kMostHeaderBytes, frame);
+  const wire::FrameState state = wire::TakeFrame(source, kMostHeaderBytes, frame);
   if (state == wire::FrameState::kMalformed) {
     KVTARN_LOG(kWarn, "hanging up on a peer that sent a malformed frame");
     return false;
@@ -52,7 +60,8 @@ bool FrameReader::TakeHeader(std::string_view& input, Scratch& scratch, Listener
     return true;
   }
   std::string().swap(partial_);  // Idle connections are many.
-  if (!listener.Receive(frame, intake_)) return false;
+  taken_bytes_ = 0;
+  if (!listener.Receive(frame, source_bytes - source.size(), intake_)) return false;
   return !intake_ || intake_->left() > 0 || listener.Landed(std::move(intake_));
 }
 

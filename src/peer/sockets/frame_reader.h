@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/checksum.h"
 #include "net/stream.h"
 #include "peer/carrier.h"
 #include "wire/payload.pb.h"
@@ -17,22 +18,29 @@ class FrameReader {
    public:
     virtual ~Listener() = default;
 
-    // Sets `intake` if the frame has payload.
-    virtual bool Receive(wire::NodeMessage& frame, std::unique_ptr<Intake>& intake) = 0;
+    // The frame's header took so many bytes. It sets `intake` if the frame has payload.
+    virtual bool Receive(wire::NodeMessage& frame, size_t bytes, std::unique_ptr<Intake>& intake) = 0;
     virtual bool Landed(std::unique_ptr<Intake> intake) = 0;
   };
+
+  static constexpr uint64_t kLineBytes = 64;
+  // A read goes this far beyond the payload that is expected. That bounds the requests which one read brings.
+  static constexpr uint64_t kReadAheadBytes = 16 << 10;
 
   // A thread's own. Payload is summed here and goes on past the cache, which costs less than having the
   // kernel copy it into cold memory.
   struct Scratch {
-    alignas(64) std::array<std::byte, 256 << 10> bytes;  // Well within any level-two cache.
-    alignas(64) std::array<char, 32 << 10> parsing;
+    alignas(kLineBytes)
+        std::array<std::byte, kBlockBytes + kReadAheadBytes> bytes;  // Well within any level-two cache.
+    alignas(kLineBytes) std::array<char, 32 << 10> parsing;
   };
 
   enum class Outcome { kDrained, kMore, kEnded };
 
   // Reads once, without blocking.
   Outcome ReadSome(net::Stream& stream, Scratch& scratch, Listener& listener);
+  // The same for bytes that have been read already. Returns whether to read on.
+  bool Take(std::string_view input, Scratch& scratch, Listener& listener);
   // Makes the socket readable only when the rest of the payload has come, or `most_bytes` of it.
   void WakeForAtMost(const net::Stream& stream, uint64_t most_bytes);
 
@@ -50,6 +58,7 @@ class FrameReader {
 
   std::string partial_;  // Of a header that did not come in one read.
   std::unique_ptr<Intake> intake_;
+  uint64_t taken_bytes_ = 0;  // By that.
   Instant read_at_{};
   uint64_t read_bytes_ = 0;
   int low_water_bytes_ = 1;  // As the kernel was last told.

@@ -60,7 +60,8 @@ void SocketCarrier::Accept(net::Caller caller, Store& store, const Address& addr
   channel->stream = std::move(caller.stream);
   channel->visited = address;
   const Rights& rights = channel->rights.emplace(std::move(caller.rights));
-  Visitor visitor{.party = {rights.tenant_id(), rights.token_id()},
+  channel->token = rights.token_id();
+  Visitor visitor{.party = {rights.tenant_id(), channel->token},
                   .name_space = rights.name(),
                   .same_host = net::PeerIsThisHost(channel->stream->socket()),
                   .encrypted = channel->stream->tls() != nullptr};
@@ -185,11 +186,28 @@ void SocketCarrier::Ring() {
   const Turn turn(*this);
   alarm_at_ = kNever;
   Poll();
+  WakeBy(budgets_.Poll(Now(), [this](ConnectionId connection) {
+    const auto found = channels_.find(connection);
+    if (found == channels_.end()) return;
+    found->second->held_back = false;
+    NoteChanged(*found->second);
+  }));
 }
 
+void SocketCarrier::Poll() { WakeBy(endpoint_.Poll(Now())); }
+
 // An early poll is harmless, so the alarm is only ever brought forward.
-void SocketCarrier::Poll() {
-  if (const Instant next = endpoint_.Poll(Now()); next < alarm_at_) loops_.SetAlarm(alarm_at_ = next);
+void SocketCarrier::WakeBy(Instant time) {
+  if (time < alarm_at_) loops_.SetAlarm(alarm_at_ = time);
+}
+
+void SocketCarrier::HoldBackIfInDebt(Channel& channel) {
+  if (!channel.narrow() || channel.held_back) return;
+  const Instant paid_at = budgets_.PaidAt(channel.token);
+  if (paid_at <= Now()) return;
+  channel.held_back = true;
+  budgets_.HoldBack(channel.token, channel.id);
+  WakeBy(paid_at);
 }
 
 // Gives up the lock.
@@ -227,8 +245,9 @@ void SocketCarrier::Plan(const ChannelPtr& channel, Chores& chores) {
     return chores.to_write.push_back(channel);
   }
   // Epoll cannot see input that the stream has buffered. Room to write brings a loop to that too.
+  const bool reads = !channel->pushes_back();
   const uint32_t wished =
-      (channel->pushes_back() ? 0U : EPOLLIN) | (unwritten > 0 || channel->unread ? EPOLLOUT : 0U);
+      (reads ? EPOLLIN : 0U) | (unwritten > 0 || (reads && channel->unread) ? EPOLLOUT : 0U);
   if ((wished & ~channel->armed) == 0) return;
   channel->wished = channel->armed = wished;
   chores.to_arm.push_back(channel);

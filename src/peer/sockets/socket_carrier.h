@@ -12,6 +12,7 @@
 #include "peer/endpoint.h"
 #include "peer/sockets/brief_mutex.h"
 #include "peer/sockets/loops.h"
+#include "peer/sockets/request_budgets.h"
 
 namespace kvtarn {
 
@@ -79,6 +80,8 @@ class SocketCarrier final : private Carrier {
   // Under the lock.
   void EndTurn();
   void Poll();
+  void WakeBy(Instant time);
+  void HoldBackIfInDebt(Channel& channel);
   void Plan(const ChannelPtr& channel, Chores& chores);
   void NoteChanged(Channel& channel);
   void ReturnSent(Channel& channel);
@@ -98,6 +101,7 @@ class SocketCarrier final : private Carrier {
   absl::flat_hash_map<ConnectionId, Instant> stalled_since_;  // Of visitors.
   std::vector<ChannelPtr> changed_;                           // The end of the turn sees to these.
   std::vector<Event> reports_;
+  RequestBudgets budgets_;
   size_t visitors_ = 0;
   Instant alarm_at_ = kNever;
   bool actor_woken_ = false;

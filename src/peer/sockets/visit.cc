@@ -11,8 +11,8 @@ namespace {
 // A connection lets the others run after this much work. A frame counts as some bytes.
 constexpr uint64_t kVisitBytes = 8 << 20;
 constexpr uint64_t kFrameBytes = 64 << 10;
-// A narrow token may fill its frames with entries, which take far longer than payload does.
-constexpr uint64_t kBytesPerHeaderByte = 512;
+// To a token's budget, an empty frame is as dear as a header of this size.
+constexpr uint64_t kEmptyHeaderBytes = 16;
 
 }  // namespace
 
@@ -61,6 +61,10 @@ class SocketCarrier::Visit final : private FrameReader::Listener {
   bool TakeTurn() {
     const Turn turn(carrier_);
     const Instant now = Now();
+    if (channel_.narrow()) {
+      carrier_.budgets_.Charge(now, channel_.token, std::exchange(header_bytes_, 0), uncounted_bytes_);
+      if (channel_.unread) carrier_.HoldBackIfInDebt(channel_);
+    }
     carrier_.loops_.CountMoved(now, std::exchange(uncounted_bytes_, 0),
                                now - std::exchange(counted_at_, now));
     carrier_.ReturnSent(channel_);
@@ -71,15 +75,15 @@ class SocketCarrier::Visit final : private FrameReader::Listener {
   }
 
   // The endpoint is polled once for all the frames of one read.
-  bool Receive(wire::NodeMessage& frame, std::unique_ptr<Intake>& intake) override {
+  bool Receive(wire::NodeMessage& frame, size_t bytes, std::unique_ptr<Intake>& intake) override {
     const auto tokens = [this] { return carrier_.identity_.Tokens(); };
     if (channel_.rights && !channel_.rights->Allows(frame, channel_.visited, tokens)) {
       KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
       ++net::rejections.requests;
       return false;
     }
-    if (channel_.rights && !channel_.rights->unlimited()) {
-      work_bytes_ += kBytesPerHeaderByte * frame.ByteSizeLong();
+    if (channel_.narrow()) {
+      header_bytes_ += kEmptyHeaderBytes + bytes;
       // Flows keep their requests, and in memory an unknown field takes thirty times its size in the frame.
       frame.DiscardUnknownFields();
     }
@@ -102,6 +106,7 @@ class SocketCarrier::Visit final : private FrameReader::Listener {
   Loops::Tools& tools_;
   uint64_t work_bytes_ = 0;
   uint64_t uncounted_bytes_ = 0;
+  uint64_t header_bytes_ = 0;  // Yet to be charged to a narrow token.
   Instant counted_at_ = Now();
   bool socket_full_ = false;
   bool has_news_ = false;  // For the endpoint, since the last turn.
@@ -115,8 +120,9 @@ void SocketCarrier::Serve(ConnectionId connection, bool readable, Loops::Tools& 
   channel->armed = 0;
   // Whoever has it arms it again, and the event then comes back.
   if (std::exchange(channel->taken, true)) return;
-  lock.unlock();
   channel->unread |= readable;
+  if (channel->unread) HoldBackIfInDebt(*channel);
+  lock.unlock();
   Visit(*this, *channel, tools).Run();
 }
 

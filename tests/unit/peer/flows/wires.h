@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "peer/endpoint.h"
 #include "peer/limits.h"
+#include "peer/sockets/frame_reader.h"
 #include "wire/frame.h"
 
 namespace kvtarn {
@@ -23,7 +24,8 @@ struct Plug {
   std::deque<std::unique_ptr<Parcel>> parcels = {};
   std::string input = {};
   std::string output = {};  // Kept only if the test plays the far end.
-  std::unique_ptr<Intake> intake = {};
+  size_t bytes_per_read = SIZE_MAX;
+  FrameReader reader = {};
   std::vector<wire::NodeMessage> frames = {};  // All that it has received.
   uint64_t lent_bytes = 0;
 };
@@ -74,29 +76,37 @@ class Side final : private Carrier {
     return true;
   }
 
-  bool Read(Instant now, Plug& plug) {
-    std::string_view input = plug.input;
-    if (plug.intake) {
-      const std::string_view bytes = input.substr(0, plug.intake->left());
-      input.remove_prefix(bytes.size());
-      plug.intake->Take(std::as_bytes(std::span(bytes)));
-      if (plug.intake->left() == 0) endpoint_.Landed(now, plug.id, std::move(plug.intake));
-    } else {
-      wire::NodeMessage frame;
-      const wire::FrameState state = wire::TakeFrame(input, kMostHeaderBytes, frame);
-      if (state == wire::FrameState::kMalformed) return Close(now, plug);
-      if (state == wire::FrameState::kComplete)
-        plug.intake = endpoint_.Receive(now, plug.id, plug.frames.emplace_back(std::move(frame)));
+  class Listener final : public FrameReader::Listener {
+   public:
+    Listener(Endpoint& endpoint, Instant now, Plug& plug) : endpoint_(endpoint), now_(now), plug_(plug) {}
+
+    bool Receive(wire::NodeMessage& frame, size_t /*bytes*/, std::unique_ptr<Intake>& intake) override {
+      intake = endpoint_.Receive(now_, plug_.id, plug_.frames.emplace_back(frame));
+      return true;
     }
-    const size_t taken = plug.input.size() - input.size();
-    plug.input.erase(0, taken);
-    return taken > 0;
+    bool Landed(std::unique_ptr<Intake> intake) override {
+      endpoint_.Landed(now_, plug_.id, std::move(intake));
+      return true;
+    }
+
+   private:
+    Endpoint& endpoint_;
+    const Instant now_;
+    Plug& plug_;
+  };
+
+  bool Read(Instant now, Plug& plug) {
+    static FrameReader::Scratch scratch;
+    const std::string input = plug.input.substr(0, plug.bytes_per_read);
+    plug.input.erase(0, input.size());
+    Listener listener(endpoint_, now, plug);
+    return plug.reader.Take(input, scratch, listener) ? !input.empty() : Close(now, plug);
   }
 
   bool Close(Instant now, Plug& plug) {
     plug.closed = true;
     plug.parcels.clear();
-    plug.intake.reset();
+    plug.reader.DropIntake();
     if (plug.far != nullptr) plug.far->closing = true;
     endpoint_.Closed(now, plug.id, wire::BROKEN);
     return true;

@@ -25,7 +25,7 @@ class Appender final : public Intake {
 };
 
 struct Transcript final : FrameReader::Listener {
-  bool Receive(wire::NodeMessage& frame, std::unique_ptr<Intake>& intake) override {
+  bool Receive(wire::NodeMessage& frame, size_t /*bytes*/, std::unique_ptr<Intake>& intake) override {
     text += "<" + std::to_string(frame.ping()) + ">";
     if (frame.data_size() > 0) intake = std::make_unique<Appender>(text, frame.data(0).length());
     return true;
