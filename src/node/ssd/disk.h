@@ -119,6 +119,8 @@ class Disk {
   // the node is polled after it only if it `needs_poll`.
   virtual void Read(ReplicaId replica, const Extents& extents, uint64_t offset, uint64_t length,
                     Fetched fetched) = 0;
+  // Called about once a second. It may free buffers that reads no longer need.
+  virtual void TrimBuffers() {}
 };
 
 }  // namespace kvtarn::node

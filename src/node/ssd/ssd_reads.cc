@@ -11,11 +11,13 @@ class SsdReads::BufferHold final : public Store::Hold {
  public:
   BufferHold(SsdReads& reads, ReadJob job, DiskBuffer::Shared buffer)
       : reads_(reads), job_(job), buffer_(std::move(buffer)) {
+    ++reads_.held_;
     if (job_.party.token == 0) return;
     reads_.held_by_job_.Add(job_, 1);
     reads_.held_by_token_.Add(job_.party.token, 1);
   }
   ~BufferHold() override {
+    --reads_.held_;
     if (job_.party.token != 0) reads_.LetGo(job_);
   }
 
@@ -119,7 +121,7 @@ class SsdReads::Read final : public Source {
                 .hold = std::make_unique<BufferHold>(reads_, job_, buffer),
                 .stored_sum = replica().payload_sum,
                 .lendable = true,
-                .scarce = true};
+                .scarce = reads_.held_ > kMostHeldAtLeisure};
     if (next_ + length == std::min(end_, OffsetOf(1))) {
       stretches_.erase(stretches_.begin());
       reads_.places_.Release(name_, 1);
@@ -268,6 +270,10 @@ bool SsdReads::Sheds(Duration waited, Party reader) {
 void SsdReads::Tick(Instant now) {
   now_ = now;
   queue_.Tick(now);
+  if (now >= trim_at_) {
+    trim_at_ = now + 1s;
+    disk_.TrimBuffers();
+  }
   Fetch();
   for (const auto& [name, read] : waiting_) read->WakeIfAnswerChanged();
   WakeSomeHeldUp();

@@ -24,6 +24,8 @@ class SsdReads {
   // The stretches of one read. Drives finish requests in bursts, so a lone read needs several under way.
   static constexpr size_t kMostAhead = 8;
   static constexpr int64_t kMostHeldByToken = 64;
+  // While no more buffers than this are out, a receipt is not worth a frame and a wake-up of its own.
+  static constexpr size_t kMostHeldAtLeisure = 24;
 
   // `suspect` is told of a replica that the drive has failed to read, or to read in time.
   SsdReads(Disk& disk, DiskHealth& health, const Timing& timing, std::function<void(ReplicaId)> suspect)
@@ -65,8 +67,10 @@ class SsdReads {
   absl::btree_map<std::pair<ReadJob, Name>, Store::Wake> held_up_;
   Name opened_ = 0;
   size_t at_disk_ = 0;
+  size_t held_ = 0;
   Instant now_{};  // Of the latest event, for destructors.
   Instant fetched_at_{};
+  Instant trim_at_{};
 };
 
 }  // namespace kvtarn::node

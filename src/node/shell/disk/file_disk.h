@@ -37,6 +37,7 @@ class FileDisk final : public Disk {
   void Rewrite(uint64_t offset, bool is_free, Done done) override;
   void Read(ReplicaId replica, const Extents& extents, uint64_t offset, uint64_t length,
             Fetched fetched) override;
+  void TrimBuffers() override { serving_buffers_->Trim(); }
 
  private:
   using Job = std::function<void(Staging& buffers)>;

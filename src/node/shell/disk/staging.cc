@@ -95,6 +95,7 @@ void Staging::Unlabel(Slot& slot) {
 
 Staging::Buffer Staging::Lend(Slot& slot) {
   free_.erase(*std::exchange(slot.free_at_, std::nullopt));
+  crowded_ |= slots_.size() - bare_.size() - free_.size() > kept_buffers_;
   Buffer buffer(&slot, [self = shared_from_this()](Slot* returned) mutable {
     // The slot's weak pointer keeps this deleter alive, which therefore must not go on keeping the slots
     // alive.
@@ -107,13 +108,25 @@ Staging::Buffer Staging::Lend(Slot& slot) {
 void Staging::GiveBack(Slot& slot) {
   std::lock_guard lock(mutex_);
   const bool exposed = slot.exposed_.exchange(false) && !KVTARN_MUTANT("lent_buffer_reused");
-  if (exposed || free_.size() == kept_buffers_) {
-    Unlabel(slot);
-    Arena::ReplacePages({slot.data_, kBufferBytes});
-    bare_.push_back(&slot);
-  } else {
-    slot.free_at_ = free_.insert(slot.label_ ? free_.end() : free_.begin(), &slot);
+  if (exposed) return Strip(slot);
+  slot.free_at_ = free_.insert(slot.label_ ? free_.end() : free_.begin(), &slot);
+}
+
+// The first arena is left whole, and so keeps its huge pages.
+void Staging::Trim() {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(crowded_, false)) return;
+  for (size_t i = kept_buffers_; i < slots_.size(); ++i) {
+    if (!slots_[i].free_at_) continue;
+    free_.erase(*std::exchange(slots_[i].free_at_, std::nullopt));
+    Strip(slots_[i]);
   }
+}
+
+void Staging::Strip(Slot& slot) {
+  Unlabel(slot);
+  Arena::ReplacePages({slot.data_, kBufferBytes});
+  bare_.push_back(&slot);
 }
 
 }  // namespace kvtarn::node

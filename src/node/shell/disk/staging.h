@@ -1,5 +1,5 @@
 // The aligned buffers through which every byte to or from the SSD passes. Their users bound how many are in
-// use (ssd/ssd_reads.h). Of the others, only a fixed number keep their memory.
+// use (ssd/ssd_reads.h). Of the others, only a fixed number keep their memory for long.
 //
 // It is also how many readers of one chunk share one disk read. A buffer that is read into gets a label,
 // which says what part of which replica it holds. Whoever wants the same part finds that buffer, whether the
@@ -69,6 +69,9 @@ class Staging : public std::enable_shared_from_this<Staging> {
 
   Buffer Take();
 
+  // Frees the memory of all but the kept buffers, unless they have been too few since the last call.
+  void Trim();
+
   // The caller is about to read this into its buffer, and will call Filled.
   void SetLabel(const Buffer& buffer, const Label& label, Instant now);
   // The buffer that holds this, or is being filled with it. Null if there is none.
@@ -80,6 +83,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
   Buffer Lend(Slot& slot);
   void Grow();
   void GiveBack(Slot& slot);
+  void Strip(Slot& slot);
   void Unlabel(Slot& slot);
   void RecycleExpired(Instant now);
 
@@ -90,6 +94,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
   std::vector<Slot*> bare_;  // They have no pages, and are neither free nor lent.
   std::list<Slot*> free_;    // Those without a label, and then the others, the longest free first.
   std::map<Label, Slot*> labelled_;
+  bool crowded_ = false;  // More than the kept buffers have been lent since the last Trim.
 };
 
 }  // namespace kvtarn::node

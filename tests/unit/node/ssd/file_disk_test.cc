@@ -273,7 +273,11 @@ TEST(Staging, MakesAsManyBuffersAsAreHeldAndKeepsTheMemoryOfOnlyItsOwnNumber) {
   }
   held.clear();
   EXPECT_EQ(used.size(), 10);
-  EXPECT_EQ(std::ranges::count(used, std::byte{1}, [](const std::byte* first) { return *first; }), 4);
+  // The first Trim finds that they were needed.
+  for (const int kept : {10, 4}) {
+    staging->Trim();
+    EXPECT_EQ(std::ranges::count(used, std::byte{1}, [](const std::byte* first) { return *first; }), kept);
+  }
 }
 
 TEST(Staging, ABufferIsFoundByItsLabelUntilItIsReusedOldFailedOrForgotten) {
