@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "base/check.h"
 #include "base/log.h"
 #include "base/status.h"
 
@@ -10,7 +11,7 @@ namespace {
 
 // Half of the least that the segments leave for the catalogue.
 constexpr uint64_t kLeastRoomBytes = 8 << 20;
-// 56 MiB of buffers in all. Those that serve clients hold a 40 MB chunk, for its next reader.
+// 64 MiB of buffers in all. Those that serve clients hold a 40 MB chunk, for its next reader.
 constexpr size_t kServingBuffers = 96;
 constexpr int kThreads = 4;
 
@@ -75,7 +76,7 @@ FileDisk::~FileDisk() {
 }
 
 void FileDisk::Open(PoolId pool, Opened opened) {
-  Enqueue([this, pool, opened = std::move(opened)](Staging&) {
+  Enqueue([this, pool, opened = std::move(opened)](const Buffers&) {
     auto contents = std::make_shared<absl::StatusOr<DiskContents>>(OpenFiles(pool));
     logic_.post([opened, contents](Instant now) { opened(now, std::move(*contents)); });
   });
@@ -126,10 +127,11 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
 
 void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
   Enqueue([this, entry = std::move(entry), payload = std::move(payload),
-           done = OnActor(std::move(done))](Staging& buffers) {
+           done = OnActor(std::move(done))](const Buffers& buffers) {
     const uint64_t failed_flushes = committer_->failed_flushes();
-    const absl::Status written =
-        HoldsHorizons(entry.replica) ? absl::OkStatus() : WritePayload(*segments_, buffers, entry, payload);
+    const absl::Status written = HoldsHorizons(entry.replica)
+                                     ? absl::OkStatus()
+                                     : WritePayload(*segments_, buffers.for_writes, entry, payload);
     written.ok() ? committer_->Add(entry, failed_flushes, done) : done(written);
   });
 }
@@ -143,14 +145,16 @@ void FileDisk::StoreNotebook(std::string notebook, Done done) {
 }
 
 void FileDisk::Load(CatalogueEntry entry, Pieces into, Done done) {
-  Enqueue([this, entry = std::move(entry), into = std::move(into), done = OnActor(std::move(done))](
-              Staging& buffers) { done(ReadPayload(*segments_, buffers, *serving_buffers_, entry, into)); });
+  Enqueue([this, entry = std::move(entry), into = std::move(into),
+           done = OnActor(std::move(done))](const Buffers& buffers) {
+    done(ReadPayload(*segments_, buffers.for_reads, *serving_buffers_, entry, into));
+  });
 }
 
 void FileDisk::Erase(ReplicaId replica, Done done) { committer_->Erase(replica, OnActor(std::move(done))); }
 
 void FileDisk::Rewrite(uint64_t offset, bool is_free, Done done) {
-  Enqueue([this, offset, is_free, done = OnActor(std::move(done))](Staging&) {
+  Enqueue([this, offset, is_free, done = OnActor(std::move(done))](const Buffers&) {
     alignas(kSectorBytes) std::byte sector[kSectorBytes]{};
     const auto move = [&](IoDirection direction) {
       const auto result = std::make_shared<std::promise<absl::Status>>();
@@ -202,14 +206,16 @@ void FileDisk::Enqueue(Job job) {
 }
 
 void FileDisk::Work(const std::stop_token& stop) {
-  const auto buffers = std::make_shared<Staging>(kBuffersInFlight);
+  const auto for_reads = std::make_shared<Staging>(kBuffersInFlight);
+  const auto for_writes = Arena::Map(kBuffersInFlight * Staging::kBufferBytes);
+  KVTARN_CHECK(for_writes.ok());
   while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);
     if (!enqueued_.wait(lock, stop, [this] { return !jobs_.empty(); })) return;
     const Job job = std::move(jobs_.front());
     jobs_.pop_front();
     lock.unlock();
-    job(*buffers);
+    job({*for_reads, (*for_writes)->bytes()});
   }
 }
 

@@ -40,7 +40,12 @@ class FileDisk final : public Disk {
   void TrimBuffers() override { serving_buffers_->Trim(); }
 
  private:
-  using Job = std::function<void(Staging& buffers)>;
+  // A thread's own.
+  struct Buffers {
+    Staging& for_reads;
+    std::span<std::byte> for_writes;
+  };
+  using Job = std::function<void(const Buffers& buffers)>;
 
   absl::StatusOr<DiskContents> OpenFiles(PoolId pool);
   void Enqueue(Job job);

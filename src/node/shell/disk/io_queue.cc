@@ -143,14 +143,6 @@ class ThreadQueue final : public IoQueue {
  private:
   static constexpr int kThreads = 8;
 
-  static int64_t Attempt(const IoRequest& request) {
-    const auto offset = static_cast<off_t>(request.offset);
-    const ssize_t count = request.direction == IoDirection::kRead
-                              ? pread(request.fd, request.bytes.data(), request.bytes.size(), offset)
-                              : pwrite(request.fd, request.bytes.data(), request.bytes.size(), offset);
-    return count < 0 ? -errno : count;
-  }
-
   void Run(const std::stop_token& stop) {
     while (true) {
       std::unique_lock lock(mutex_);
@@ -158,9 +150,7 @@ class ThreadQueue final : public IoQueue {
       IoRequest request = std::move(waiting_.front());
       waiting_.pop_front();
       lock.unlock();
-      while (!Advance(request, Attempt(request))) {
-      }
-      request.done = nullptr;
+      Perform(std::exchange(request, {}));
       after_burst_();
     }
   }
@@ -173,6 +163,16 @@ class ThreadQueue final : public IoQueue {
 };
 
 }  // namespace
+
+void Perform(IoRequest request) {
+  for (bool over = false; !over;) {
+    const auto offset = static_cast<off_t>(request.offset);
+    const ssize_t count = request.direction == IoDirection::kRead
+                              ? pread(request.fd, request.bytes.data(), request.bytes.size(), offset)
+                              : pwrite(request.fd, request.bytes.data(), request.bytes.size(), offset);
+    over = Advance(request, count < 0 ? -errno : count);
+  }
+}
 
 std::unique_ptr<IoQueue> MakeRingQueue(AfterBurst after_burst) {
   auto queue = std::make_unique<RingQueue>(std::move(after_burst));

@@ -20,6 +20,9 @@ struct IoRequest {
   std::function<void(int error)> done;
 };
 
+// On this thread, which blocks.
+void Perform(IoRequest request);
+
 // Thread-safe. Callers bound its length, since every request holds a staging buffer. The destructor finishes
 // what was submitted.
 class IoQueue {

@@ -148,28 +148,49 @@ void Segments::Move(IoDirection direction, const Extents& extents, uint64_t offs
   const auto join = std::make_shared<Join>();
   join->done = std::move(done);
 
+  for (const Part& part : PartsOf(extents, offset, bytes.size())) {
+    auto finished = [this, join, direction, index = part.file](int error) {
+      const bool writes = direction == IoDirection::kWrite;
+      if (writes) unsynced_[index] = true;
+      if (error == 0) return;
+      std::call_once(join->failed,
+                     [&] { join->status = FileError(writes ? "write" : "read", files_[index].path, error); });
+    };
+    queue_->Submit({direction, files_[part.file].fd.get(), part.position, bytes.first(part.length),
+                    std::move(finished)});
+    bytes = bytes.subspan(part.length);
+  }
+}
+
+absl::Status Segments::Write(const Extents& extents, uint64_t offset, std::span<std::byte> bytes) {
+  for (const Part& part : PartsOf(extents, offset, bytes.size())) {
+    int error = 0;
+    Perform({IoDirection::kWrite, files_[part.file].fd.get(), part.position, bytes.first(part.length),
+             [&error](int result) { error = result; }});
+    unsynced_[part.file] = true;
+    if (error != 0) return FileError("write", files_[part.file].path, error);
+    bytes = bytes.subspan(part.length);
+  }
+  return absl::OkStatus();
+}
+
+std::vector<Segments::Part> Segments::PartsOf(const Extents& extents, uint64_t offset, uint64_t bytes) const {
+  std::vector<Part> parts;
   for (const Extent& extent : extents) {
-    while (offset < extent.length && !bytes.empty()) {
-      const uint64_t index = (extent.offset + offset) / segment_bytes_;
+    while (offset < extent.length && bytes > 0) {
+      const uint64_t file = (extent.offset + offset) / segment_bytes_;
       const uint64_t position = (extent.offset + offset) % segment_bytes_;
-      const uint64_t length = std::min({extent.length - offset, segment_bytes_ - position, bytes.size()});
-      KVTARN_CHECK(index < files_.size());
-      auto finished = [this, join, direction, index](int error) {
-        const bool writes = direction == IoDirection::kWrite;
-        if (writes) unsynced_[index] = true;
-        if (error == 0) return;
-        std::call_once(join->failed, [&] {
-          join->status = FileError(writes ? "write" : "read", files_[index].path, error);
-        });
-      };
-      queue_->Submit({direction, files_[index].fd.get(), position, bytes.first(length), std::move(finished)});
-      bytes = bytes.subspan(length);
+      const uint64_t length = std::min({extent.length - offset, segment_bytes_ - position, bytes});
+      KVTARN_CHECK(file < files_.size());
+      parts.push_back({file, position, length});
+      bytes -= length;
       offset += length;
     }
-    if (bytes.empty()) return;
+    if (bytes == 0) break;
     offset -= extent.length;
   }
-  KVTARN_CHECK(bytes.empty());
+  KVTARN_CHECK(bytes == 0);
+  return parts;
 }
 
 absl::Status Segments::Sync() {

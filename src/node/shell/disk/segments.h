@@ -34,6 +34,8 @@ class Segments {
   // kSectorBytes. `done` is called on any thread, once no part is in flight.
   void Move(IoDirection direction, const Extents& extents, uint64_t offset, std::span<std::byte> bytes,
             std::function<void(absl::Status)> done);
+  // Writes as Move does, but on this thread, which saves three wake-ups. Blocks.
+  absl::Status Write(const Extents& extents, uint64_t offset, std::span<std::byte> bytes);
   // Makes every finished write durable. Blocks.
   absl::Status Sync();
 
@@ -44,6 +46,14 @@ class Segments {
     uint64_t surviving_bytes;
   };
 
+  // A range within one file.
+  struct Part {
+    size_t file;
+    uint64_t position;
+    uint64_t length;
+  };
+
+  std::vector<Part> PartsOf(const Extents& extents, uint64_t offset, uint64_t bytes) const;
   Segments(uint64_t segment_bytes, std::unique_ptr<IoQueue> queue);
   absl::Status AddFile(const std::filesystem::path& path, uint64_t bytes);
 

@@ -48,33 +48,15 @@ Staging::Buffer FetchStretch(Segments& segments, Staging& own, Staging& shared, 
   return buffer;
 }
 
-absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
+absl::Status WritePayload(Segments& segments, std::span<std::byte> buffer, const CatalogueEntry& entry,
                           const ConstPieces& payload) {
   const uint64_t size = entry.object.piece_bytes();
   PayloadSummer summer(0, size);
-  std::deque<std::pair<Staging::Buffer, std::future<absl::Status>>> flights;
-  absl::Status status;
-  const auto land = [&] {
-    status.Update(flights.front().second.get());
-    flights.pop_front();
-  };
-
-  for (uint64_t offset = 0; offset < size && status.ok();) {
-    if (flights.size() == kBuffersInFlight) {
-      land();
-      continue;
-    }
-    Staging::Buffer buffer = buffers.Take();
-    const auto result = std::make_shared<std::promise<absl::Status>>();
-    const std::span<std::byte> staged =
-        Stage(Slice(payload, offset, Staging::kBufferBytes), buffer->data(), summer);
-    flights.emplace_back(std::move(buffer), result->get_future());
-    segments.Move(IoDirection::kWrite, entry.extents, offset, staged,
-                  [result](absl::Status written) { result->set_value(std::move(written)); });
-    offset += Staging::kBufferBytes;
+  for (uint64_t offset = 0; offset < size; offset += buffer.size()) {
+    const std::span<std::byte> staged = Stage(Slice(payload, offset, buffer.size()), buffer.data(), summer);
+    KVTARN_TRY(segments.Write(entry.extents, offset, staged));
   }
-  while (!flights.empty()) land();
-  return status.ok() ? Compare(summer, entry) : status;
+  return Compare(summer, entry);
 }
 
 absl::Status ReadPayload(Segments& segments, Staging& buffers, Staging& shared, const CatalogueEntry& entry,

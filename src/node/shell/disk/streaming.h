@@ -1,5 +1,4 @@
-// Streaming an object off or onto the SSD, with several buffers in flight so that the disk never waits for
-// whoever consumes or produces the bytes.
+// Streaming an object off or onto the SSD, with several buffers in flight.
 #pragma once
 
 #include "node/shell/disk/segments.h"
@@ -15,11 +14,11 @@ inline constexpr size_t kBuffersInFlight = 4;
 Staging::Buffer FetchStretch(Segments& segments, Staging& own, Staging& shared, const Staging::Label& stretch,
                              const Extents& extents, uint64_t length);
 
-// These two block, and have `buffers` to themselves. They return DataLoss unless the payload matches the
+// These two block, and have their buffers to themselves. They return DataLoss unless the payload matches the
 // entry's sum.
 
-// Nothing is in flight when this returns, and nothing is durable yet.
-absl::Status WritePayload(Segments& segments, Staging& buffers, const CatalogueEntry& entry,
+// The buffer is of whole sectors. Nothing is durable yet when this returns.
+absl::Status WritePayload(Segments& segments, std::span<std::byte> buffer, const CatalogueEntry& entry,
                           const ConstPieces& payload);
 // Takes what it can from `shared`. With no pieces it only verifies, and then every byte comes from the disk.
 absl::Status ReadPayload(Segments& segments, Staging& buffers, Staging& shared, const CatalogueEntry& entry,

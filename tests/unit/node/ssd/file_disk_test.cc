@@ -160,7 +160,9 @@ TEST(Committer, AFailedFlushTakesEveryPayloadThatHadBeenBegun) {
   const auto buffers = std::make_shared<Staging>(1);
   const auto commit = [&](uint64_t id, uint64_t failed_flushes) {
     const Stored stored = MakeStored(id, 0, 1);
-    EXPECT_TRUE(WritePayload(*segments, *buffers, stored.entry, {stored.payload}).ok());
+    EXPECT_TRUE(WritePayload(*segments, {buffers->Take()->data(), Staging::kBufferBytes}, stored.entry,
+                             {stored.payload})
+                    .ok());
     const auto result = std::make_shared<std::promise<bool>>();
     committer.Add(stored.entry, failed_flushes,
                   [result](const absl::Status& s) { result->set_value(s.ok()); });
