@@ -23,6 +23,10 @@ absl::Status CheckFlags(const RateFlags& flags) {
     return absl::InvalidArgumentError("--chunks must be a multiple of --clients");
   if (flags.options.fleet_size() > bench::Fleet::kMostServers)
     return absl::InvalidArgumentError("--nodes is too many for one machine's fleet");
+  if (flags.options.flow_gbit_per_s > 0 && (flags.options.publishes || flags.link.gbit_per_s > 0))
+    return absl::InvalidArgumentError("--flow-rate goes with neither --publish nor --link");
+  if (!flags.options.caller.empty() && (flags.options.clients > 1 || !flags.plugin.empty()))
+    return absl::InvalidArgumentError("--caller goes with neither --clients nor --store");
   if (flags.plugin.empty() != flags.start.empty() ||
       flags.plugin.empty() == flags.pool.named.names_a_pool()) {
     return absl::InvalidArgumentError(
@@ -43,6 +47,7 @@ absl::StatusOr<bench::Report> Measure(RateFlags& flags, const bench::Fleet& flee
   }
   const auto pool = OpenPool(flags.pool, &fleet, flags.nodes);
   KVTARN_TRY(pool.status());
+  flags.options.callers_client = (*pool)->client_options();
   return bench::MeasureRate(flags.options, fleet, bench::PoolOpener((*pool)->client_options(), {}),
                             (*pool)->servers());
 }
@@ -75,6 +80,8 @@ void AddBenchRateCommand(Command& bench) {
   rate.Add("--round-trip", options.round_trip, "Add this between the server and the nodes", 0s);
   rate.Add("--link", flags.link.gbit_per_s, "Gbit/s of each server's link; 0 is no cap", 0, 1000);
   rate.AddSize("--link-queue", flags.link.queue_bytes, "The queue at each end of a link", 0, 1 << 30);
+  rate.Add("--flow-rate", options.flow_gbit_per_s, "Gbit/s of each connection; 0 is no cap", 0, 1000);
+  rate.Add("--caller", options.caller, "A command that is the client, such as 'python bench/rate/caller.py'");
   rate.Add("--mtu", flags.link.mtu, "Of the links", 1280, 65'000);
   rate.Add("--foreign-streams", options.foreign_streams, "Other TCP streams that share the server's link", 0,
            64);

@@ -157,4 +157,25 @@ CallerTally Call(const RateOptions& options, const Member& member, Rounds& round
   return tally;
 }
 
+CallerTally CallByCommand(const RateOptions& options, const Member& member,
+                          const std::vector<Server>& servers) {
+  const ClientOptions& client = options.callers_client;
+  nlohmann::json run = {{"client",
+                         {{"address", client.address},
+                          {"namespace", client.name_space},
+                          {"token", client.token},
+                          {"tls_dir", client.tls_dir}}},
+                        {"publishes", options.publishes},
+                        {"chunks", options.chunks},
+                        {"chunk_bytes", options.chunk_bytes},
+                        {"seconds", ToSeconds(options.length)}};
+  for (const Server& server : servers)
+    run["servers"].push_back(nlohmann::json::array({server.role, server.pid}));
+  setenv("RATE_RUN", run.dump().c_str(), 1);
+  member.AwaitStart();
+  const std::unique_ptr<FILE, decltype(&pclose)> output(popen(options.caller.c_str(), "r"), pclose);
+  if (!output) throw std::system_error(errno, std::system_category(), "cannot run " + options.caller);
+  return nlohmann::json::parse(output.get()).get<CallerTally>();
+}
+
 }  // namespace kvtarn::bench

@@ -43,4 +43,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CallerTally, bytes, checked_chunks, wrong_chu
 CallerTally Call(const RateOptions& options, const Member& member, Rounds& rounds, const Tape& tape,
                  const StoreOpener& open, const std::vector<Server>& servers);
 
+// The same by `options.caller`. Throws if that fails.
+CallerTally CallByCommand(const RateOptions& options, const Member& member,
+                          const std::vector<Server>& servers);
+
 }  // namespace kvtarn::bench

@@ -1,5 +1,7 @@
 #include "bench/rate/rate.h"
 
+#include <absl/strings/str_format.h>
+
 #include <thread>
 
 #include "base/status.h"
@@ -23,6 +25,18 @@ std::vector<Way> PayloadWays(const RateOptions& options, uint32_t count, uint32_
     if (options.publishes) std::swap(way.from, way.to);
   }
   return ways;
+}
+
+// A node's connections are told apart by eight bits of their callers' ports, so a few may share one cap.
+absl::Status CapFlows(const RateOptions& options, const Fleet& fleet) {
+  const std::string script = absl::StrFormat(
+      "tc qdisc add dev eth0 root handle 1: htb; for n in $(seq 256); do"
+      " echo class add dev eth0 classid 1:$n htb rate %fgbit burst 256k cburst 256k quantum 65536;"
+      " echo filter add dev eth0 protocol ip prio 1 u32 match ip dport $((n %% 256 * 2)) 0x1fe flowid 1:$n;"
+      " done | tc -batch -",
+      options.flow_gbit_per_s);
+  for (int node = 0; std::cmp_less(node, options.nodes); ++node) KVTARN_TRY(fleet.Run(node, script));
+  return absl::OkStatus();
 }
 
 double GbitPerS(double bytes, double seconds) { return Ratio(bytes * 8 / kGB, seconds); }
@@ -71,12 +85,14 @@ absl::StatusOr<Report> MeasureRate(const RateOptions& options, const Fleet& flee
   for (Way& way : back) std::swap(way.from, way.to);
   const auto delay = Delay(fleet, back, options.round_trip);
   KVTARN_TRY(delay.status());
+  if (options.flow_gbit_per_s > 0) KVTARN_TRY(CapFlows(options, fleet));
 
   const Tape tape(kTapeBytes, options.chunk_bytes);
   const Shared<Rounds> rounds;
   rounds->Expect(options.clients);
   Crew callers(static_cast<int>(options.clients), [&](const Member& member) {
     fleet.Enter(static_cast<int>(options.nodes));
+    if (!options.caller.empty()) return nlohmann::json(CallByCommand(options, member, servers)).dump();
     return nlohmann::json(Call(options, member, *rounds, tape, open, servers)).dump();
   });
   KVTARN_TRY(callers.AwaitReady(5min));

@@ -21,6 +21,10 @@ struct RateOptions {
   Duration length = 3s;
   Duration round_trip{};
   uint32_t foreign_streams = 0;
+  double flow_gbit_per_s = 0;  // A cap on each connection's payload. Zero is none.
+  // A command that stands in for the client process, as caller.py does, and how it reaches the pool.
+  std::string caller;
+  ClientOptions callers_client;
 
   // The nodes' servers come first, then the clients', then the two at the other end of the foreign streams.
   int fleet_size() const { return static_cast<int>(nodes) + 3; }
