@@ -129,6 +129,7 @@ class Scene {
     const int hitch = input_.ConsumeIntegralInRange(0, 7);
     const size_t passed = hitch == 7 ? input_.ConsumeIntegralInRange<size_t>(0, talk.size()) : talk.size();
     near.may_send = hitch == 6 ? PickSize(input_) : UINT64_MAX;
+    near.bytes_per_read = PickReadBytes(input_, passed);
     near.input.append(talk, 0, passed);
     talk.erase(0, passed);
   }
