@@ -41,10 +41,12 @@ Slack SlackOf(Direction direction) {
 
 // A range goes over one connection, which on a fast link is much slower than the link: it has one core at
 // each end and one socket's buffer, and some clouds cap it. The slack allows for only so much of that.
-Duration LagOf(uint64_t range_bytes) {
+// A `queue` that pings meet shows that the link is full all the same, and more bytes would only lengthen it.
+Duration LagOf(uint64_t range_bytes, Duration queue) {
   constexpr double kConnectionsBytesPerSecond = 5e9 / 8;
   constexpr Duration kWithinSlack = 2ms;
-  return std::max(TimeToCarry(range_bytes, kConnectionsBytesPerSecond), kWithinSlack) - kWithinSlack;
+  const Duration covered = std::max(kWithinSlack, queue);
+  return std::max(TimeToCarry(range_bytes, kConnectionsBytesPerSecond), covered) - covered;
 }
 
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
@@ -143,7 +145,7 @@ Channel::Sizes Channel::Measure() const {
   sizes.range = std::min((bytes_in(kRangeTime, 1) + least / 2) / least * least, kMostRangeBytes);
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
-  const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range);
+  const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range, gauge_.queue());
   const std::array slacks = {
       SlackOf(direction_).Times(gauge_.gain()),
       (inbound() ? kFetchersBackgroundSlack : kSendersSlack).Times(gauge_.background_gain())};

@@ -95,6 +95,7 @@ void Gauge::RangeEnded(Duration took, uint64_t bytes) {
 void Gauge::NoteRoundTrip(Duration took) {
   pings_[0].least = std::min(pings_[0].least, took);
   ++pings_[0].count;
+  latest_ping_ = took;
 }
 
 bool Gauge::NoteIdle(Instant now) {

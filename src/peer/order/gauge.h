@@ -35,6 +35,8 @@ class Gauge {
 
   uint64_t carried_bytes() const { return carried_bytes_; }
   Duration round_trip() const;
+  // How much longer than that the latest ping took.
+  Duration queue() const { return latest_ping_ - round_trip(); }
   // To size the window by. It may be a guess, or zero.
   double rate() const { return glimpse_ > 2 * best() ? glimpse_ : best(); }
   // To tell others. It is zero until more than a burst has crossed the link.
@@ -91,6 +93,7 @@ class Gauge {
   uint64_t pressed_samples_ = 0;
   std::array<Pings, 2> pings_;  // Of this period and the last.
   Instant pings_began_at_;
+  Duration latest_ping_{};
 };
 
 }  // namespace kvtarn::order

@@ -79,6 +79,7 @@ class ModelledLink {
 
   double bytes_per_s;
   const Duration round_trip;
+  Duration lag{};  // That each range spends in its connection, and a ping does not.
   Instant now = Instant() + 24h;
   std::set<uint64_t> stalled_peers;
   std::deque<Flow> flows;
@@ -116,7 +117,7 @@ class ModelledLink {
   void Carry(FlowId flow, uint64_t bytes) {
     const Duration time(static_cast<int64_t>(static_cast<double>(bytes) / bytes_per_s * 1e9));
     busy_until_ = std::max(busy_until_, now + round_trip) + time;
-    arrivals_.push_back({busy_until_, flow, bytes});
+    arrivals_.push_back({busy_until_ + lag, flow, bytes});
   }
 
   void Arrive(const Arrival& arrival) {

@@ -54,6 +54,22 @@ TEST(Window, AColdProcessFillsAnyLinkInItsFirstRestoreAndKeepsItsQueueShort) {
   }
 }
 
+TEST(Window, FillsALinkThatIsMuchFasterThanOneConnection) {
+  ModelledLink link(25e9, 2ms);
+  link.lag = 7ms;
+  EXPECT_LT(link.Finish(link.Start(link.NewProcess(), Restore(250'000 * kMB))), 11);
+}
+
+TEST(Window, MeasuresALinkThatIsIdleBetweenShortRestores) {
+  ModelledLink link(25e9);
+  LinkSchedule& process = link.NewProcess();
+  for (int restore = 0; restore < 20; ++restore) {
+    link.Finish(link.Start(process, Restore(1000 * kMB)));
+    link.Run(25ms);
+  }
+  EXPECT_NEAR(static_cast<double>(process.link().bytes_per_s), 24e9, 1e9);
+}
+
 TEST_F(Fetcher, FollowsALinkThatSlowsAndRecovers) {
   const auto job = Start(Restore(100'000 * kMB));
   link_.bytes_per_s = kRate / 10;
