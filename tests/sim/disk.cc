@@ -9,12 +9,21 @@ absl::Status DiskError() { return absl::InternalError("input/output error"); }
 
 class Buffer final : public node::DiskBuffer {
  public:
-  explicit Buffer(std::vector<std::byte> bytes) : bytes_(std::move(bytes)) {}
+  Buffer(std::vector<std::byte> bytes, const Process& owner, std::shared_ptr<SimDisk::Pages> kept)
+      : bytes_(std::move(bytes)), owner_(owner), kept_(std::move(kept)) {}
+  // The kernel keeps lent pages that their process has given up, or has died with.
+  ~Buffer() override {
+    if (exposed_ || !owner_.running()) kept_->push_back(std::move(bytes_));
+  }
+
   std::span<const std::byte> bytes() const override { return bytes_; }
-  void Expose() override {}  // It is never used again.
+  void Expose() override { exposed_ = true; }
 
  private:
   std::vector<std::byte> bytes_;
+  const Process& owner_;
+  const std::shared_ptr<SimDisk::Pages> kept_;
+  bool exposed_ = false;
 };
 
 }  // namespace
@@ -91,9 +100,10 @@ void SimDisk::Erase(ReplicaId replica, Done done) {
 
 void SimDisk::Read(ReplicaId, const node::Extents& extents, uint64_t offset, uint64_t length,
                    Fetched fetched) {
-  Step([stretch = AsConst(Slice(At(extents, offset + length), offset, length)), fetched = std::move(fetched)](
-           Instant now, bool fails) {
-    fails ? fetched(now, DiskError()) : fetched(now, std::make_shared<Buffer>(Gather(stretch)));
+  Step([this, stretch = AsConst(Slice(At(extents, offset + length), offset, length)),
+        fetched = std::move(fetched)](Instant now, bool fails) {
+    fails ? fetched(now, DiskError())
+          : fetched(now, std::make_shared<Buffer>(Gather(stretch), owner_, kept_pages_));
   });
 }
 

@@ -9,6 +9,8 @@ namespace kvtarn::sim {
 
 class SimDisk final : public node::Disk {
  public:
+  using Pages = std::vector<std::vector<std::byte>>;
+
   SimDisk(Stage& stage, Process& owner)
       : stage_(stage), owner_(owner), now_{std::vector<std::byte>(stage.settings.ssd_bytes)}, old_(now_) {}
 
@@ -71,6 +73,7 @@ class SimDisk final : public node::Disk {
   bool full_ = false;
   Time lags_until_{};
   bool clean_ = false;
+  const std::shared_ptr<Pages> kept_pages_ = std::make_shared<Pages>();
 };
 
 }  // namespace kvtarn::sim
