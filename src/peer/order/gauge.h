@@ -25,6 +25,8 @@ class Gauge {
   enum class Pressure : uint8_t { kNone, kBackground, kRestores };
   void SetPressed(Instant now, Pressure pressure);
   void Carried(Instant now, uint64_t bytes);
+  // Bytes are granted, and none were under way.
+  void EndPause(Instant now);
   // A range is through, `took` after its grant. Meanwhile the link has carried `bytes`.
   void RangeEnded(Duration took, uint64_t bytes);
   void NoteRoundTrip(Duration took);
@@ -33,6 +35,8 @@ class Gauge {
 
   uint64_t carried_bytes() const { return carried_bytes_; }
   Duration round_trip() const;
+  // How much longer than that the latest ping took.
+  Duration queue() const { return latest_ping_ - round_trip(); }
   // To size the window by. It may be a guess, or zero.
   double rate() const { return glimpse_ > 2 * best() ? glimpse_ : best(); }
   // To tell others. It is zero until more than a burst has crossed the link.
@@ -54,6 +58,7 @@ class Gauge {
   struct Sample {
     Instant began_at;
     uint64_t bytes = 0;
+    Duration paused{};
     Duration pressed{};
     Duration pressed_by_restores{};
     bool met_restores = false;
@@ -72,6 +77,7 @@ class Gauge {
   const uint64_t least_range_bytes_;
   uint64_t carried_bytes_ = 0;
   Instant carried_at_;
+  Instant pause_ended_at_;
   Pressure pressure_ = Pressure::kNone;
   Instant pressed_noted_at_;
   Sample sample_;
@@ -87,6 +93,7 @@ class Gauge {
   uint64_t pressed_samples_ = 0;
   std::array<Pings, 2> pings_;  // Of this period and the last.
   Instant pings_began_at_;
+  Duration latest_ping_{};
 };
 
 }  // namespace kvtarn::order
