@@ -60,6 +60,10 @@ struct ReadResult {
   StopReason stopped_by = StopReason::kNone;
   // The same for each key. A buffer that is not marked here may hold anything.
   std::vector<bool> found;
+  // Lookup only, for each key: a number that differs for each Put of it, or zero if it was not found; and
+  // whether it missed while a Put of it was under way.
+  std::vector<uint64_t> versions = {};
+  std::vector<bool> being_written = {};
 };
 
 // The pool refused this client's credential, or could not prove itself. Trying again will not help until
@@ -95,6 +99,13 @@ struct ClientOptions {
   // The most connections to storage nodes, however many nodes there are. Zero means a quarter of the files
   // that the process may open (RLIMIT_NOFILE).
   int max_connections = 0;
+  // Clients on one host that give the same name here, and have the same user, address, namespace and token,
+  // restore through shared buffers. What several of them want then crosses the link once, so eight wait about
+  // as long as one. Off, since it costs a copy. Turn it on for ranks that hold the same state. See
+  // journal/shared-buffers.md.
+  std::string share_with;
+  // The size of those buffers, if this client is the one that keeps them.
+  size_t shared_bytes = size_t{1} << 30;
 };
 
 struct CallOptions {
@@ -116,6 +127,9 @@ struct CallOptions {
   // way. Off, since it pays only where computing them takes longer. Turn it on for agents, whose next turn
   // often comes before the last is saved. journal/waiting-for-puts.md has the gain.
   std::chrono::nanoseconds wait = {};
+  // Restore only: goes through the shared buffers, if the client has them and `past_gaps` is off. Turn it off
+  // for keys that no other process restores.
+  bool shared = true;
 };
 
 // Names an asynchronous call, to cancel it.

@@ -46,7 +46,10 @@ void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
                          std::function<void(ReadResult)> done) {
   if (!HasRoomFor(keys.size())) {
     ++context_.counters.lookups;
-    return TurnAway(start.id, std::bind_front(done, Overloaded(keys.size())));
+    ReadResult result = Overloaded(keys.size());
+    result.versions.resize(keys.size());
+    result.being_written.resize(keys.size());
+    return TurnAway(start.id, std::bind_front(done, result));
   }
   Add(start.id, keys.size(),
       std::make_unique<LookupCall>(context_, lookup_line_, start.now, start.deadline, keys,

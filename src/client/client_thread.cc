@@ -46,15 +46,19 @@ ClientThread::~ClientThread() {
   mover_.Stop();
 }
 
-CallId ClientThread::Start(Duration timeout, std::function<void(ClientActor&, CallStart)> begin) {
+CallStart ClientThread::NewCall(Duration timeout) {
+  const Instant now = Now();
   // A call starts winding up a little early, so that it has ended by the deadline.
-  const Instant deadline = Now() + timeout - std::min<Duration>(timeout / 20, 10ms);
-  const CallId id{++last_call_};
-  loop_.Post([this, id, deadline, begin = std::move(begin)](Instant now) {
+  return {CallId{++last_call_}, now, now + timeout - std::min<Duration>(timeout / 20, 10ms)};
+}
+
+CallId ClientThread::Start(Duration timeout, std::function<void(ClientActor&, CallStart)> begin) {
+  const CallStart call = NewCall(timeout);
+  loop_.Post([this, call, begin = std::move(begin)](Instant now) {
     EndCallsAfterShortage(now);
-    begin(logic_, {id, now, deadline});
+    begin(logic_, {call.id, now, call.deadline});
   });
-  return id;
+  return call.id;
 }
 
 void ClientThread::Cancel(CallId call) {

@@ -23,6 +23,9 @@ class ClientThread : private Actor {
   // Runs `begin` on the client's thread.
   CallId Start(Duration timeout, std::function<void(ClientActor&, CallStart)> begin);
   void Cancel(CallId call);
+  // For a call that runs elsewhere, and reports on the client's thread.
+  CallStart NewCall(Duration timeout);
+  void Post(std::function<void(Instant now)> event) { loop_.Post(std::move(event)); }
 
   bool IsCurrent() const { return std::this_thread::get_id() == thread_.get_id(); }
   absl::Status rejection() const { return loop_.rejection(); }

@@ -44,8 +44,15 @@ void LookupCall::Ask(Instant now, const std::vector<HashedKey>& keys) {
       if (open_ < outcomes_.size()) batch.set_lookups_under_way(true);
     };
     tags_.push_back(context_.pending_requests.Ask(
-        now, key, write, [this, i, key](Instant, Answer answer) { Settle(i, OutcomeOf(key, answer)); }));
+        now, key, write, [this, i, key](Instant, Answer answer) { Hear(i, key, answer); }));
   }
+}
+
+void LookupCall::Hear(size_t index, const Key& key, const Answer& answer) {
+  Settle(index, OutcomeOf(key, answer));
+  const auto* found = std::get_if<const wire::LookupAnswer*>(&answer);
+  if (outcomes_[index] == StopReason::kNone) versions_[index] = (*found)->object().id();
+  if (outcomes_[index] == StopReason::kMiss) being_written_[index] = (*found)->being_written();
 }
 
 void LookupCall::Settle(size_t index, StopReason outcome) {
@@ -66,7 +73,10 @@ Instant LookupCall::Advance(Instant /*now*/) {
   End();
   line_.Leave(place_);
   ++context_.counters.lookups;
-  done_(Summarise(outcomes_));
+  ReadResult result = Summarise(outcomes_);
+  result.versions = std::move(versions_);
+  result.being_written = std::move(being_written_);
+  done_(std::move(result));
   return kNever;
 }
 

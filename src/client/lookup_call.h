@@ -21,12 +21,15 @@ class LookupCall final : public Call {
   void Expire(StopReason why) override;
   Instant Advance(Instant now) override;
   void Ask(Instant now, const std::vector<HashedKey>& keys);
+  void Hear(size_t index, const Key& key, const Answer& answer);
   void Settle(size_t index, StopReason outcome);
 
   LookupLine& line_;
   LookupLine::Place place_;
   std::vector<Tag> tags_;  // Empty until it has asked.
   std::vector<StopReason> outcomes_;
+  std::vector<uint64_t> versions_ = std::vector<uint64_t>(outcomes_.size());
+  std::vector<bool> being_written_ = std::vector<bool>(outcomes_.size());
   size_t open_;
   std::function<void(ReadResult)> done_;
 };

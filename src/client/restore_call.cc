@@ -13,6 +13,7 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
       wait_until_(now + std::min(request.wait, (deadline - now) / 2)),
       buffer_bytes_(request.buffer_bytes),
       past_gaps_(request.past_gaps),
+      objects_(std::move(request.objects)),
       done_(std::move(done)),
       on_ready_(std::move(request.on_ready)),
       lookups_(request.keys.size()),
@@ -94,6 +95,11 @@ void RestoreCall::Report(Instant now) {
   done_(std::move(result));
 }
 
+bool RestoreCall::IsAnotherObject(size_t chunk, const Answer& answer) const {
+  const auto* found = std::get_if<const wire::LookupAnswer*>(&answer);
+  return !objects_.empty() && found != nullptr && ObjectId{(*found)->object().id()} != objects_[chunk];
+}
+
 // ---- Leases ----
 
 // All its chunks are looked up together, which is one frame for each metadata server.
@@ -138,6 +144,7 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
   const auto listen = [this, &read, chunk, own_put, failed_relay, lease_until = now + term](Instant then,
                                                                                             Answer answer) {
     context_.pending_requests.Withdraw(lookups_[chunk].unanswered);
+    if (IsAnotherObject(chunk, answer)) answer = NoAnswer::kUnreachable;
     if (WaitsForWriter(then, chunk, answer, own_put)) return Wake();
     const StopReason outcome = OutcomeOf(read.key(), answer);
     const auto* hit = outcome == StopReason::kNone ? std::get<const wire::LookupAnswer*>(answer) : nullptr;

@@ -14,6 +14,14 @@ struct RestoreRequest {
   bool optional = false;  // The caller can compute the chunks, so it would rather stop short than wait long.
   std::function<void(size_t count)> on_ready;  // May be null.
   Duration wait = {};                          // For chunks that are being written.
+  std::vector<ObjectId> objects = {};          // If given, no other object of each key is read.
+
+  void ReadInto(std::span<const Buffer> memory) {
+    for (const Buffer& buffer : memory) {
+      buffers.emplace_back([buffer](size_t) { return buffer; });
+      buffer_bytes += SizeOf(buffer);
+    }
+  }
 };
 
 class RestoreCall final : public Call {
@@ -37,12 +45,14 @@ class RestoreCall final : public Call {
   Duration LeaseTerm(Instant now) const;
   void LookUp(Instant now, size_t chunk, Duration term);
   bool WaitsForWriter(Instant now, size_t chunk, const Answer& answer, bool own_put);
+  bool IsAnotherObject(size_t chunk, const Answer& answer) const;
   void Report(Instant now);
 
   const Instant started_at_;
   const Instant wait_until_;
   const uint64_t buffer_bytes_;
   const bool past_gaps_;
+  const std::vector<ObjectId> objects_;
   std::function<void(ReadResult)> done_;
   std::function<void(size_t count)> on_ready_;
 
