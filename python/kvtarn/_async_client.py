@@ -42,10 +42,15 @@ class AsyncClient:
         *,
         past_gaps: bool = False,
         wait: float = 0,
+        shared: bool = True,
         timeout: float | None = None,
     ) -> ReadResult:
         """See Client.restore."""
-        return await self._run(self.blocking._restore(keys, buffers, past_gaps, wait, timeout))
+        return await self._run(
+            self.blocking._restore(
+                keys, buffers, past_gaps=past_gaps, wait=wait, shared=shared, timeout=timeout
+            )
+        )
 
     async def publish(
         self,

@@ -33,6 +33,9 @@ class Client:
         local_node: str | None = None,
         threads: int | None = None,
         max_connections: int | None = None,
+        # Off, since it costs a copy. ClientOptions says what it gains, from journal/shared-buffers.md.
+        share_with: str | None = None,
+        shared_bytes: int = 1 << 30,
     ) -> None:
         """Returns at once: connections are made, and remade, as they are needed.
 
@@ -49,11 +52,16 @@ class Client:
             threads: The most threads that move and verify bytes. By default one for each core.
             max_connections: The most sockets to storage nodes, however many nodes there are. By default a
                 quarter of the files that the process may open.
+            share_with: A name for the clients on this host that restore the same keys, as the ranks of a
+                model with latent attention do. What several of them want then crosses the link once.
+            shared_bytes: The size of their buffers, if this client is the one that keeps them.
         """
         if replicas is not None and replicas < 1:
             raise ValueError("replicas must be at least 1, or None for the pool's default")
         if max_connections is not None and max_connections < 1:
             raise ValueError("max_connections must be positive, or None for the default")
+        if shared_bytes < 1:
+            raise ValueError("shared_bytes must be positive")
         self.address = address
         self.namespace = namespace
         self._connection = _native.Connection(
@@ -67,6 +75,8 @@ class Client:
             local_node or "",
             threads or 0,
             max_connections or 0,
+            share_with or "",
+            shared_bytes,
         )
 
     def put(self, key: Key, data: Buffer, *, timeout: float | None = None) -> PutResult:
@@ -91,6 +101,7 @@ class Client:
         # covers it.
         past_gaps: bool = False,
         wait: float = 0,
+        shared: bool = True,
         timeout: float | None = None,
     ) -> ReadResult:
         """Reads the longest cached prefix of `keys` straight into `buffers`, and verifies it.
@@ -102,8 +113,13 @@ class Client:
         It waits up to `wait` seconds, and half of the timeout at most, for chunks whose Puts are under way.
         That is off, since it pays only where computing them takes longer. Turn it on for agents, whose next
         turn often comes before the last is saved. journal/waiting-for-puts.md has the gain.
+
+        A client with `share_with` goes through the shared buffers, unless `past_gaps` is on or `shared` is
+        off. Turn that off for keys that no other process restores.
         """
-        return run(self._restore(keys, buffers, past_gaps, wait, timeout))
+        return run(
+            self._restore(keys, buffers, past_gaps=past_gaps, wait=wait, shared=shared, timeout=timeout)
+        )
 
     def publish(
         self,
@@ -147,11 +163,15 @@ class Client:
         *,
         past_gaps: bool = False,
         wait: float = 0,
+        shared: bool = True,
         timeout: float | None = None,
         completions: Completions | None = None,
     ) -> Call[ReadResult]:
         """restore(), without waiting."""
-        return start(self._restore(keys, buffers, past_gaps, wait, timeout), completions)
+        return start(
+            self._restore(keys, buffers, past_gaps=past_gaps, wait=wait, shared=shared, timeout=timeout),
+            completions,
+        )
 
     def start_publish(
         self,
@@ -204,14 +224,18 @@ class Client:
         self,
         keys: Iterable[Key],
         buffers: Iterable[Buffer],
+        *,
         past_gaps: bool,
         wait: float,
+        shared: bool,
         timeout: float | None,
     ) -> Request[ReadResult]:
         if not wait >= 0:
             raise ValueError("the wait must be zero or more seconds")
         return Request(
-            lambda call: self._connection.restore(call, keys, buffers, past_gaps, wait or None, timeout),
+            lambda call: self._connection.restore(
+                call, keys, buffers, past_gaps, wait or None, shared, timeout
+            ),
             _read_result,
         )
 

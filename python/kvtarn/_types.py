@@ -42,3 +42,5 @@ class ReadResult:
     """Why it went no further, or None if every key was found."""
     found: list[bool] = field(repr=False)
     """The answer for each key. A buffer that is not marked here may hold anything."""
+    being_written: list[bool] = field(default_factory=list, repr=False, compare=False)
+    """After a lookup, for each key: whether it missed while a put of it was under way."""

@@ -37,12 +37,13 @@ void StartLookup(Connection& connection, Call& call, PyObject* keys, Seconds tim
 }
 
 void StartRestore(Connection& connection, Call& call, PyObject* keys, PyObject* buffers, bool past_gaps,
-                  Seconds wait, Seconds timeout) {
+                  Seconds wait, bool shared, Seconds timeout) {
   const auto names = ToKeys(keys);
   const auto pieces = call.memory().ForWriting(buffers);
   const auto client = connection.client();
   CallOptions options = ToOptions(timeout, past_gaps);
   if (wait) options.wait = ToDuration(*wait);
+  options.shared = shared;
   options.on_ready = [outcome = call.outcome()](size_t count) { outcome->SetReady(count); };
   call.Started(client, client->RestoreAsync(names, pieces, OnRead(call), options));
 }
@@ -92,7 +93,8 @@ void StartClear(Connection& connection, Call& call, Seconds timeout) {
 Object WaitForRead(Call& call) {
   const ReadResult& read = call.Wait().read;
   const bool stopped = read.stopped_by != StopReason::kNone;
-  return MakeTuple(read.count, stopped ? ToPython(ToString(read.stopped_by)) : None(), read.found);
+  return MakeTuple(read.count, stopped ? ToPython(ToString(read.stopped_by)) : None(), read.found,
+                   read.being_written);
 }
 
 std::vector<std::string_view> WaitForPuts(Call& call) {
@@ -121,7 +123,7 @@ void Close(Connection& connection) { connection.Close(); }
 
 auto Connect(std::string address, std::string name_space, int replicas, double timeout, std::string token,
              std::string token_file, std::string tls_dir, std::string local_node, int threads,
-             int max_connections) {
+             int max_connections, std::string share_with, uint64_t shared_bytes) {
   return std::make_unique<Connection>(ClientOptions{.address = std::move(address),
                                                     .name_space = std::move(name_space),
                                                     .replicas = replicas,
@@ -131,7 +133,9 @@ auto Connect(std::string address, std::string name_space, int replicas, double t
                                                     .tls_dir = std::move(tls_dir),
                                                     .local_node = std::move(local_node),
                                                     .threads = threads,
-                                                    .max_connections = max_connections});
+                                                    .max_connections = max_connections,
+                                                    .share_with = std::move(share_with),
+                                                    .shared_bytes = shared_bytes});
 }
 
 size_t WaitReady(Call& call, uint64_t count, double seconds) {

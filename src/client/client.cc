@@ -14,6 +14,7 @@
 #include "base/signals_blocked.h"
 #include "base/token.h"
 #include "client/client_thread.h"
+#include "client/sharing/sharing_thread.h"
 
 namespace kvtarn {
 namespace {
@@ -37,6 +38,8 @@ client::Settings Checked(const ClientOptions& options, client::Whereabouts pool)
   Require(options.timeout > 0s, "the timeout must be positive");
   Require(options.threads >= 0 && options.threads <= 256, "threads must be from 1 to 256");
   Require(options.max_connections >= 0, "max_connections must be positive, or zero for the default");
+  Require(options.shared_bytes >= size_t{1} << 20 && options.shared_bytes <= size_t{64} << 30,
+          "shared_bytes must be from 1 MiB to 64 GiB");
   return {.seeds = *seeds,
           .pool = std::move(pool),
           .replicas = options.replicas,
@@ -107,7 +110,13 @@ class Client::Impl {
         identity(CheckedIdentity(options, inherited != nullptr ? &inherited->identity : nullptr)),
         thread(
             Checked(options, inherited != nullptr ? inherited->thread.whereabouts() : client::Whereabouts()),
-            identity, options) {}
+            identity, options) {
+    if (!options.share_with.empty()) sharing.emplace(options, identity, thread);
+  }
+
+  ~Impl() {
+    if (sharing) sharing->Stop();
+  }
 
   HashedKey Hash(std::string_view key) const {
     Require(!key.empty() && key.size() <= kMaxKeyBytes, "a key is 1 to ", kMaxKeyBytes,
@@ -124,9 +133,13 @@ class Client::Impl {
     return hashed;
   }
 
-  CallId Start(const CallOptions& options, std::function<void(ClientActor&, CallStart)> begin) {
+  Duration TimeoutOf(const CallOptions& options) const {
     Require(options.timeout.value_or(timeout) > 0s, "the timeout must be positive");
-    return thread.Start(std::min<Duration>(options.timeout.value_or(timeout), 24h), std::move(begin));
+    return std::min<Duration>(options.timeout.value_or(timeout), 24h);
+  }
+
+  CallId Start(const CallOptions& options, std::function<void(ClientActor&, CallStart)> begin) {
+    return thread.Start(TimeoutOf(options), std::move(begin));
   }
 
   CallId Restore(client::RestoreRequest request, std::function<void(ReadResult)> done,
@@ -163,6 +176,7 @@ class Client::Impl {
   const std::string name_space;
   const Duration timeout;
   const net::Identity identity;
+  std::optional<client::sharing::SharingThread> sharing;
   client::ClientThread thread;
 };
 
@@ -200,10 +214,14 @@ CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const B
                                  .wait = options.wait};
   Require(options.wait >= 0s, "the wait must not be negative");
   Require(!Overlap(buffers), "the buffers of a restore must not overlap, nor the parts of one buffer");
-  for (const Buffer& buffer : buffers) {
-    request.buffers.emplace_back([buffer](size_t) { return buffer; });
-    request.buffer_bytes += SizeOf(buffer);
+  if (impl_->sharing && options.shared && !options.past_gaps) {
+    return impl_->sharing->Restore(impl_->TimeoutOf(options), {.keys = std::move(request.keys),
+                                                               .buffers = {buffers.begin(), buffers.end()},
+                                                               .wait = options.wait,
+                                                               .on_ready = std::move(request.on_ready),
+                                                               .done = Callback(std::move(done))});
   }
+  request.ReadInto(buffers);
   return impl_->Restore(std::move(request), std::move(done), options);
 }
 
@@ -298,8 +316,17 @@ bool Client::Clear(const CallOptions& options) {
   return impl_->Await<bool>([&](auto done) { ClearAsync(done, options); });
 }
 
-void Client::Cancel(CallId call) { impl_->thread.Cancel(call); }
+void Client::Cancel(CallId call) {
+  impl_->thread.Cancel(call);
+  if (impl_->sharing) impl_->sharing->Cancel(call);
+}
+
 void Client::ThrowIfRejected() const { impl_->ThrowIfRejected(); }
-std::map<std::string, uint64_t> Client::Counters() const { return impl_->thread.counters().ByName(); }
+
+std::map<std::string, uint64_t> Client::Counters() const {
+  std::map<std::string, uint64_t> named = impl_->thread.counters().ByName();
+  named["bytes_from_shared_buffers"] = impl_->sharing ? impl_->sharing->copied_bytes() : 0;
+  return named;
+}
 
 }  // namespace kvtarn

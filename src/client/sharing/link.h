@@ -1,0 +1,44 @@
+// The connection between a rank and the keeper: a local socket, which admits only an equal and carries notes.
+#pragma once
+
+#include <utility>  // Asio 1.22 needs this first.
+
+#include <asio/local/stream_protocol.hpp>
+
+#include "client/sharing/notes.h"
+#include "net/socket.h"
+#include "net/task.h"
+
+namespace kvtarn::client::sharing {
+
+using Local = asio::local::stream_protocol;
+
+class Link : public std::enable_shared_from_this<Link> {
+ public:
+  enum class Side { kKeeper, kRank };
+
+  explicit Link(Local::socket socket);
+  ~Link();
+
+  // Both sides begin with this. It is PermissionDenied unless the other runs as the same user and has the
+  // same secret, which is not sent.
+  net::Task<absl::Status> Greet(Side side, std::string secret);
+  // Then the keeper hands over the memory. What the rank gets is invalid if that has failed.
+  bool SendFile(const net::Fd& file);
+  net::Task<net::Fd> ReceiveFile();
+
+  // Never waits. A rank's windows bound what can pile up.
+  void Send(std::span<const Note> notes);
+  // Ends only when the other side has hung up.
+  net::Task<void> ReceiveAll(std::function<void(std::span<const Note>)> deliver);
+
+ private:
+  net::Task<std::string> Swap(std::string ours);
+  net::Task<void> SendUnsent(std::shared_ptr<Link> keep_alive);
+
+  Local::socket socket_;
+  std::vector<Note> unsent_;
+  bool sending_ = false;
+};
+
+}  // namespace kvtarn::client::sharing
