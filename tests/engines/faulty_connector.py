@@ -20,7 +20,7 @@ _load = Cache.load
 _restores = itertools.count()
 
 
-def _load_unreliably(self, keys, buffers):
+def _load_unreliably(self, keys, buffers, **options):
     if (fault := Path(os.environ["FAULT"])).read_text() == "loads wait":
         fault.write_text("a load waits")
         while fault.read_text() == "a load waits":
@@ -28,7 +28,7 @@ def _load_unreliably(self, keys, buffers):
     turn = next(_restores) % 4 if fault.read_text() == "some loads fail" else None
     if turn == 0 and get_tp_group().is_first_rank:
         keys = [*keys[:-1], b"evicted"]
-    transfer = _load(self, keys, buffers)
+    transfer = _load(self, keys, buffers, **options)
     if turn == 2 and get_tp_group().is_last_rank:
         transfer.call.cancel()
     return transfer

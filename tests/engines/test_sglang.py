@@ -12,11 +12,12 @@ import threading
 import uuid
 from array import array
 
+import kvtarn
 import pytest
 import tiny_models
 import torch
 import transformers
-from harness import PATIENCE_S, all_paused, all_stopped, wait_until
+from harness import PATIENCE_S, Pool, all_paused, all_stopped, wait_until
 from kvtarn.engines import _weights
 from prometheus_client import REGISTRY
 from sglang.srt.layers.rotary_embedding.rope_variant import Phi3LongRoPEScaledRotaryEmbedding
@@ -27,7 +28,13 @@ from sglang.srt.managers.req_types import MultimodalDataItem, MultimodalInputs
 from sglang.srt.mem_cache.allocator import PagedTokenToKVPoolAllocator
 from sglang.srt.mem_cache.base_prefix_cache import CacheRequestHandle
 from sglang.srt.mem_cache.device_pool_info import IndexKeyBufferInfo, IndexKeyLayout, MambaStateBufferInfo
-from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig, PoolHitPolicy, PoolName, PoolTransfer
+from sglang.srt.mem_cache.hicache_storage import (
+    HiCacheStorageConfig,
+    HiCacheStorageExtraInfo,
+    PoolHitPolicy,
+    PoolName,
+    PoolTransfer,
+)
 from sglang.srt.mem_cache.hybrid_cache.hybrid_cache_controller import HybridCacheController
 from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool, MLATokenToKVPool
 from sglang.srt.mem_cache.pool_host.dsa import DSAIndexerPoolHost
@@ -604,6 +611,36 @@ def new_scheduler(monkeypatch):
     for scheduler in made:
         scheduler.controller.detach_storage_backend()
     torch.distributed.destroy_process_group()
+
+
+def test_pages_are_grouped_alike_wherever_a_batch_begins(extra: dict) -> None:
+    passing = {"hicache_storage_backend_extra_config": '{"hicache_storage_pass_prefix_keys": true}'}
+    source, target = (host_pool(device_pool("mha"), "page_first") for _ in range(2))
+    writer, reader = backend(source, extra, passing), backend(target, extra, passing)
+    pages = [f"page {n}" for n in range(40)]
+
+    def after(count: int) -> HiCacheStorageExtraInfo:
+        return HiCacheStorageExtraInfo(prefix_keys=pages[:count] or None)
+
+    for first, end in [(0, 5), (5, 21), (21, 40)]:
+        assert all(writer.batch_set_v1(pages[first:end], slots(range(first, end)), after(first)))
+    assert all(writer._cache.lookup(writer._pages[PoolName.KV].keys(kvtarn.group_keys(pages))).result())
+    assert reader.batch_exists(pages[3:], after(3)) == 37
+    # SGLang drops the head of a hit that has reached the device meanwhile, and leaves the prefix as it was.
+    assert all(reader.batch_get_v1(pages[10:], slots(range(30)), after(3)))
+    assert contents(target, range(30)) == contents(source, range(10, 40))
+
+
+def test_the_pool_sends_latent_attention_once_for_all_ranks(extra: dict, shared_pool: Pool) -> None:
+    hosts = [host_pool(device_pool("mla"), "page_first") for _ in range(4)]
+    ranks = [backend(host, extra, tp_rank=rank, tp_size=4) for rank, host in enumerate(hosts)]
+    pages, saved = [f"page {n}" for n in range(16)], contents(hosts[0], range(16))
+    assert all(ranks[0].batch_set_v1(pages, slots(range(16))))
+    before = shared_pool.total("payload_bytes_sent")
+    for rank, host in zip(ranks, hosts, strict=True):
+        assert all(rank.batch_get_v1(pages, slots(range(16, 32))))
+        assert contents(host, range(16, 32)) == saved
+    assert 1 <= (shared_pool.total("payload_bytes_sent") - before) / sum(map(len, saved)) <= 1.1
 
 
 def test_one_controller_prefetches_what_another_backed_up(new_scheduler, extra):

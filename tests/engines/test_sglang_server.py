@@ -30,7 +30,11 @@ class Server(contextlib.AbstractContextManager):
         if pool is not None:
             ours = {"address": pool.address, "revision": "test", "timeout": 4, "lookup_timeout": 2}
             extra = {"backend_name": "kvtarn", "module_path": "kvtarn.engines.sglang", "kvtarn": ours}
-            extra |= {"class_name": "KvtarnStorage", "interface_v1": 1}
+            extra |= {
+                "class_name": "KvtarnStorage",
+                "interface_v1": 1,
+                "hicache_storage_pass_prefix_keys": True,
+            }
             command += ["--enable-hierarchical-cache", "--hicache-io-backend=direct"]
             command += ["--hicache-mem-layout=page_first_direct", "--hicache-storage-backend=dynamic"]
             command += [f"--hicache-storage-backend-extra-config={json.dumps(extra)}"]

@@ -6,6 +6,7 @@ import random
 import re
 import subprocess
 import sys
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,7 +15,8 @@ import requests
 import restore_prefix as example
 import tiny_models
 import torch
-from harness import all_paused, all_stopped, wait_until
+from harness import KIB, Pool, all_paused, all_stopped, scrape, wait_until
+from kvtarn.engines.keys import VllmKeys
 from stress import check
 from vllm_server import BLOCK, CHUNK, Answer, Server, connector, new_prompt, running
 
@@ -61,6 +63,17 @@ class TestTwoServers:
         assert (computed.cached_tokens, restored.cached_tokens) == (0, hit)
         assert restored.tokens == computed.tokens
         check(model, prompt, restored)
+
+    @pytest.mark.parametrize("salt", [None, "a user"])
+    def test_a_router_computes_the_keys_of_a_prompt(
+        self, servers: list[Server], shared_pool: Pool, salt: str | None
+    ) -> None:
+        prompt = new_prompt(6 * CHUNK + 9, seed=f"router {salt}")
+        ask_and_wait_for_saves(servers[0], shared_pool, prompt[: 5 * CHUNK + 1], chunks=5, cache_salt=salt)
+        keys = VllmKeys.from_log(servers[1].log.read_text())
+        client = shared_pool.client(namespace=keys.namespace)
+        assert [client.lookup(chunk) for chunk in keys.of_prompt(prompt, salt)] == [HEADS] * 5 + [0]
+        assert client.lookup(keys.of_prompt(prompt, "another user")[0]) == 0
 
     def test_a_hit_continues_a_local_one_from_the_middle_of_a_chunk(self, servers, shared_pool, model):
         prompt = new_prompt(900, seed="middle")
@@ -172,6 +185,47 @@ def test_every_immediate_hand_off_from_prefill_to_decode_is_whole(model_folder, 
 
         with ThreadPoolExecutor(2) as threads:
             assert list(threads.map(hand_off, range(100))) == [2 * CHUNK] * 100
+
+
+def test_a_decoder_waits_for_the_saves_of_a_prefill_server_that_has_answered(
+    model: torch.nn.Module, model_folder: Path, tmp_path: Path, make_pool: Callable[..., Pool]
+) -> None:
+    pool = make_pool(meta=1, nodes=1, replicas=1)
+    valve = pool.add_valved_node("valved")
+    pool.run("drain", pool.names("node")[0])
+    settings = connector(pool.address, staging_mib=16, timeout=30)
+    with (
+        running(
+            Server(
+                model_folder,
+                tmp_path / "prefill.log",
+                settings | {"kv_role": "kv_producer"},
+                "--dtype=float32",
+            ),
+            Server(
+                model_folder,
+                tmp_path / "decode.log",
+                settings | {"kv_role": "kv_consumer"},
+                "--dtype=float32",
+            ),
+        ) as (prefill, decode),
+        ThreadPoolExecutor(1) as thread,
+    ):
+        for server in (prefill, decode):
+            server.ask(new_prompt(10, seed="a server's first request is slow"))
+        valve.hold(sent=64 * KIB)
+        prefill.ask(prompt := new_prompt(2 * CHUNK + 1, seed="early"), max_tokens=1)
+        valve.wait_until_holding()
+        answer = thread.submit(decode.ask, prompt)
+        wait_until(lambda: misses_while_written(pool) > 0, "the decoder has found the saves under way")
+        valve.release()
+        assert answer.result().cached_tokens == 2 * CHUNK
+        check(model, prompt, answer.result())
+
+
+def misses_while_written(pool: Pool) -> float:
+    metrics = scrape(pool.servers("meta")[0].http)
+    return sum(value for name, value in metrics.items() if "miss" in name and "writing" in name)
 
 
 def test_the_example_runs():

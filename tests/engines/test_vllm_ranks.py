@@ -7,6 +7,7 @@ import pytest
 import stress
 import tiny_models
 import torch
+from harness import Pool
 from test_vllm_models import MLA
 from vllm_server import CHUNK, Server, agree, connector, new_prompt, running
 
@@ -63,6 +64,13 @@ class TestSharedState:
         prompt, computed = fleet.saved("once")
         restored = fleet.server.ask(prompt)
         assert restored.cached_tokens == CHUNKS * CHUNK and agree(restored, computed)
+
+    def test_the_pool_sends_a_prompt_once_for_all_ranks(self, fleet: Fleet, shared_pool: Pool) -> None:
+        prompt, _ = fleet.saved("sent once")
+        before = shared_pool.total("payload_bytes_sent")
+        assert fleet.server.ask(prompt).cached_tokens == CHUNKS * CHUNK
+        sent = shared_pool.total("payload_bytes_sent") - before
+        assert 1 <= sent / (CHUNKS * CHUNK * fleet.case.token_bytes) <= 1.1
 
     def test_answers_stay_right_in_a_crowd_that_hangs_up_while_loads_fail(self, fleet):
         server, failed = fleet.server, fleet.server.metric("kvtarn_loads_total", "miss")

@@ -118,6 +118,46 @@ def test_a_request_is_held_back_for_only_one_such_check(cache: Cache, shared_poo
         assert hit_of(search) == 0
 
 
+def test_a_hit_that_is_not_read_asks_for_all_its_objects_only_now_and_then(
+    prompt: Prompt, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_search, "WARM_S", 3600)
+    _search._warmth.cache_clear()
+    prompt.save(prompt.keys_for(15))
+    assert hit_of(search := prompt.search(15), local_chunks=15) == 15
+    monkeypatch.setattr(prompt.cache, "lookup", lookup := mock.Mock(wraps=prompt.cache.lookup))
+    search.keep_warm(15)
+    assert not lookup.called
+    for key in prompt.keys_for(15):
+        _search._warmth(key).all_asked_at -= 3600
+    for _ in range(2):
+        search.keep_warm(15)
+    asked = [key for call in lookup.call_args_list for key in call.args[0]]
+    assert sorted(asked) == sorted(prompt.keys_for(15))
+
+
+def test_a_request_waits_for_saves_under_way_as_long_as_they_are_worth(
+    prompt: Prompt, shared_pool: Pool
+) -> None:
+    searches: list[Search] = []
+
+    def waits(worth_s: float) -> bool:
+        hit_of(searches[-1])
+        return searches[-1].awaits_saves(0, lambda first, end: worth_s)
+
+    def a_new_one_waits() -> bool:
+        searches.append(prompt.search(3))
+        return waits(PATIENCE_S)
+
+    assert not a_new_one_waits()
+    with shared_pool.paused(*shared_pool.names("node")):
+        saving = prompt.cache.save(keys := prompt.keys_for(3), [b"state"] * len(keys))
+        wait_until(a_new_one_waits, "the saves have begun")
+        assert hit_of(searches[-1]) == 0 and not waits(0)
+    wait_until(lambda: not waits(PATIENCE_S), "the saves have ended")
+    assert searches[-1].reach(0).hit == 3 and all(saving.result())
+
+
 def test_a_chunks_objects_are_asked_for_in_turn(cache: Cache) -> None:
     prompt = Prompt(cache, [FULL])
     prompt.save(prompt.keys_for(1)[1:])

@@ -118,6 +118,10 @@ class Transfer:
         """Waits, and says for each key whether it was found, loaded or saved."""
         return [outcome in _SUCCESSES for outcome in self.outcomes()]
 
+    def being_written(self) -> list[bool]:
+        """Waits, and says for each key of a lookup whether it missed while its save was under way."""
+        return self.call.result().being_written if "miss" in self.outcomes() else [False] * self.size
+
     def stopped_by(self) -> str | None:
         """Waits, and says why the first key that failed did."""
         return next((outcome for outcome in self.outcomes() if outcome not in _SUCCESSES), None)
@@ -158,7 +162,10 @@ class Cache:
     Every call is a miss once the process's weights have changed.
     """
 
-    def __init__(self, settings: Settings, namespace: str, completions: Completions | None = None) -> None:
+    def __init__(
+        self, settings: Settings, namespace: str, completions: Completions | None = None, **sharing: Any
+    ) -> None:
+        """`sharing` is the client's `share_with` and `shared_bytes`, for ranks that hold the same state."""
         # Engines log their configuration, so the token is not part of it.
         token = os.environ.get("KVTARN_TOKEN")
         self._client = Client(
@@ -170,6 +177,7 @@ class Cache:
             token_file=None if token else os.environ.get("KVTARN_TOKEN_FILE"),
             tls_dir=os.environ.get("KVTARN_TLS_DIR"),
             local_node=settings.local_node,
+            **sharing,
         )
         self._lookup_timeout = settings.lookup_timeout
         self._completions = completions
@@ -180,8 +188,9 @@ class Cache:
     def lookup(self, keys: Sequence[Key]) -> Transfer:
         return self._start(self._client.start_lookup, [keys], timeout=self._lookup_timeout)
 
-    def load(self, keys: Sequence[Key], buffers: Sequence[Buffer], *, past_gaps: bool = False) -> Transfer:
-        return self._start(self._client.start_restore, [keys, buffers], past_gaps=past_gaps)
+    def load(self, keys: Sequence[Key], buffers: Sequence[Buffer], **options: Any) -> Transfer:
+        """The options are those of the client's restore()."""
+        return self._start(self._client.start_restore, [keys, buffers], **options)
 
     def save(self, keys: Sequence[Key], buffers: Sequence[Buffer], prefix: Sequence[Key] = ()) -> Transfer:
         """`prefix` is the keys before these in the prompt. A key that someone else saved first counts as

@@ -6,6 +6,7 @@ depends on an engine, so that it can be tested and timed without one.
 """
 
 import collections
+import itertools
 import threading
 import time
 from dataclasses import dataclass, field
@@ -54,10 +55,12 @@ class _Thread(Generic[Job, Result]):
 
     def _run(self) -> None:
         try:
-            with torch.inference_mode(), self._ring.in_use_by_this_thread():
+            self._ring.use_on_this_thread()
+            with torch.inference_mode():
                 while True:
                     self._news.clear()
                     if self._closed:
+                        self._ring.settle()
                         return
                     self._turn([self._new.popleft() for _ in range(len(self._new))])
         except BaseException as error:
@@ -145,7 +148,7 @@ class Loader(_Thread[Load, LoadResult]):
         for load in [load for load in self._loads if self._has_ended(load)]:
             self._finish(load)
 
-        if any(placed) or (self._loads and not self._reads):
+        if any(placed) or self._ring.settle() or (self._loads and not self._reads):
             return
         if not self._reads:
             self._news.wait()
@@ -171,7 +174,10 @@ class Loader(_Thread[Load, LoadResult]):
         free, batch = self._ring.free, max(1, self._ring.slots // 4)
         for load in sorted(self._loads, key=self._rank):
             while load.asked < len(load.chunks) and load.asked - load.placed <= batch:
-                chunks = load.chunks[load.asked : load.asked + batch]
+                shared, alike = next(
+                    itertools.groupby(load.chunks[load.asked : load.asked + batch], self._ring.is_shared)
+                )
+                chunks = list(alike)
                 if len(free) < len(chunks):
                     return
                 keys, buffers, waiting = [], [], collections.deque()
@@ -180,11 +186,16 @@ class Loader(_Thread[Load, LoadResult]):
                     keys += self._ring.keys(chunk)
                     buffers += self._ring.objects(chunk, slot)
                     waiting.append((slot, len(keys)))
-                self._reads.append(_Read(load, self._cache.load(keys, buffers), waiting))
+                transfer = self._cache.load(keys, buffers, wait=self._wait_s(load), shared=shared)
+                self._reads.append(_Read(load, transfer, waiting))
                 load.asked += len(chunks)
                 load.advanced = self._clock
             if load.asked < len(load.chunks) and self._clock - load.advanced < self.STALL_S:
                 return
+
+    def _wait_s(self, load: Load) -> float:
+        """One object of a chunk stood for the rest in its lookup, and those may still be on their way."""
+        return self._patience_s if load.recompute_s is None else min(load.recompute_s, self.LAG_S / 2)
 
     def _place_next(self, load: Load) -> bool:
         read = next((read for read in self._reads if read.load is load), None)
@@ -199,11 +210,13 @@ class Loader(_Thread[Load, LoadResult]):
         chunk = load.chunks[load.placed]
         if chunk.blocks:
             self._ring.empty(slot, chunk)
+        else:
+            self._ring.free.append(slot)
         load.placed += 1
         load.advanced = self._clock
         load.bytes_left -= self._ring.size_of(chunk)
         self._arrived_bytes += self._ring.size_of(chunk)
-        self._ring.free.append(read.waiting.popleft()[0])
+        read.waiting.popleft()
         if not read.waiting:
             read.transfer.result()
             self._reads.remove(read)
@@ -233,6 +246,7 @@ class Loader(_Thread[Load, LoadResult]):
 
     def _finish(self, load: Load) -> None:
         self._withdraw(load)
+        self._ring.settle()
         self._loads.remove(load)
         speed = None
         if load.outcome in ("whole", "slower", "timeout"):
@@ -321,6 +335,7 @@ class Saver(_Thread[Save, Save]):
             self._ring.fill(slots[-1], chunk)
             keys += self._ring.keys(chunk)
             buffers += self._ring.objects(chunk, slots[-1])
+        self._ring.settle()
         transfer = self._cache.save(keys, buffers, save.prefix)
         self._calls.append((save, transfer, slots, [len(buffer) for buffer in buffers]))
         save.prefix += keys

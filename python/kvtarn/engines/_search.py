@@ -1,10 +1,13 @@
 """Finds how much of a prompt the pool has, with about one lookup for a chunk.
 
 A chunk's objects are saved and read together, so one of them stands for the rest. If another is missing all
-the same, the load stops there, and the engine computes the chunk and saves it again. They take turns to be
-asked for, so that a prompt which keeps hitting in the engine's own cache keeps all of them warm in the pool.
+the same, the load stops there, and the engine computes the chunk and saves it again.
+
+A prompt that keeps hitting in the engine's own cache is never read, so only lookups keep it warm in the pool.
+The objects therefore take turns to be asked for, and now and then all of them are.
 """
 
+import dataclasses
 import functools
 import itertools
 import random
@@ -21,6 +24,10 @@ from kvtarn.engines._parts import Keeps, Layout, Part
 GRACE_S = 0.003
 # A miss that is older than this is checked again, since another server may have saved the chunk meanwhile.
 FRESH_S = 0.1
+# While chunks are being saved, they are asked for after this long, and then ever less often.
+LEAST_PAUSE_S = 0.005
+# A hit that is not read asks for all the objects of a chunk if that was last done over this long ago.
+WARM_S = 30.0
 
 
 class Reach(NamedTuple):
@@ -44,6 +51,11 @@ class Search:
         self.found: set[Part] = set()
         self.trouble: str | None = None  # Why the pool gave no answer for some key.
         self._asked: set[Part] = set()
+        self._coming: set[Part] = set()  # They were being saved when they were last asked for.
+        self._awaited_from: tuple[float, int] | None = (
+            None  # When the wait for those began, and the hit then.
+        )
+        self._warming: list[Transfer] = []  # Dropping a lookup would cancel it.
         self._rechecks = 0
         self._reaches: dict[int, Reach] = {}
 
@@ -68,6 +80,34 @@ class Search:
                 self._ask(missing, is_recheck=True)
             else:
                 return True
+
+    def awaits_saves(self, local_tokens: int, worth_s: Callable[[int, int], float]) -> bool:
+        """Once it is answered: whether to wait for chunks that are being saved, and to search on.
+
+        `worth_s(first, end)` is how long a wait those chunks are worth.
+        """
+        now, hit = time.monotonic(), self.reach(local_tokens).hit
+        coming = sorted(part for part in self._coming - self.found if hit <= part.chunk < self._longest)
+        if not coming or self.trouble is not None:
+            return False
+        began, first = self._awaited_from = self._awaited_from or (now, hit)
+        if now - began >= worth_s(first, coming[-1].chunk + 1):
+            return False
+        pause_s = min(max(LEAST_PAUSE_S, (now - began) / 4), FRESH_S / 2)
+        if not self._lookups and now - self._asked_at >= pause_s:
+            self._ask(sorted({*coming, *self._next_missing(local_tokens)}), is_recheck=True)
+        return True
+
+    def keep_warm(self, chunks: int) -> None:
+        """For so many leading chunks, which the request will not read."""
+        now, keys = time.monotonic(), []
+        for part in sorted(self.found):
+            if part.chunk < chunks and part.group in (*self._full[:1], *self._others):
+                warmth = _warmth(self._keys_of(part)[0])
+                if now - warmth.all_asked_at >= WARM_S:
+                    warmth.all_asked_at = now
+                    keys += self._all_keys(part)
+        self._warming = self._look_up(keys)
 
     def reach(self, local_tokens: int) -> Reach:
         """The scheduler asks this in every step for a request that finds no room, so the answer is kept."""
@@ -104,16 +144,21 @@ class Search:
         return self._wholes(range(shared, self._longest)[:1]) + lacking[:1]
 
     def _ask(self, parts: list[Part], *, is_recheck: bool = False) -> None:
-        keys = [self._next_key(part) for part in parts]
-        batches = range(0, len(keys), MAX_KEYS_PER_CALL)
-        self._lookups: list[Transfer] = [self._cache.lookup(keys[n : n + MAX_KEYS_PER_CALL]) for n in batches]
+        self._lookups: list[Transfer] = self._look_up([self._next_key(part) for part in parts])
         self._asking, self._asked_at, self._is_recheck = parts, time.monotonic(), is_recheck
         self._asked.update(parts)
         self._rechecks += is_recheck
 
+    def _look_up(self, keys: list[bytes]) -> list[Transfer]:
+        batches = range(0, len(keys), MAX_KEYS_PER_CALL)
+        return [self._cache.lookup(keys[n : n + MAX_KEYS_PER_CALL]) for n in batches]
+
+    def _all_keys(self, part: Part) -> list[bytes]:
+        return [key for one in self._like(part) for key in self._keys_of(one)]
+
     def _next_key(self, part: Part) -> bytes:
-        keys = [key for one in self._like(part) for key in self._keys_of(one)]
-        return keys[next(_turns(keys[0])) % len(keys)]
+        keys = self._all_keys(part)
+        return keys[next(_warmth(keys[0]).turns) % len(keys)]
 
     def _like(self, part: Part) -> list[Part]:
         """The parts that are saved whenever this one is, and are of its kind."""
@@ -131,13 +176,22 @@ class Search:
         for part in itertools.compress(self._asking, (outcome == "found" for outcome in outcomes)):
             self.found.update(self._like(part), *map(self._like, self._wholes([part.chunk])))
             self._reaches.clear()
+        writing = [flag for lookup in self._lookups for flag in lookup.being_written()]
+        self._coming.difference_update(self._asking[: len(writing)])
+        self._coming.update(itertools.compress(self._asking, writing))
         if self._is_recheck and "found" in outcomes:
             self._asked = set(self._asking)  # The older misses may have been saved with it.
         self.trouble = min(set(outcomes) - {"found", "miss"}, default=self.trouble)
         self._lookups = []
 
 
+@dataclasses.dataclass
+class _Warmth:
+    turns: Iterator[int]
+    all_asked_at: float  # Or when the chunk was first seen, and so was read or saved.
+
+
 @functools.lru_cache(maxsize=1 << 16)  # More chunks than an engine's own cache holds.
-def _turns(_first_key: bytes) -> Iterator[int]:
+def _warmth(_first_key: bytes) -> _Warmth:
     """Servers begin at different objects, so that they do not all overlook the same missing one."""
-    return itertools.count(random.getrandbits(16))
+    return _Warmth(itertools.count(random.getrandbits(16)), time.monotonic())

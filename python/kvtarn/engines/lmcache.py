@@ -26,7 +26,7 @@ from lmcache.v1.distributed.l2_adapters.config import L2AdapterConfigBase
 from lmcache.v1.distributed.storage_manager import StorageManager
 from lmcache.v1.multiprocess.config import MPServerConfig
 
-from kvtarn import Call, Completions
+from kvtarn import Call, Completions, group_keys
 from kvtarn.engines import _identity
 from kvtarn.engines._cache import Cache, Settings, Transfer
 from kvtarn.engines._callers import held_by_callers
@@ -206,7 +206,11 @@ class KvtarnConnector:
     ) -> int:
         with self._lock:
             doubt = self._doubt(keys)
-            transfer = start(_short(keys)) if doubt is None else self._cache.refuse(len(keys), doubt)
+            transfer = (
+                start([pool_key(key) for key in keys])
+                if doubt is None
+                else self._cache.refuse(len(keys), doubt)
+            )
             batch = _Batch(next(self._ids), call, [buffer.nbytes for buffer in buffers], transfer)
             self._batches[batch.transfer.call] = batch
         return batch.number
@@ -303,6 +307,11 @@ def _has_a_strong_hash(key: str) -> bool:
     return len(parts) >= 4 and len(parts[3]) >= 2 * _SHORTEST_HASH_BYTES
 
 
-def _short(keys: list[str]) -> list[bytes]:
-    """LMCache's keys hold the model's path and a salt, so they can outgrow ours."""
-    return [hashlib.sha256(key.encode()).digest() for key in keys]
+def pool_key(key: str) -> bytes:
+    """The pool's key for one of LMCache's, which holds the model's path and a salt, and so can be too long.
+
+    A chunk's objects for all ranks and groups of layers are grouped. Neighbouring chunks cannot be, since
+    LMCache does not say where in a prompt a batch begins.
+    """
+    chunk_hash = key.split("@")[3]
+    return group_keys([chunk_hash])[0] + hashlib.sha256(key.encode()).digest()

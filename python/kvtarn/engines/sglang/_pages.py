@@ -16,7 +16,7 @@ _KNOWN_LAYOUTS = ("layer_first", "page_first", "page_first_direct", "page_head")
 
 
 class Pages:
-    """Each page is one object, or one for each shard of its heads. A key is the page's hash and then a
+    """Each page is one object, or one for each shard of its heads. A key is the page's name and then a
     tag."""
 
     def __init__(self, name: str, pool: Any, config: HiCacheStorageConfig, head_shards: int | None) -> None:
@@ -35,15 +35,16 @@ class Pages:
         rank, ranks = (
             (0, 1) if config.is_rank_replicated and not own_part else (config.tp_rank, config.tp_size)
         )
-        self._shards = 1
+        self.is_shared = ranks < config.tp_size  # Other ranks hold these very pages.
+        self.shards = 1
         if (
             head_shards
             and kind == "MHATokenToKVPoolHost"
             and pool.layout == "page_head"
             and not (config.is_rank_replicated)
         ):
-            self._shards = head_shards // ranks
-            if head_shards % ranks != 0 or pool.head_num % self._shards != 0:
+            self.shards = head_shards // ranks
+            if head_shards % ranks != 0 or pool.head_num % self.shards != 0:
                 raise ValueError(
                     f"kvtarn: {ranks} ranks of {pool.head_num} heads make no {head_shards} shards"
                 )
@@ -62,29 +63,29 @@ class Pages:
         if self.object_bytes > MAX_OBJECT_BYTES:
             refuse(f"pages of {self.object_bytes} bytes")
 
-        total = ranks * self._shards
+        total = ranks * self.shards
         self.description = f"{total} x {kind} {pool.layout} {pool.dtype} {self._span} {sizes}"
-        held = range(rank * self._shards, (rank + 1) * self._shards)
+        held = range(rank * self.shards, (rank + 1) * self.shards)
         self._tags = [hashlib.sha256(f"{name} {self.description} {n}".encode()).digest()[:16] for n in held]
 
-    def keys(self, hashes: list[str]) -> list[bytes]:
-        return [page.encode() + tag for page in hashes for tag in self._tags]
+    def keys(self, names: list[bytes]) -> list[bytes]:
+        return [page + tag for page in names for tag in self._tags]
 
     def objects(self, host_indices: torch.Tensor) -> list[list[memoryview]]:
         """The pieces of each object, in the order of keys()."""
-        count = len(host_indices) // self._span * self._shards
+        count = len(host_indices) // self._span * self.shards
         if count == 0:
             return []
-        if self._shards == 1:
+        if self.shards == 1:
             addresses, sizes = self._pool.get_page_buffer_meta(host_indices)
         else:
-            addresses, sizes = self._pool.get_split_heads_page_buffer_meta(host_indices, self._shards)
+            addresses, sizes = self._pool.get_split_heads_page_buffer_meta(host_indices, self.shards)
         pieces = [self._piece(address, size) for address, size in zip(addresses, sizes, strict=True)]
         step = len(pieces) // count
         return [pieces[first : first + step] for first in range(0, len(pieces), step)]
 
     def by_page(self, succeeded: list[bool]) -> list[bool]:
-        return [all(succeeded[n : n + self._shards]) for n in range(0, len(succeeded), self._shards)]
+        return [all(succeeded[n : n + self.shards]) for n in range(0, len(succeeded), self.shards)]
 
     def _piece(self, address: int, size: int) -> memoryview:
         index = bisect.bisect_right(self._starts, address) - 1

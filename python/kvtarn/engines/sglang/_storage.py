@@ -1,6 +1,7 @@
 """SGLang's calls. They come from its prefetch and backup threads, and may wait."""
 
 import dataclasses
+import os
 import threading
 import time
 from collections.abc import Callable
@@ -16,13 +17,15 @@ from sglang.srt.mem_cache.hicache_storage import (
     PoolTransfer,
     PoolTransferResult,
 )
+from sglang.srt.mem_cache.hybrid_cache.hybrid_cache_controller import HybridCacheController
 from sglang.srt.observability.metrics_collector import StorageMetrics
 from sglang.srt.runtime_context import get_context, get_model, get_serving
 
-from kvtarn import MAX_KEYS_PER_CALL
+from kvtarn import MAX_KEYS_PER_CALL, Buffer
 from kvtarn.engines import _identity, _weights
 from kvtarn.engines._cache import Cache, Settings, Transfer, leading
 from kvtarn.engines._metrics import Exported
+from kvtarn.engines.sglang._names import PageNames
 from kvtarn.engines.sglang._pages import Pages, refuse
 from kvtarn.engines.sglang._reuse import check_server
 
@@ -57,6 +60,7 @@ class KvtarnStorage(HiCacheStorage):
         check_server()
         self._config = storage_config
         self._settings = SGLangSettings.parse(extra.get("kvtarn", {}))
+        self._names = PageNames(has_prefixes=_passes_prefixes())
         self._pages: dict[str, Pages] = {}
         self._cache: Cache | None = None
         self._weights = _current_weights()
@@ -67,7 +71,9 @@ class KvtarnStorage(HiCacheStorage):
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         super().register_mem_pool_host(mem_pool_host)
         self.register_mem_host_pool_v2(mem_pool_host, PoolName.KV)
-        self._cache = Cache(self._settings, self._namespace())
+        # A server's ranks on one host are children of one process.
+        ranks = f"{os.getppid()} {self._config.dp_rank}" if self._pages[PoolName.KV].is_shared else None
+        self._cache = Cache(self._settings, self._namespace(), share_with=ranks)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
         if host_pool_name == PoolName.KV and host_pool is not self.mem_pool_host:
@@ -81,7 +87,7 @@ class KvtarnStorage(HiCacheStorage):
         return self.batch_exists([key]) == 1
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
-        return self.batch_exists_v2(keys).kv_hit_pages
+        return self.batch_exists_v2(keys, None, extra_info).kv_hit_pages
 
     def batch_exists_v2(
         self, keys: list[str], pool_transfers: list[PoolTransfer] | None = None, extra_info: Any = None
@@ -89,9 +95,9 @@ class KvtarnStorage(HiCacheStorage):
         """The lengths of prefix, in pages, after which every pool has what it needs."""
         transfers, began = pool_transfers or [], time.monotonic()
         self._check_weights()
-        lookups = {}
+        lookups, names = {}, self._names.to_look_up(keys, _prefix_in(extra_info))
         for name in dict.fromkeys([PoolName.KV, *(transfer.name for transfer in transfers)]):
-            all_keys = self._pages[name].keys(keys)
+            all_keys = self._pages[name].keys(names)
             batches = range(0, len(all_keys), MAX_KEYS_PER_CALL)
             lookups[name] = [self._cache.lookup(all_keys[n : n + MAX_KEYS_PER_CALL]) for n in batches]
         found = {
@@ -126,11 +132,20 @@ class KvtarnStorage(HiCacheStorage):
         ]
 
     def batch_get_v2(self, transfers: list[PoolTransfer], extra_info: Any = None) -> dict[str, list[bool]]:
-        return self._move(transfers, self._cache.load, "load")
+        def load(pages: Pages, hashes: list[str], objects: list[Buffer]) -> Transfer:
+            keys = pages.keys(self._names.to_load(hashes, _prefix_in(extra_info)))
+            return self._cache.load(keys, objects, shared=pages.is_shared)
+
+        return self._move(transfers, load, "load")
 
     def batch_set_v2(self, transfers: list[PoolTransfer], extra_info: Any = None) -> dict[str, list[bool]]:
-        prefix = self._pages[PoolName.KV].keys(getattr(extra_info, "prefix_keys", None) or [])
-        return self._move(transfers, lambda keys, objects: self._cache.save(keys, objects, prefix), "save")
+        prefix = _prefix_in(extra_info)
+        before = self._pages[PoolName.KV].keys(self._names.of(prefix))
+
+        def save(pages: Pages, hashes: list[str], objects: list[Buffer]) -> Transfer:
+            return self._cache.save(pages.keys(self._names.of(hashes, prefix)), objects, before)
+
+        return self._move(transfers, save, "save")
 
     def _move(
         self, transfers: list[PoolTransfer], start: Callable[..., Transfer], call: str
@@ -140,11 +155,11 @@ class KvtarnStorage(HiCacheStorage):
         self._check_weights()
         for transfer in filter(lambda transfer: transfer.keys, transfers):
             pages = self._pages[transfer.name]
-            keys, objects = pages.keys(transfer.keys), pages.objects(transfer.host_indices)
-            if len(keys) != len(objects):
+            objects = pages.objects(transfer.host_indices)
+            if len(transfer.keys) * pages.shards != len(objects):
                 results[transfer.name] += [False] * len(transfer.keys)
             else:
-                started.append((transfer.name, pages, start(keys, objects)))
+                started.append((transfer.name, pages, start(pages, transfer.keys, objects)))
 
         moved_pages = moved_bytes = 0
         for name, pages, moving in started:
@@ -196,6 +211,7 @@ class KvtarnStorage(HiCacheStorage):
             "ranks": [config.pp_size, config.attn_cp_size, config.dcp_size],
             "layers": [pool.start_layer, pool.end_layer],
             "pages": self._pages[PoolName.KV].description,
+            "hicache_storage_pass_prefix_keys": self._names.has_prefixes,
         }
         if server["load_format"] == "dummy":
             settings["weights_seed"] = [server["random_seed"], config.tp_size]
@@ -205,6 +221,16 @@ class KvtarnStorage(HiCacheStorage):
             settings, _identity.harmless(__package__, self._settings.harmless), aliases
         )
         return _identity.namespace(self._settings, "sglang", config.model_name or "", facts)
+
+
+def _prefix_in(extra_info: Any) -> list[str]:
+    return getattr(extra_info, "prefix_keys", None) or []
+
+
+def _passes_prefixes() -> bool:
+    """SGLang takes `hicache_storage_pass_prefix_keys` out of the configuration that it gives a backend."""
+    given = get_context().resolved_server_args_dict()["hicache_storage_backend_extra_config"]
+    return bool(HybridCacheController.parse_storage_backend_extra_config(given)[-1])
 
 
 def _current_weights() -> tuple[Any, ...]:

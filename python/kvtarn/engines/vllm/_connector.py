@@ -89,6 +89,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         is_trained = self._vllm_config.weight_transfer_config is not None
         self._namer = Namer(layout, shares, self._settings.harmless, self._remote, is_trained=is_trained)
         self._namer.watch(core)
+        self._namer.log_keys(core, self._cache.namespace)
         self._saves = Saves(layout, self._kv_cache_manager, len(shares))
         self._planner = Planner(
             self._settings,

@@ -13,12 +13,15 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+from vllm import SamplingParams
+from vllm.v1.core import kv_cache_utils
 from vllm.v1.request import Request
 
 from kvtarn import group_keys
 from kvtarn.engines import _weights
 from kvtarn.engines._cache import log
 from kvtarn.engines._parts import Keeps, Layout, Part
+from kvtarn.engines.keys import VllmKeys
 from kvtarn.engines.vllm._adapters import Adapter, files_in
 from kvtarn.engines.vllm._plan import Report, Share
 from kvtarn.engines.vllm._remote import RemoteWorkers
@@ -69,7 +72,7 @@ class Names:
 
     def name(self, part: Part) -> bytes:
         """A key is this, and then the tag of a worker's shard."""
-        return self._chunks[part.chunk] + struct.pack("<HH", part.group, part.end - part.first)
+        return self._chunks[part.chunk] + _label(part)
 
     def keys(self, part: Part) -> list[bytes]:
         name = self.name(part)
@@ -124,6 +127,22 @@ class Namer:
 
         core.add_lora, core.set_weight_version = add_and_name, set_and_name
 
+    def log_keys(self, core: Any, namespace: str) -> None:
+        """Tells routers how to name a prompt, unless vLLM hashes it in a way that VllmKeys does not know."""
+        layout, algorithm = self.layout, core.vllm_config.cache_config.prefix_caching_hash_algo
+        groups = layout.keeping(Keeps.ALL) or [self.prefix_group]
+        suffixes = [
+            (_label(layout.whole(group, 0)) + tag).hex() for group in groups for tag in self.tags[group]
+        ]
+        first = kv_cache_utils.NONE_HASH.hex()
+        keys = VllmKeys(namespace, layout.chunk_tokens, layout.hash_tokens, algorithm, first, suffixes)
+        tokens, hasher = list(range(2 * layout.hash_tokens)), core.request_block_hasher
+        sample = Request("sample", tokens, SamplingParams(), None, cache_salt="salt", block_hasher=hasher)
+        if list(sample.block_hashes) == keys.block_hashes(tokens, "salt"):
+            log.warning("%s", keys.log_line())
+        else:
+            log.warning("kvtarn: a router cannot compute this server's keys")
+
     def names_of(self, request: Request) -> Names | None:
         """Call it once, before vLLM looks in its own cache. None if the request must not use the pool."""
         keep_apart(request, self._harmless)
@@ -172,6 +191,10 @@ class Namer:
         checksums = [sorted(one.items()) for one in self._workers.take_weights(self._model_number)]
         self._model = _Weights(_digest("model", version, checksums))
         log.warning("kvtarn: the weights of version %r have the name %s", version, self._model.name.hex())
+
+
+def _label(part: Part) -> bytes:
+    return struct.pack("<HH", part.group, part.end - part.first)
 
 
 def _digest(*parts: object) -> bytes:

@@ -14,7 +14,7 @@ from kvtarn.engines._search import GRACE_S, Search
 from kvtarn.engines.vllm._costs import Costs
 from kvtarn.engines.vllm._names import Namer, Names
 from kvtarn.engines.vllm._plan import Plan, PlannedLoad, Prefill, Report, Share
-from kvtarn.engines.vllm._reuse import evict_false_states
+from kvtarn.engines.vllm._reuse import evict_false_states, takes_remote_state
 from kvtarn.engines.vllm._saves import Saves
 from kvtarn.engines.vllm._settings import VllmSettings
 from kvtarn.engines.vllm._visit import Visit
@@ -118,6 +118,8 @@ class Planner:
         visit.admitted, visit.loaded, visit.in_pool = True, tokens_to_load > 0, visit.search.found
         if visit.chunks > 0 and visit.is_answered:
             self._tally.add("lookups", "slower" if visit.declined else visit.outcome)
+        unread = visit.local_tokens // self._layout.chunk_tokens if tokens_to_load > 0 else visit.chunks
+        visit.search.keep_warm(unread)
         if tokens_to_load > 0:
             self._load(visit, blocks, visit.local_tokens + tokens_to_load)
         elif visit.declined and time.monotonic() >= self._next_probe:
@@ -145,10 +147,22 @@ class Planner:
         visit.waited_from, self._wait_until = visit.waited_from or now, self._wait_until or now + GRACE_S
         if not visit.search.is_answered(visit.local_tokens, self._wait_until):
             return False
+        may_wait = self._may_load and not takes_remote_state(visit.request)
+        if may_wait and visit.search.awaits_saves(visit.local_tokens, self._worth_waiting_s):
+            return False
         if visit.chunks > 0 and not visit.is_answered:
             self._tally.add("wait_seconds", "lookup", time.monotonic() - visit.waited_from)
         visit.is_answered = True
         return True
+
+    def _worth_waiting_s(self, first: int, end: int) -> float:
+        """The time that loading these chunks would save over computing them, up to half of the timeout."""
+        layout, longest_s = self._layout, self._settings.timeout / 2
+        compute_s = self._costs.compute_s(first * layout.chunk_tokens, end * layout.chunk_tokens)
+        if compute_s is None or self._settings.always_load:
+            return longest_s
+        size = self._size_of(self._parts_after(first * layout.chunk_tokens, end))
+        return min(longest_s, compute_s - (self._costs.load_s(size) or 0))
 
     def _longest_hit(self, request: Request) -> int:
         """The last token must be computed, for its logits."""
@@ -168,8 +182,11 @@ class Planner:
         return min(end * chunk_tokens, limit)
 
     def _parts_to_load(self, visit: Visit) -> list[Part]:
-        chunks, groups = -(-visit.hit_tokens // self._layout.chunk_tokens), range(len(self._layout.groups))
-        return sorted(p for group in groups for p in self._layout.needed(group, chunks, visit.local_tokens))
+        return self._parts_after(visit.local_tokens, -(-visit.hit_tokens // self._layout.chunk_tokens))
+
+    def _parts_after(self, local_tokens: int, chunks: int) -> list[Part]:
+        groups = range(len(self._layout.groups))
+        return sorted(part for group in groups for part in self._layout.needed(group, chunks, local_tokens))
 
     def _chunk_to_load(self, visit: Visit, part: Part, table: list[int]) -> Chunk:
         block_tokens = self._layout.groups[part.group].block_tokens

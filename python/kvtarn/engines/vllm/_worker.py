@@ -69,7 +69,9 @@ class Worker:
             ):
                 refuse("a cache that is not laid out by block, head and token")
             tags = [struct.pack("<HH", stage, shard) for shard in shards.held]
-            self._groups.append(BlockGroup(list(layers.values()), tags) if layers else None)
+            self._groups.append(
+                BlockGroup(list(layers.values()), tags, is_shared=shards.copies > 1) if layers else None
+            )
             if not layers:
                 continue
             chunk_blocks = chunk_tokens(groups, settings.chunk_tokens) // group.block_tokens
@@ -101,6 +103,11 @@ class Worker:
             Ring(self._groups, self._device, max(1, slot_bytes), size if used else 0)
             for used in (transfer.is_kv_consumer, transfer.is_kv_producer)
         ]
+        self._sharing: dict[str, Any] = {}
+        if transfer.is_kv_consumer and (copies := max(shards.copies for shards in self._shards)) > 1:
+            # A call pins a quarter of the shared buffers at most, and that must hold a chunk.
+            name = f"{transfer.engine_id} stage {stage} ranks {rank // copies}"
+            self._sharing = {"share_with": name, "shared_bytes": max(size, 8 * slot_bytes)}
         self._cache: Cache | None = None
         self._report = Report()
         self._failed_blocks: set[int] = set()
@@ -123,7 +130,7 @@ class Worker:
 
     def begin_step(self, plan: Plan) -> None:
         if self._cache is None:  # The first plan brings the namespace, which depends on all the workers.
-            self._cache = Cache(self._settings, plan.namespace)
+            self._cache = Cache(self._settings, plan.namespace, **self._sharing)
             self._loader = Loader(self._cache, self._rings[0], self._tally, self._settings.timeout)
             self._saver = Saver(self._cache, self._rings[1], self._tally, self._settings.timeout)
         self.steps.begin()
