@@ -8,7 +8,8 @@ import sys
 import kvtarn
 from harness import PATIENCE_S, payload
 
-address, name, count, size, shared_bytes = *sys.argv[1:3], *map(int, sys.argv[3:])
+address, name = sys.argv[1:3]
+count, size, shared_bytes = map(int, sys.argv[3:])
 keys = [f"chunk-{n}" for n in range(count)]
 expected = [payload(key, size) for key in keys]
 with kvtarn.Client(

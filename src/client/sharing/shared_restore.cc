@@ -20,7 +20,7 @@ SharedRestore::SharedRestore(RankContext& context, CallId id, Instant now, Insta
       deadline_(deadline),
       wait_until_(now + std::min(read.wait, (deadline - now) / 2)),
       read_(std::move(read)),
-      look_up_at_(now) {}
+      look_up_at_(read_.keys.empty() ? kNever : now) {}
 
 Instant SharedRestore::Poll(Instant now) {
   const bool expired = now >= deadline_;

@@ -30,9 +30,10 @@ class VllmSettings(Settings):
     # needs 172 ms at 25 Gbit/s. Turn it on for servers that only decode what others have prefilled. See
     # "Load, or recompute" in journal/engines-first-token.md.
     always_load: bool = False
-    # Holds an answer until its prompt is in the pool, so that the next server finds all of it. Without that,
-    # 5 of 10 immediate hand-offs were partial. Off, since the wait holds up the whole step, other requests'
-    # tokens included. Turn it on for servers that only prefill. See journal/engines-first-token.md.
+    # Holds an answer until its prompt is in the pool, so that the next server finds all of it even if it asks
+    # before a save has begun. Off, since the wait holds up the whole step, and the next server waits by
+    # itself for saves that have begun. Turn it on for servers that only prefill, if hand-offs are still
+    # partial. journal/engines-lookups.md has the gain.
     wait_for_saves: bool = False
 
     def __post_init__(self) -> None:
