@@ -29,7 +29,7 @@ class VllmKeys:
 
     @classmethod
     def from_log(cls, text: str) -> Self:
-        """Reads the line that a server logs as it starts. Of several, it takes the last."""
+        """Reads the line that a server logs at its first request. Of several, it takes the last."""
         if not (lines := re.findall(re.escape(_LOGGED) + r"(\{.*\})", text)):
             raise ValueError(f"the log has no line {_LOGGED + '...'!r}")
         return cls(**json.loads(lines[-1]))

@@ -1,6 +1,7 @@
 """vLLM makes one connector in its scheduler, which looks prompts up and plans transfers (_planner), and one
 in each worker, which carries them out (_worker). This class only routes vLLM's calls to those halves."""
 
+import functools
 from typing import Any
 
 import torch
@@ -89,7 +90,8 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         is_trained = self._vllm_config.weight_transfer_config is not None
         self._namer = Namer(layout, shares, self._settings.harmless, self._remote, is_trained=is_trained)
         self._namer.watch(core)
-        self._namer.log_keys(core, self._cache.namespace)
+        # Once, at the first request. Until its start has ended, vLLM cannot hash a prompt.
+        self._log_keys = functools.cache(functools.partial(self._namer.log_keys, core, self._cache.namespace))
         self._saves = Saves(layout, self._kv_cache_manager, len(shares))
         self._planner = Planner(
             self._settings,
@@ -103,6 +105,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         )
 
     def on_new_request(self, request: Request) -> None:
+        self._log_keys()
         self._planner.visit(request)
 
     def may_load_async(self, request: Request) -> bool:
