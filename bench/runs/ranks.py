@@ -1,24 +1,30 @@
 """Several processes restore one new prefix at once, over one link, with and without shared buffers.
 
-The link is the loopback device of a private network, shaped to --link. A round's wait lasts until the last
-process has the whole prefix. The variants take turns, every byte is checked, and each prints a line of JSON.
+They are on a host of their own in a private network, behind --link. A round's wait lasts until the last has
+the whole prefix. The variants take turns, every byte is checked, and each prints a line of JSON.
 """
 
 import argparse
+import ctypes
 import json
 import multiprocessing
 import os
 import statistics
 import subprocess
 import sys
+import tempfile
 import time
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import NamedTuple
 
 import kvtarn
+import network
+from cluster import SERVERS, Cluster, Shape
 from harness import MIB, payload
 
 WARM_UP_ROUNDS = 3
+HOST = "engine"  # The router's link to it has the same name.
 
 
 class Round(NamedTuple):
@@ -31,8 +37,14 @@ def keys_of(prompt: str, options: argparse.Namespace) -> list[bytes]:
     return kvtarn.group_keys(f"{options.seed} {prompt} {chunk}" for chunk in range(options.chunks))
 
 
+def connect(address: str, share_with: str | None = None) -> kvtarn.Client:
+    return kvtarn.Client(address, timeout=30, token=os.environ["KVTARN_TOKEN"], share_with=share_with)
+
+
 def serve(orders: Connection, address: str, share_with: str | None, options: argparse.Namespace) -> None:
-    client = kvtarn.Client(address, timeout=30, share_with=share_with)
+    with open(f"/run/netns/{HOST}") as host:
+        assert ctypes.CDLL(None).setns(host.fileno(), 0) == 0
+    client = connect(address, share_with)
     buffers = [bytearray(b"\1" * options.chunk_bytes) for _ in range(options.chunks)]
     while True:
         keys, start_at = orders.recv()
@@ -47,8 +59,8 @@ def serve(orders: Connection, address: str, share_with: str | None, options: arg
 
 
 def link_bytes() -> int:
-    (device,) = json.loads(subprocess.check_output(["ip", "-j", "-s", "link", "show", "lo"]))
-    return int(device["stats64"]["rx"]["bytes"])
+    (device,) = json.loads(subprocess.check_output(["ip", "-j", "-s", "link", "show", HOST]))
+    return int(device["stats64"]["tx"]["bytes"])
 
 
 def restore_together(ranks: list[Connection], keys: list[bytes], size: int) -> Round:
@@ -72,7 +84,7 @@ def measure(address: str, options: argparse.Namespace) -> None:
             arguments = theirs, address, f"{count} ranks" if shared else None, options
             multiprocessing.Process(target=serve, args=arguments, daemon=True).start()
     rounds: dict[tuple[int, bool], list[Round]] = {variant: [] for variant in variants}
-    writer, size = kvtarn.Client(address, timeout=30), options.chunks * options.chunk_bytes
+    writer, size = connect(address), options.chunks * options.chunk_bytes
     for turn in range(WARM_UP_ROUNDS + options.rounds):
         for variant, ranks in variants.items():
             keys = keys_of(f"{variant} {turn}", options)
@@ -100,13 +112,17 @@ def main() -> None:
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if not options.inside:
-        os.execvp("unshare", ["unshare", "--net", "--map-root-user", sys.executable, *sys.argv, "--inside"])
-    subprocess.run(["ip", "link", "set", "lo", "up", "mtu", "9000"], check=True)
+        os.execvp(network.ISOLATE[0], [*network.ISOLATE, sys.executable, *sys.argv, "--inside"])
+    net = network.Routed([*SERVERS, HOST])
     if options.link != "none":
-        shape = ["tbf", "rate", options.link, "burst", "1mb", "latency", "50ms"]
-        subprocess.run(["tc", "qdisc", "add", "dev", "lo", "root", *shape], check=True)
-    with kvtarn.local_pool(nodes=6, memory="1GiB") as pool:
-        measure(pool.address, options)
+        queue = ["tbf", "rate", options.link, "burst", "1mb", "latency", "50ms"]
+        subprocess.run(["tc", "qdisc", "add", "dev", HOST, "root", *queue], check=True)
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(Path(folder), Shape("1GiB", "", 0, threads=0), net, options.seed)
+        cluster.start(*SERVERS)
+        cluster.wait_ready()
+        measure(cluster.address, options)
+        cluster.close()
 
 
 if __name__ == "__main__":

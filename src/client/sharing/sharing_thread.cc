@@ -185,8 +185,10 @@ class SharingThread::Impl {
     return absl::OkStatus();
   }
 
+  // Each can take milliseconds, so calls go first.
   net::Task<void> TakeHugePages() {
     for (uint64_t offset = 0; offset < size_bytes_; offset += SharedMemory::kHugePageBytes) {
+      while (!pool_.idle() || !rank_.idle()) co_await net::Sleep(kLeastPause);
       kept_->MakeHuge(offset);
       co_await net::Yield();
     }
