@@ -9,6 +9,9 @@ from collections.abc import Iterable, Sequence
 from kvtarn import _native
 from kvtarn._types import Key
 
+# The grouped keys of one group begin with the same so many bytes.
+GROUP_HEAD_BYTES = 24
+
 
 def chunk_keys(tokens: Sequence[int], chunk_tokens: int = 256, *, salt: str | bytes = b"") -> list[bytes]:
     """One key for each whole chunk of a prompt. Tokens after the last whole chunk get none.

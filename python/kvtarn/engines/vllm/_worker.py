@@ -14,6 +14,7 @@ from vllm.platforms import current_platform
 from vllm.v1.worker.worker_base import WorkerBase
 
 from kvtarn import MAX_OBJECT_BYTES
+from kvtarn._keys import GROUP_HEAD_BYTES
 from kvtarn.engines import _identity, _weights
 from kvtarn.engines._cache import Cache
 from kvtarn.engines._callers import held_by_callers
@@ -214,8 +215,9 @@ class Worker:
         return self._next_save
 
     def _is_ours(self, chunk: Chunk) -> bool:
-        shards = self._shards[chunk.group]
-        return self._groups[chunk.group] is not None and zlib.crc32(chunk.name) % shards.copies == shards.copy
+        """Workers with the same state take turns by groups of keys, so that neighbours stay together."""
+        shards, turn = self._shards[chunk.group], zlib.crc32(chunk.name[:GROUP_HEAD_BYTES])
+        return self._groups[chunk.group] is not None and turn % shards.copies == shards.copy
 
     def take_loads(self) -> tuple[set[str], set[str]]:
         """The requests whose loads have ended, and those of them that must be computed from the start."""
