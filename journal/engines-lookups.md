@@ -31,7 +31,7 @@ These chunks were still whole (one run):
 Our first version drew at random, and we expected that to do. It does not: one object in 120 that is overlooked for long enough spoils all that follows it.
 
 The second column is a real loss. A conversation that outlasts the pool's memory on one server, with fewer than eight turns in that time, is recomputed when it moves. A conversation that moves more often
-is read, which warms all of it. The loss ends if a chunk's objects come to share one lease.
+is read, which warms all of it. [A later change](engines-late-and-warm.md) mended it.
 
 ## What the client lacks
 

@@ -33,7 +33,7 @@ class VllmSettings(Settings):
     # Holds an answer until its prompt is in the pool, so that the next server finds all of it even if it asks
     # before a save has begun. Off, since the wait holds up the whole step, and the next server waits by
     # itself for saves that have begun. Turn it on for servers that only prefill, if hand-offs are still
-    # partial. journal/engines-lookups.md has the gain.
+    # partial. It gained nothing in 20 hand-offs on a CPU: see journal/engines-late-and-warm.md.
     wait_for_saves: bool = False
 
     def __post_init__(self) -> None:
