@@ -8,7 +8,7 @@ namespace kvtarn::client::sharing {
 
 Keeper::Name Keeper::NameOf(const Item& item) {
   const ObjectId object = KVTARN_MUTANT("slot_serves_any_object") ? ObjectId{} : item.object;
-  return {item.key.key, item.key.binding.high, item.key.binding.low, object, item.size_bytes};
+  return {item.key, item.binding.high, item.binding.low, object, item.size_bytes};
 }
 
 void Keeper::Receive(Instant now, RankId rank, std::span<const Note> notes) {
@@ -102,7 +102,7 @@ void Keeper::BeginFetch(Instant deadline, std::vector<Offset> slots) {
             .done = [this, number](const ReadResult& result) { EndFetch(number, result); }};
   for (const Offset offset : fetch.slots) {
     const Item& item = slots_.at(offset).item;
-    read.keys.push_back(item.key);
+    read.keys.push_back({item.key, item.binding});
     read.buffers.push_back({memory_.subspan(offset, item.size_bytes)});
     read.objects.push_back(item.object);
   }

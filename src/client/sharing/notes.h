@@ -23,7 +23,8 @@ struct WantId {
 
 // The bytes that one Put gave a key.
 struct Item {
-  HashedKey key;
+  Key key;
+  Checksum binding;
   ObjectId object{};
   uint64_t size_bytes = 0;
 };

@@ -96,7 +96,8 @@ void SharedRestore::WantMore(Instant now) {
     wanted_.emplace_back();
     context_.outbox.push_back({.kind = Note::Kind::kWant,
                                .want = {id_, chunk},
-                               .item = {read_.keys[chunk], objects_[chunk], SizeOf(read_.buffers[chunk])},
+                               .item = {read_.keys[chunk].key, read_.keys[chunk].binding, objects_[chunk],
+                                        SizeOf(read_.buffers[chunk])},
                                .timeout_us = ToMicros(deadline_ - now)});
   }
 }

@@ -282,7 +282,7 @@ TEST(Sharing, ACancelledFetchKeepsItsSlotUntilItHasEnded) {
   std::vector<Note::Kind> answers;
   Keeper keeper(one_slot, pool, [&](RankId, const Note& note) { answers.push_back(note.kind); });
   const auto want = [&](uint64_t key) {
-    const Item item{{.key = {.low = key}}, index[key], 1};
+    const Item item{{.low = key}, {}, index[key], 1};
     keeper.Receive({}, RankId{key},
                    std::array{Note{.kind = Note::Kind::kWant, .item = item, .timeout_us = 1}});
   };
