@@ -36,6 +36,9 @@ be the one that a fleet runs. A block would also receive bytes before they were 
 So chunks pass through a fixed ring of pinned host memory, with a thread and a CUDA stream for each direction. A chunk crosses the bus in
 one transfer, to one chunk's room on the device, and one kernel scatters it into the blocks of all the layers.
 
+The thread waits for each chunk's kernel before it begins the next transfer. Commit 9e85b90 overlaps the two, with two streams and two rooms that take turns. No GPU could be had to run it,
+and a race there would give wrong bytes, so it was taken out again.
+
 The ring's slots go to the load with the fewest bytes left. That alone was not enough for a short load, which still waited for the calls that
 a long one had already made. The long one's calls are now cancelled, and made again behind the short one's.
 

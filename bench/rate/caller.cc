@@ -44,7 +44,9 @@ class Prompts {
 
   size_t Publish(std::span<const uint64_t> prefix, std::span<const uint64_t> ids) {
     const auto stored = std::make_shared<std::promise<size_t>>();
-    Store::Publishing call{.ids = {ids.begin(), ids.end()}, .deadline = Now() + kTimeout, .prefix = {prefix.begin(), prefix.end()}};
+    Store::Publishing call{.ids = {ids.begin(), ids.end()},
+                           .deadline = Now() + kTimeout,
+                           .prefix = {prefix.begin(), prefix.end()}};
     for (const uint64_t id : call.ids) call.chunks.push_back(tape_.Chunk(id, chunk_bytes_));
     call.done = [stored](const std::vector<PutResult>& results) {
       const auto failed = [](PutResult result) { return result != PutResult::kStored; };

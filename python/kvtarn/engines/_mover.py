@@ -55,12 +55,10 @@ class _Thread(Generic[Job, Result]):
 
     def _run(self) -> None:
         try:
-            self._ring.use_on_this_thread()
-            with torch.inference_mode():
+            with torch.inference_mode(), self._ring.in_use_by_this_thread():
                 while True:
                     self._news.clear()
                     if self._closed:
-                        self._ring.settle()
                         return
                     self._turn([self._new.popleft() for _ in range(len(self._new))])
         except BaseException as error:
@@ -148,7 +146,7 @@ class Loader(_Thread[Load, LoadResult]):
         for load in [load for load in self._loads if self._has_ended(load)]:
             self._finish(load)
 
-        if any(placed) or self._ring.settle() or (self._loads and not self._reads):
+        if any(placed) or (self._loads and not self._reads):
             return
         if not self._reads:
             self._news.wait()
@@ -210,13 +208,11 @@ class Loader(_Thread[Load, LoadResult]):
         chunk = load.chunks[load.placed]
         if chunk.blocks:
             self._ring.empty(slot, chunk)
-        else:
-            self._ring.free.append(slot)
         load.placed += 1
         load.advanced = self._clock
         load.bytes_left -= self._ring.size_of(chunk)
         self._arrived_bytes += self._ring.size_of(chunk)
-        read.waiting.popleft()
+        self._ring.free.append(read.waiting.popleft()[0])
         if not read.waiting:
             read.transfer.result()
             self._reads.remove(read)
@@ -246,7 +242,6 @@ class Loader(_Thread[Load, LoadResult]):
 
     def _finish(self, load: Load) -> None:
         self._withdraw(load)
-        self._ring.settle()
         self._loads.remove(load)
         speed = None
         if load.outcome in ("whole", "slower", "timeout"):
@@ -335,7 +330,6 @@ class Saver(_Thread[Save, Save]):
             self._ring.fill(slots[-1], chunk)
             keys += self._ring.keys(chunk)
             buffers += self._ring.objects(chunk, slots[-1])
-        self._ring.settle()
         transfer = self._cache.save(keys, buffers, save.prefix)
         self._calls.append((save, transfer, slots, [len(buffer) for buffer in buffers]))
         save.prefix += keys

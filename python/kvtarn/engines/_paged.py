@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -95,46 +95,36 @@ class _Views(NamedTuple):
     parts: list[torch.Tensor]  # Of `objects`.
 
 
-class _Lane:
-    """What one copy at a time needs. With a GPU, that is a stream and one chunk's room on the device."""
-
-    def __init__(self, device: torch.device, slot_bytes: int, most_blocks: int) -> None:
-        on_gpu = device.type == "cuda"
-        # Its kernels are short, and a load or a block waits for each, so they go ahead of the engine's.
-        self.stream = torch.cuda.Stream(device, priority=-1) if on_gpu else None
-        self.room = torch.empty(slot_bytes if on_gpu else 0, dtype=torch.uint8, device=device)
-        self.numbers_on_host = torch.empty(most_blocks, dtype=torch.int64, device="cpu", pin_memory=on_gpu)
-        self.numbers = self.numbers_on_host.to(device)
-        self.numbers_to_write = self.numbers_on_host.numpy()
-        self.views: dict[tuple[int, ...], _Views] = {}
-        self.is_busy = False
-        self.emptied: list[int] = []  # The slot that is free once its copy has ended, if any.
-
-
 class Ring:
     """A fixed number of slots in host memory, each for one chunk, and the means to fill and empty them.
 
-    With a GPU the slots are pinned, and a chunk crosses the bus in one transfer, by way of room on the
-    device. Copies take turns on two lanes, so that one chunk's kernel runs while the next crosses the bus,
-    and the engine's kernels wait for neither. All memory is allocated here, and none while the engine runs.
-    One thread uses a ring.
+    With a GPU the slots are pinned, and copies run on a stream of their own, by way of one chunk's room on
+    the device: the bus then sees one large transfer, and the engine's kernels are not held up behind it. All
+    memory is allocated here, and none while the engine runs. One thread uses a ring.
     """
 
     def __init__(self, groups: Sequence[BlockGroup | None], device: torch.device, slot_bytes: int, size: int):
-        self._groups, self._device = groups, device
+        self._groups = groups
         self.slots = max(2, size // slot_bytes)
         self.free = list(range(self.slots))
         on_gpu = device.type == "cuda"
         shape = (self.slots, -(-slot_bytes // 64) * 64)
         self._host = torch.empty(shape, dtype=torch.uint8, device="cpu", pin_memory=on_gpu)
         self._bytes = self._host.numpy()
+        # Its kernels are short, and a load or a block waits for each, so they go ahead of the engine's.
+        self._stream = torch.cuda.Stream(device, priority=-1) if on_gpu else None
+        self._on_device = torch.empty(slot_bytes, dtype=torch.uint8, device=device) if on_gpu else None
         most_blocks = max((slot_bytes // group.block_bytes for group in groups if group), default=1)
-        # The one that was used longest ago is first.
-        self._lanes = [_Lane(device, slot_bytes, most_blocks) for _ in range(2 if on_gpu else 1)]
+        self._numbers_on_host = torch.empty(most_blocks, dtype=torch.int64, device="cpu", pin_memory=on_gpu)
+        self._numbers = self._numbers_on_host.to(device)
+        self._numbers_to_write = self._numbers_on_host.numpy()
+        self._views: dict[tuple[int, ...], _Views] = {}
 
-    def use_on_this_thread(self) -> None:
-        if self._device.type == "cuda":
-            torch.cuda.set_device(self._lanes[0].room.device)
+    def in_use_by_this_thread(self) -> contextlib.AbstractContextManager:
+        if self._stream is None:
+            return contextlib.nullcontext()
+        torch.cuda.set_device(self._stream.device)
+        return torch.cuda.stream(self._stream)
 
     def is_shared(self, chunk: Chunk) -> bool:
         return self._groups[chunk.group].is_shared
@@ -151,56 +141,35 @@ class Ring:
         return [memory[start : start + size] for start in range(0, total, size)]
 
     def fill(self, slot: int, chunk: Chunk) -> None:
-        """Begins to copy the chunk's blocks to the slot. The copy has ended after settle()."""
-        with self._copying(slot, chunk) as (lane, views):
-            self._groups[chunk.group].gather(views.numbers, views.parts)
-            if lane.stream is not None:
-                views.objects_on_host.copy_(views.objects, non_blocking=True)
+        """Copies the chunk's blocks to the slot, and waits for that."""
+        views = self._prepare(slot, chunk)
+        self._groups[chunk.group].gather(views.numbers, views.parts)
+        if self._stream is not None:
+            views.objects_on_host.copy_(views.objects, non_blocking=True)
+            self._stream.synchronize()
 
     def empty(self, slot: int, chunk: Chunk) -> None:
-        """Begins to copy the slot to the chunk's blocks. After settle() that has ended, and the slot is
-        free."""
-        with self._copying(slot, chunk) as (lane, views):
-            if lane.stream is not None:
-                views.objects.copy_(views.objects_on_host, non_blocking=True)
-            self._groups[chunk.group].scatter(views.numbers, views.parts)
-            (self.free if lane.stream is None else lane.emptied).append(slot)
+        """Copies the slot to the chunk's blocks, and waits for that."""
+        views = self._prepare(slot, chunk)
+        if self._stream is not None:
+            views.objects.copy_(views.objects_on_host, non_blocking=True)
+        self._groups[chunk.group].scatter(views.numbers, views.parts)
+        if self._stream is not None:
+            self._stream.synchronize()
 
-    def settle(self) -> bool:
-        """Waits for the copies that have begun, and says whether there were any."""
-        busy = [lane for lane in self._lanes if lane.is_busy]
-        for lane in busy:
-            self._wait_for(lane)
-        return bool(busy)
-
-    def _wait_for(self, lane: _Lane) -> None:
-        if lane.is_busy:
-            lane.stream.synchronize()
-        self.free += lane.emptied
-        lane.is_busy, lane.emptied = False, []
-
-    @contextlib.contextmanager
-    def _copying(self, slot: int, chunk: Chunk) -> Iterator[tuple[_Lane, _Views]]:
-        self._lanes.append(lane := self._lanes.pop(0))
-        self._wait_for(lane)
-        views = self._views_of(lane, slot, chunk)
-        lane.numbers_to_write[: len(chunk.blocks)] = chunk.blocks
-        with lane.stream or contextlib.nullcontext():
-            if lane.stream is not None:
-                lane.is_busy = True
-                views.numbers.copy_(views.numbers_on_host, non_blocking=True)
-            yield lane, views
-
-    def _views_of(self, lane: _Lane, slot: int, chunk: Chunk) -> _Views:
+    def _prepare(self, slot: int, chunk: Chunk) -> _Views:
         """Every call to PyTorch, even for a view, trades the GIL with the engine. So the views are kept."""
         count = len(chunk.blocks)
         shape = (slot, chunk.group, chunk.stored_blocks, chunk.offset, count)
-        if (views := lane.views.get(shape)) is None:
+        if (views := self._views.get(shape)) is None:
             on_host = self._host[slot, : self.size_of(chunk)]
-            objects = on_host if lane.stream is None else lane.room[: len(on_host)]
+            objects = on_host if self._stream is None else self._on_device[: len(on_host)]
             parts = self._groups[chunk.group].parts(objects, slice(chunk.offset, chunk.offset + count))
-            views = _Views(lane.numbers_on_host[:count], lane.numbers[:count], on_host, objects, parts)
-            lane.views[shape] = views
+            views = _Views(self._numbers_on_host[:count], self._numbers[:count], on_host, objects, parts)
+            self._views[shape] = views
+        self._numbers_to_write[:count] = chunk.blocks
+        if self._stream is not None:
+            views.numbers.copy_(views.numbers_on_host, non_blocking=True)
         return views
 
 

@@ -20,7 +20,8 @@ bool Rechecker::Step(Instant now) {
     if (!check_) check_.emplace(table_, *replica);
     PayloadSummer& summer = check_->summer;
     const uint64_t begin = summer.summed_bytes();
-    const uint64_t end = std::min<uint64_t>(replica->object.grid().Next(begin), replica->object.piece_bytes());
+    const uint64_t end =
+        std::min<uint64_t>(replica->object.grid().Next(begin), replica->object.piece_bytes());
     for (const auto piece : check_->pin.bytes(begin, end - begin)) summer.Add(piece);
     if (end < replica->object.piece_bytes()) return true;
     checked_(now, *replica, summer.sum() == replica->payload_sum);

@@ -12,7 +12,6 @@ namespace {
 
 using Bytes = std::vector<std::byte>;
 
-
 Bytes RandomBytes(Random& random, size_t size) {
   Bytes bytes(size);
   for (auto& byte : bytes) byte = static_cast<std::byte>(random.Next());

@@ -140,13 +140,17 @@ TEST(ReplicaTable, DrivesShareTheRecordsAndTheFullestGivesWay) {
 Object RunOf(uint64_t group, uint32_t members) {
   std::vector<RunMember> list(members);
   for (uint64_t i = 0; i < members; ++i) list[i] = {.high = group + i * (kShardBits + 1), .low = i};
-  return {.key = {.high = group, .low = UINT64_MAX}, .size_bytes = members, .member_count = members, .members = RunMembers(list)};
+  return {.key = {.high = group, .low = UINT64_MAX},
+          .size_bytes = members,
+          .member_count = members,
+          .members = RunMembers(list)};
 }
 
 TEST(ReplicaTable, MemoryLendsItsPagesToRecordsBeyondTheirShare) {
   constexpr uint64_t kRuns = 10'000;  // Each counts as three records, of 320 bytes.
   std::vector<std::byte> memory(16 << 20);
-  ReplicaTable table(memory, {.drives = 1, .ssd_replicas = 3000, .lendable_replicas = 3 * kRuns - 3000}, /*secret=*/1);
+  ReplicaTable table(memory, {.drives = 1, .ssd_replicas = 3000, .lendable_replicas = 3 * kRuns - 3000},
+                     /*secret=*/1);
   uint64_t released_bytes = 0;
   table.OnExposedSpaceFreed([&](std::span<std::byte> pages) { released_bytes += pages.size(); });
   table.OpenDrive({}, 1 << 30, kSectorBytes);
