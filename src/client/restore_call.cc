@@ -19,6 +19,7 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
       wait_until_(now + std::min(request.wait, (deadline - now) / 2)),
       buffer_bytes_(request.buffer_bytes),
       past_gaps_(request.past_gaps),
+      objects_(std::move(request.objects)),
       done_(std::move(done)),
       on_ready_(std::move(request.on_ready)),
       lookups_(request.keys.size()),
@@ -122,6 +123,11 @@ void RestoreCall::Report(Instant now) {
   done_(std::move(result));
 }
 
+bool RestoreCall::IsAnotherObject(size_t chunk, const Answer& answer) const {
+  const auto* found = std::get_if<const wire::LookupAnswer*>(&answer);
+  return !objects_.empty() && found != nullptr && ObjectId{(*found)->object().id()} != objects_[chunk];
+}
+
 // ---- Leases ----
 
 // A turn's lookups are one frame for each metadata server. So a long prompt's head is being read while its
@@ -171,6 +177,7 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
   const auto listen = [this, &key, chunk, own_put, failed_relay, lease_until = now + term](Instant then,
                                                                                            Answer answer) {
     context_.pending_requests.Withdraw(lookups_[chunk].unanswered);
+    if (IsAnotherObject(chunk, answer)) answer = NoAnswer::kUnreachable;
     if (WaitsForWriter(then, chunk, answer, own_put)) return Wake();
     const StopReason outcome = OutcomeOf(key, answer);
     const auto* hit = outcome == StopReason::kNone ? std::get<const wire::LookupAnswer*>(answer) : nullptr;
