@@ -169,6 +169,8 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     lookup.set_will_read(!chunks_[chunk].found || failed_relay != ReplicaId{});
     lookup.set_failed_relay(Raw(failed_relay));
     lookup.set_local_node(context_.settings.local_node);
+    lookup.set_without_relays(!lookup.will_read() && ReadOf(chunk).without_relays());
+    lookup.set_machine(context_.settings.machine);
     lookup.set_waiting(lookups_[chunk].again_at != kNever);
   };
   // A lookup can reach the leader before the claim of a Put that this client began earlier.
@@ -191,7 +193,8 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     Wake();
   };
   lookups_[chunk].unanswered = context_.pending_requests.Ask(now, key, write, listen);
-  renew_at_ = std::min(renew_at_, now + term * 2 / 3);
+  // The first renewal is early, since a crowd may be gathering just behind this reader.
+  renew_at_ = std::min(renew_at_, now + (chunks_[chunk].found ? term : timing().restore_lease) * 2 / 3);
 }
 
 // Reads go in the order of their places, so a chunk never joins that of a later one.

@@ -1,12 +1,15 @@
 #include "node/copies/relay_fetch.h"
 
 #include "base/probe.h"
+#include "peer/order/gauge.h"
 
 namespace kvtarn::node {
 namespace {
 
 // About so many of a restore's pieces share a link at a time.
 constexpr uint64_t kPiecesAtOnce = 8;
+// A crowd's step is what its reader takes in this time, which is many round trips.
+constexpr Duration kStepTime = 40ms;
 
 }  // namespace
 
@@ -31,8 +34,26 @@ std::optional<wire::TransferStatus> RelayFetch::Poll(Instant now) {
   return std::nullopt;
 }
 
+uint64_t RelayFetch::NextStepBytes() const {
+  const Object& object = reservation_->replica().object;
+  const uint64_t rest = object.piece_bytes() - fetched_bytes_;
+  const uint64_t step = std::max<uint64_t>(plan_.bytes_per_s / (1s / kStepTime), BlockBytes() * 3 / 2);
+  if (plan_.bytes_per_s == 0 || rest <= step) return rest;
+  return object.grid().Floor(fetched_bytes_ + step) - fetched_bytes_;
+}
+
+// How long the reader needs for all that comes before the next step in its prompt.
+Duration RelayFetch::TimeToReach() const {
+  if (plan_.bytes_per_s == 0) return 0s;
+  const Object& object = reservation_->replica().object;
+  const uint64_t before = uint64_t{cause_.depth()} * (object.size_bytes / object.key_count()) +
+                          fetched_bytes_ * object.data_pieces;
+  return std::min(order::TimeToCarry(before, static_cast<double>(plan_.bytes_per_s)),
+                  context_.timing.LongestPlan());
+}
+
 void RelayFetch::Ask(Instant now) {
-  const uint64_t bytes = PieceBytesOf(plan_.object) - fetched_bytes_;
+  const uint64_t bytes = NextStepBytes();
   ReadPart part{.into = Slice(reservation_->bytes(), fetched_bytes_, bytes),
                 .grid = reservation_->replica().object.grid()};
   wire::Read& request = part.request;
@@ -75,7 +96,7 @@ Job RelayFetch::JobFor(uint64_t bytes) const {
   return {.id = cause_.replica(),
           .began_at = caused_at_ - std::min(FromMicros(cause_.job().waited_us()), timing.longest_restart),
           .lacking_bytes = bytes,
-          .due = caused_at_ + due_in - head_start};
+          .due = caused_at_ + due_in + TimeToReach() - head_start};
 }
 
 void RelayFetch::Watch(Instant now) {
@@ -88,21 +109,23 @@ void RelayFetch::Watch(Instant now) {
   const Duration time_left =
       std::max(FromMicros(std::min(cause_.job().time_left_us(), ToMicros(timing.LongestPlan()))),
                timing.max_lease / 2);
-  const uint64_t bytes = PieceBytesOf(plan_.object);
+  const uint64_t bytes = transfer_->history.bytes;
   const double share = static_cast<double>(bytes) /
                        static_cast<double>(std::max(bytes, cause_.job().lacking_bytes() / kPiecesAtOnce));
-  // A crowd waits behind this copy, and would follow it to the next source. So it has a far longer leeway
-  // than a reader has.
-  const Expectation expected{{.bytes_per_s = context_.link_bytes_per_s, .horizon = timing.claim_term / 12},
-                             now + std::chrono::duration_cast<Duration>(time_left * share),
-                             PatienceAfter(context_.shunned.size())};
+  // A crowd goes only by a rate that is proven, since a wrong move overloads the next source.
+  InboundLink link = context_.mover.inbound();
+  if (plan_.crowd) link.bytes_per_s = context_.link_bytes_per_s;
+  const Expectation expected{link, now + std::chrono::duration_cast<Duration>(time_left * share),
+                             PatienceAfter(context_.shunned.size()), plan_.crowd};
   const Lateness lateness = Judge(now, transfer_->history, expected, timing);
 
-  // Its readers can do without a holder if there is parity.
+  // Its readers can do without a holder if there is parity. A crowd's sources feed several at once, and so
+  // trickle as a matter of course.
   const bool has_choice = next_source_ + 1 < plan_.sources.size() || plan_.object.data_pieces() > 1;
-  const bool slow = lateness == Lateness::kSlowLink || lateness == Lateness::kHopeless;
-  if (transfer_->cancelled || !(lateness == Lateness::kDead || (slow && has_choice))) return;
+  const bool late = lateness != Lateness::kOnTime && !(plan_.crowd && lateness == Lateness::kTrickling);
+  if (transfer_->cancelled || !(lateness == Lateness::kDead || (late && has_choice))) return;
   transfer_->Cancel(context_.mover);
+  const bool slow = lateness < Lateness::kSilent;
   const Key key = FromWire(plan_.object.key());
   if (slow && context_.sessions.IsOpen(key))
     context_.outbox.To(context_.sessions.LeaderOf(key)).add_slow_nodes(source().node());
@@ -115,15 +138,16 @@ void RelayFetch::Answered(Instant now, const PartResult& result) {
   fetched_bytes_ += result.bytes;
   fetched_sum_ += result.sum;
   if (fetched_bytes_ == PieceBytesOf(plan_.object)) return Verify(result.stored_sum);
+  if (result.status == wire::OK) return Ask(now);
 
   KVTARN_REACHED("relay_lost_its_source");
   ++context_.sources_failed;
   const bool lost = result.status == wire::NO_REPLICA || result.status == wire::DAMAGED;
   if (lost && source().relay()) return void(status_ = wire::NO_REPLICA);
   if (lost) Complain();
-  // Long enough for the leaders to have found out, if it is dead.
-  if (result.status == wire::BROKEN)
-    context_.shunned[source().node()] = now + 2 * context_.timing.node_absent;
+  // For a crowd, long enough for the leaders to have found out if it is dead. Others leave on less evidence.
+  const Duration term = plan_.crowd ? 2 * context_.timing.node_absent : context_.timing.node_heartbeat;
+  if (result.status == wire::BROKEN) context_.shunned[source().node()] = now + term;
   one_source_ = fetched_bytes_ == 0;
   ++next_source_;
 }
