@@ -14,3 +14,18 @@ not been repeated with the earlier ones.
 
 **Loading 30 million objects from inventories** took 78 s, against an aim of 20. Nothing was changed. Its profile is flat, with a third in `Leadership::Commit`, on the one deciding thread. Asking more
 nodes at once would not help that thread.
+
+## With lanes
+
+**Neither aim has been shown, since [no run at 30 million objects ended](lanes.md#mistakes).** Each lane now does a step of chores in the same turn. With that time to spare, 1bb1b72 brought the higher limits back, and changed two more things:
+
+- A step tries jobs beyond the first sixteen, which may all be of one prompt and wait for the same nodes.
+- A search during which repairs were made is not followed by the long rest. A rack's nodes are given up in different ticks, so the first search misses some of their pieces.
+
+An overwhelmed server keeps to the old 256 repairs at a time. On five shared cores, with 400 nodes, 2 million objects and a fortieth of the load, a rack's 247,000 pieces were repaired 21 s after it was given up. bc46533 had made
+239,000 after 23 s. That is one run each, and too small a loss to fill the old queue, so it shows little.
+
+**A list of records for each node was not built.** It would add at least 20 bytes to each object. Walking a server's 10 million records twice takes about a second, by calculation, of the minute that is allowed.
+
+**In a rebuild** the server's own thread had as much work as its two lanes together: sending, receiving, copying and checking the log, and parsing pages. Four of each five entries repeated a whole record to add one replica, so those now
+take 38 bytes and not about 130. That was not measured by itself. With it, 3 million objects loaded in 11.6 s with one lane and 9.6 s with four, of which 3.8 s is what 1,800 nearly empty nodes take. That suggests about a minute for 30 million.

@@ -6,7 +6,7 @@
 namespace kvtarn::meta {
 namespace {
 
-// Rough costs, by which a turn is kept short (journal/lanes.md).
+// Rough costs, by which a turn is kept short.
 constexpr Duration kItemTakes = 2us;
 constexpr Duration kFurtherKeyTakes = 200ns;
 constexpr Duration kOfferedReplicaTakes = 500ns;

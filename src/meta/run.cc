@@ -23,7 +23,7 @@ namespace {
 
 // etcd may be starting at the same time as this server.
 constexpr Duration kEtcdPatience = 15s;
-// Beyond this, the part of a turn that one thread does alone is the limit (journal/lanes.md).
+// A turn waits for its slowest lane. More have not been measured (journal/lanes.md).
 constexpr int kMostLanes = 4;
 
 // Once any member has shown that it holds a pool, --etcd is right, and a quorum is waited for however long it
