@@ -39,6 +39,16 @@ Slack SlackOf(Direction direction) {
   return direction == Direction::kInbound ? kFetchersSlack : kSendersSlack;
 }
 
+// A range goes over one connection, which on a fast link is much slower than the link: it has one core at
+// each end and one socket's buffer, and some clouds cap it. The slack allows for only so much of that.
+// A `queue` that pings meet shows that the link is full all the same, and more bytes would only lengthen it.
+Duration LagOf(uint64_t range_bytes, Duration queue) {
+  constexpr double kConnectionsBytesPerSecond = 5e9 / 8;
+  constexpr Duration kWithinSlack = 2ms;
+  const Duration covered = std::max(kWithinSlack, queue);
+  return std::max(TimeToCarry(range_bytes, kConnectionsBytesPerSecond), covered) - covered;
+}
+
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
 int64_t Fine(uint64_t bytes) {
   if (KVTARN_MUTANT("sitting_on_grants_is_free")) return 0;
@@ -135,7 +145,7 @@ Channel::Sizes Channel::Measure() const {
   sizes.range = std::min((bytes_in(kRangeTime, 1) + least / 2) / least * least, kMostRangeBytes);
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
-  const Duration round_trip = gauge_.round_trip();
+  const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range, gauge_.queue());
   const std::array slacks = {
       SlackOf(direction_).Times(gauge_.gain()),
       (inbound() ? kFetchersBackgroundSlack : kSendersSlack).Times(gauge_.background_gain())};
@@ -186,6 +196,7 @@ Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisio
   if (full() && empty && neighbours_.use().idle() && gauge_.NoteIdle(now)) ping_at_ = now;
   while (Flow* flow = Next(now, sizes)) {
     if (paced_until_ > now) return paced_until_;
+    if (lines_[kRestores].owed() + lines_[kBackground].owed() == 0) gauge_.EndPause(now);
     // A range spans small flows, so that they share frames.
     const Line::Strand& strand = *flow->strand;
     for (uint64_t bytes = 0; flow != nullptr && 3 * bytes < 2 * sizes.range; flow = strand.waiting.first())
