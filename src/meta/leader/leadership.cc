@@ -23,7 +23,6 @@ namespace {
 Leadership::Leadership(SharedState& shared_state, Index& index, ShardId shard, Epoch epoch,
                        Succession succession)
     : shared_state_(shared_state), index_(index), shard_(shard), epoch_(epoch) {
-  ++shared_state.shards_led;
   quotas().StartLeading(shard);
   index_.records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
     namespaces().Add(name.name_space, name.generation, holdings);
@@ -38,7 +37,6 @@ Leadership::Leadership(SharedState& shared_state, Index& index, ShardId shard, E
 }
 
 Leadership::~Leadership() {
-  --shared_state_.shards_led;
   quotas().StopLeading(shard_);
   index_.records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
     namespaces().Subtract(name.name_space, name.generation, holdings);
@@ -80,6 +78,16 @@ void Leadership::Commit(const Entry& entry) {
   }
   shared_state_.log.Append(shard_, encoded_);
   if (const auto* set = std::get_if<SetRecord>(&entry)) LogName(set->record.object.key.name_space);
+}
+
+void Leadership::CommitLastReplica(const Record& record) {
+  const Key& key = record.object.key;
+  MoveInSpread(record);
+  Commit(ListReplica{key, record.replicas.back()});
+  KVTARN_INVARIANT(index_.Find(key)->replicas == record.replicas &&
+                   index_.Find(key)->leased_until == record.leased_until);
+  racks_.Review(record);
+  LogName(key.name_space);
 }
 
 void Leadership::LogName(NamespaceId id) {

@@ -16,7 +16,7 @@ LeaderTest::LeaderTest(uint32_t default_replicas, Archive* archive)
 
 std::unique_ptr<Shards> LeaderTest::NewServer() {
   return std::make_unique<Shards>(1, default_replicas_, timing_, random_, static_cast<ShardLog&>(*this),
-                                  outbox_);
+                                  outbox_, /*lanes=*/2, OneAfterAnother(outbox_));
 }
 
 void LeaderTest::Append(ShardId shard, std::string_view entries) {
@@ -113,6 +113,7 @@ void LeaderTest::Settle() {
   for (bool quiet = false; !quiet;) {
     wake_ = leader_->Poll(now_);
     if (rounds_finish_) leader_->RoundDone(now_, kShard, Round{++rounds_done_});
+    wake_ = leader_->Poll(now_);
     const Outbox::Batches batches = outbox_.Take();
     quiet = batches.empty();
     for (const auto& [peer, message] : batches) {

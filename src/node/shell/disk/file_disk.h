@@ -37,9 +37,15 @@ class FileDisk final : public Disk {
   void Rewrite(uint64_t offset, bool is_free, Done done) override;
   void Read(ReplicaId replica, const Extents& extents, uint64_t offset, uint64_t length,
             Fetched fetched) override;
+  void TrimBuffers() override { serving_buffers_->Trim(); }
 
  private:
-  using Job = std::function<void(Staging& buffers)>;
+  // A thread's own.
+  struct Buffers {
+    Staging& for_reads;
+    std::span<std::byte> for_writes;
+  };
+  using Job = std::function<void(const Buffers& buffers)>;
 
   absl::StatusOr<DiskContents> OpenFiles(PoolId pool);
   void Enqueue(Job job);
