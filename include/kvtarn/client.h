@@ -90,7 +90,8 @@ struct ClientOptions {
   // The storage node on this machine, through which hot chunks are relayed. It need be named only if it and
   // this client have different addresses.
   std::string local_node;
-  // The most threads that move and verify bytes; how many do follows the rate. Zero means one for each core.
+  // The most threads that move and verify bytes; how many do follows the rate. Zero means one for each core,
+  // and 16 at most.
   int threads = 0;
   // The most connections to storage nodes, however many nodes there are. Zero means a quarter of the files
   // that the process may open (RLIMIT_NOFILE).

@@ -46,7 +46,7 @@ class Client:
             tls_dir: If the pool uses TLS: a folder with ca.crt, which signed the servers' certificates.
             local_node: The storage node on this machine, through which hot chunks are relayed. It need be
                 named only if it and this client have different addresses.
-            threads: The most threads that move and verify bytes. By default one for each core.
+            threads: The most threads that move and verify bytes. By default one for each core, up to 16.
             max_connections: The most sockets to storage nodes, however many nodes there are. By default a
                 quarter of the files that the process may open.
         """

@@ -29,7 +29,7 @@ struct NodeOptions {
   uint64_t ssd_bytes = 0;                // In all. It is split evenly between the folders.
   std::vector<std::string> ssd_folders;  // One on each drive.
   SsdPolicy ssd_policy;
-  int threads = 0;  // The most that move bytes. Zero means one for each core.
+  int threads = 0;  // The most that move bytes. Zero means one for each core, and 16 at most.
 };
 
 enum class Stop { kForGood, kToRestart };

@@ -5,7 +5,9 @@
 namespace kvtarn::flows {
 namespace {
 
-constexpr size_t kMostConnectionsToAPeer = 4;
+// To one peer. More for writes cost more CPU than they gained in rate (journal/fast-links.md).
+constexpr size_t kMostConnectionsForReads = 8;
+constexpr size_t kMostConnectionsForWrites = 4;
 // A connection is full with so many of the least ranges, which make 2 MiB. A socket's buffer holds little
 // more, and some clouds cap each connection's rate.
 constexpr uint64_t kRangesOfAFullConnection = 32;
@@ -141,13 +143,15 @@ Dialled* Peers::Choose(Instant now, Peer& peer, const Flow& flow) {
   const uint64_t full_bytes = kRangesOfAFullConnection * hub_.settings.link.least_range_bytes;
   const bool spares_first =
       !flow.inbound() && peer.connections.size() > 1 && peer.connections[1]->connected();
+  const size_t most = flow.inbound() ? kMostConnectionsForReads : kMostConnectionsForWrites;
+  const auto usable = std::span(peer.connections).first(std::min(peer.connections.size(), most));
   Dialled* best = nullptr;
-  for (Dialled* connection : std::span(peer.connections).subspan(spares_first ? 1 : 0)) {
+  for (Dialled* connection : usable.subspan(spares_first ? 1 : 0)) {
     if (!connection->HasRoomFor(flow)) continue;
     if (connection->LoadFor(flow) < full_bytes) return connection;
     if (best == nullptr || connection->LoadFor(flow) < best->LoadFor(flow)) best = connection;
   }
-  if (!peer.connections.empty() && peer.connections.size() < kMostConnectionsToAPeer &&
+  if (!peer.connections.empty() && peer.connections.size() < most &&
       peer.connections.back()->connected() && has_room() && undialled_.empty() &&
       peer.dial_failed_at <= now - kLongestSilence) {
     Dial(now, peer.address, &peer);

@@ -1,4 +1,4 @@
-// A caller's connections: up to four to each node, kept for as long as there is room for them.
+// A caller's connections: up to eight to each node, kept for as long as there is room for them.
 #pragma once
 
 #include <array>

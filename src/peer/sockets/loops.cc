@@ -17,7 +17,9 @@ namespace kvtarn {
 namespace {
 
 // Threads that are the limit soon get company. Any more would only take turns, each with a cold cache.
-constexpr double kThreadsForEachBusyOne = 1.5;
+constexpr double kThreadsForEachBusyOne = 1.25;
+// Twice as many moved 7% more, for 16% more CPU a byte (journal/fast-links.md).
+constexpr int kMostThreadsByDefault = 16;
 // More than a link lets through in a burst, and little of a restore on a fast one.
 constexpr uint64_t kSampleBytes = 8 << 20;
 // Behind a slow link bytes come a packet at a time, so a reader sleeps for as much as comes in this long. A
@@ -41,7 +43,7 @@ int Control(const net::Fd& epoll, int operation, const net::Fd& watched, uint64_
 }  // namespace
 
 Loops::Loops(int most_threads, Handlers handlers)
-    : most_threads_(most_threads > 0 ? most_threads : net::UsableCores()),
+    : most_threads_(most_threads > 0 ? most_threads : std::min(net::UsableCores(), kMostThreadsByDefault)),
       handlers_(std::move(handlers)),
       epoll_(OrThrow(epoll_create1(EPOLL_CLOEXEC))),
       alarm_(OrThrow(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC))),

@@ -27,7 +27,8 @@ class Loops {
     std::function<void()> alarm;
   };
 
-  // Zero means up to one for each core. It throws std::system_error for lack of a thread or a descriptor.
+  // Zero means up to one for each core, and 16 at most. It throws std::system_error for lack of a thread or a
+  // descriptor.
   Loops(int most_threads, Handlers handlers);
   ~Loops() { Stop(); }
   // Returns once no handler or coroutine is running. Suspended coroutines are destroyed with this object.
