@@ -190,10 +190,13 @@ class Caller {
         {{ObjectOf(kOnSsd, 0).key, kOnSsd}, Noise(0, kOnSsdBytes)}};
     for (const auto& [flow, said] : said_.flows()) {
       if (!heard_.flows()[flow].sealed) continue;
-      KVTARN_CHECK(SumOf(said.payload) == (said.write.trial() != 0 ? node::SampleSum() : said.sum));
+      // The caller may have gone on after the seal, with bytes that were never pulled.
+      const auto payload = std::string_view(said.payload).substr(0, heard_.flows()[flow].pulled);
+      KVTARN_CHECK(said.write.trial() != 0 || payload.size() == PieceBytesOf(said.write.object()));
+      KVTARN_CHECK(SumOf(payload) == (said.write.trial() != 0 ? node::SampleSum() : said.sum));
       if (said.write.trial() == 0)
         KVTARN_CHECK(
-            held.insert({{FromWire(said.write.object().key()), said.write.target().replica()}, said.payload})
+            held.insert({{FromWire(said.write.object().key()), said.write.target().replica()}, payload})
                 .second);
     }
     for (const auto& [flow, heard] : heard_.flows()) {

@@ -151,9 +151,8 @@ Dialled* Peers::Choose(Instant now, Peer& peer, const Flow& flow) {
     if (connection->LoadFor(flow) < full_bytes) return connection;
     if (best == nullptr || connection->LoadFor(flow) < best->LoadFor(flow)) best = connection;
   }
-  if (!peer.connections.empty() && peer.connections.size() < most &&
-      peer.connections.back()->connected() && has_room() && undialled_.empty() &&
-      peer.dial_failed_at <= now - kLongestSilence) {
+  if (!peer.connections.empty() && peer.connections.size() < most && peer.connections.back()->connected() &&
+      has_room() && undialled_.empty() && peer.dial_failed_at <= now - kLongestSilence) {
     Dial(now, peer.address, &peer);
   }
   return best;

@@ -18,6 +18,15 @@ TEST_F(PeersTest, OnlyMuchOutstandingBringsMoreConnectionsAndAtMostFour) {
   for (const Started& write : started_) ExpectWhole(write);
 }
 
+TEST_F(PeersTest, ReadsBringEightConnectionsAtMost) {
+  for (int round = 0; round < 10; ++round) {
+    for (int i = 0; i < 10; ++i) Read(2 * kLarge + 10 * round + i);
+    wires_->Run(5ms);
+  }
+  EXPECT_EQ(wires_->caller.plugs().size(), 8);
+  for (const Started& read : started_) ExpectWhole(read);
+}
+
 TEST_F(PeersTest, NothingWaitsForADialWhileAConnectionIsOpen) {
   Connect();
   wires_->answers_dials = false;
