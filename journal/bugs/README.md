@@ -105,6 +105,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [The gate said yes beside a node that could not move payload](jumbo-frames-lost.md)
 - [The chart's example engine could read and forge a node's memory image](kept-memory.md)
 - [One flipped bit in a drive's label wiped the drive](label-bit-wipes-drive.md)
+- [A lane read a frame that had been freed](lane-reads-freed-frame.md)
 - [A late repeat of a proposal leaked its replica's space](late-proposal-leaks.md)
 - [A Clear's leap hid a rollback of etcd from a paused server](leap-hides-rollback.md)
 - [A restart of the metadata servers forgot a reserved yes](leave-forgotten.md)
@@ -149,6 +150,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A pause failed while a loaded request waited for room in a step](pause-after-load.md)
 - [vLLM could not pause while a hit was being loaded](pause-during-load.md)
 - [`kvtarn up` trusted a pool.json that another user had planted](planted-pool-file.md)
+- [Readers in a pod did not find their server's node](pod-has-no-node.md)
 - [Nodes with several drives were starved, so the fault suite's pools barely filled](pool-does-not-fill.md)
 - [A user who bound a server's port could take over its callers' logins](port-squatter.md)
 - [After a power cut, a repair evicted objects that were wholly on SSD](power-cut-evicts.md)
@@ -217,7 +219,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [An engine in its caller's process could not sleep after a save](sleep-after-save.md)
 - [A drain or a repair evicted from an idle pool whose drives lagged](slow-flush-drain-evicts.md)
 - [On a slow link, one read could get a twentieth of an even share, and time out](slow-link-starves.md)
-- [Readers time out on their own node's copy of a hot chunk, if that node is slow (open)](slow-own-relay.md)
+- [Readers time out on their own node's copy of a hot chunk, if that node is slow](slow-own-relay.md)
 - [One slow reader had every other tenant's restores turned away](slow-peer-sets-rate.md)
 - [A slow rolling restart cost a full pool nearly half of its objects](slow-roll.md)
 - [A wrong exit status, and a URL taken for an address](small-refusals.md)
