@@ -77,7 +77,7 @@ struct Counters {
 
   // Adds them to those that the status has.
   void Report(wire::MetaStatus& status) const {
-#define KVTARN_REPORT(name) (*status.mutable_counters())[#name] += name;
+#define KVTARN_REPORT(name) (*status.mutable_counters())[#name] += (name);
     KVTARN_LEADER_COUNTERS(KVTARN_REPORT)
 #undef KVTARN_REPORT
     AddTo(*status.mutable_lookup_latency(), lookup_latency);
