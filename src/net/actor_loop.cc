@@ -56,7 +56,7 @@ class ActorLoop::Impl {
       auto io = std::make_unique<asio::io_context>(1);
       Station& station = AddStation(*io);
       station.own_io = std::move(io);
-      station.thread = std::jthread([this, &station] {
+      station.thread = std::jthread([&station] {
         pthread_setname_np(pthread_self(), "kvtarn-io");
         PreferShortWaits();
         station.io.run();
