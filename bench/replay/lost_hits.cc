@@ -7,19 +7,27 @@
 namespace kvtarn::bench {
 namespace {
 
-// Of several requests for one chunk, the one that has come furthest counts. That is the first of these.
 enum Cause { kEvicted, kBeingWritten, kRefused, kNotComputed, kFailed, kBeyondIdeal };
 constexpr std::array kNames = {"evicted",      "being_written", "refused",
                                "not_computed", "failed",        "beyond_ideal"};
 
-// Why a chunk of this request's would be missing at that time.
-Cause CauseAt(double time_s, const Sample& sample, int chunk) {
+// What one request shows of why a chunk is missing. Of several, the latest counts.
+struct Evidence {
+  auto operator<=>(const Evidence&) const = default;
+
+  double as_of_s = -1;
+  Cause cause = kNotComputed;
+};
+
+Evidence EvidenceAt(double time_s, const Sample& sample, int chunk) {
   const int put = chunk - static_cast<int>(sample.restored());
-  if (put < 0) return sample.began_s() < time_s ? kEvicted : kNotComputed;
-  if (put >= sample.puts_size() || time_s < sample.ended_s() + ToSeconds(kPublishDelay)) return kNotComputed;
-  if (time_s < sample.published_s()) return kBeingWritten;
+  if (sample.began_s() >= time_s || put >= sample.puts_size()) return {};
+  if (put < 0) return {sample.began_s(), kEvicted};
+  if (time_s < sample.ended_s() + ToSeconds(kPublishDelay)) return {sample.began_s(), kNotComputed};
+  if (time_s < sample.published_s()) return {time_s, kBeingWritten};
   const auto result = static_cast<PutResult>(sample.puts(put));
-  return result == PutResult::kStored || result == PutResult::kExists ? kEvicted : kRefused;
+  const bool stored = result == PutResult::kStored || result == PutResult::kExists;
+  return {sample.published_s(), stored ? kEvicted : kRefused};
 }
 
 }  // namespace
@@ -33,10 +41,10 @@ Report LostHits(const Samples& all, const Samples& measured) {
   const auto cause_of = [&](const Sample& sample) {
     if (sample.restored() >= sample.ideal()) return kBeyondIdeal;
     if (Failed(sample)) return kFailed;
-    Cause cause = kNotComputed;
+    Evidence latest;
     for (const auto& [other, chunk] : uses[sample.ids(static_cast<int>(sample.restored()))])
-      cause = std::min(cause, CauseAt(sample.began_s(), *other, chunk));
-    return cause;
+      latest = std::max(latest, EvidenceAt(sample.began_s(), *other, chunk));
+    return latest.cause;
   };
   std::array<double, kNames.size()> bytes{};
   for (const Sample* sample : measured)

@@ -4,6 +4,8 @@
 #include "node/storage_node.h"
 #include "node/trials/sample.h"
 
+#include "base/trial.h"
+
 namespace kvtarn::node {
 namespace {
 
@@ -121,6 +123,7 @@ std::unique_ptr<Store::Space> StorageNode::BeginWrite(Instant now, const wire::W
                                               /*held_back=*/ticket == Tickets::Standing::kInDoubt);
   if (!reservation) return nullptr;
   reservation->replica().depth = request.depth();
+  if (KVTARN_TRIAL("BEGAN", 1)) reservation->replica().last_used = now - FromMicros(std::min(request.job().waited_us(), ToMicros(config_.timing.max_lease)));
   reservation->SetJob(request.job().id());
   reservation_queue_.NoteTicket(request.target().into_room(), now);
   ssd_.PutArrives();

@@ -48,7 +48,7 @@ class Endpoint::Parts {
     peers_.Poll(now);
     hub_.changed = false;
     fetcher_due_ = Follow(now, *hub_.fetcher);
-    if (now >= look_at_) NoteDepartures(now);
+    if (now >= std::min(look_at_, sender_due_)) NoteDepartures(now);
     sender_due_ = Follow(now, *hub_.sender);
     if (payload_sent_ && hub_.sender->full()) {
       NoteDepartures(now);
@@ -174,8 +174,7 @@ Instant Endpoint::Poll(Instant now) {
     while (parts_->undecided()) parts_->Decide(now);
     parts_->Flush(now);
   }
-  const bool looks = !parts_->hub_.departing.empty() && parts_->hub_.sender->full();
-  return std::min({looks ? parts_->look_at_ : kNever, parts_->fetcher_due_, parts_->sender_due_,
+  return std::min({parts_->fetcher_due_, parts_->sender_due_,
                    reviews.empty() ? kNever : reviews.begin()->first});
 }
 

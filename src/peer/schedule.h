@@ -47,6 +47,7 @@ class LinkSchedule {
 
   virtual ~LinkSchedule() = default;
 
+  virtual void ExpectRestore(Instant /*now*/) {}
   // Of one job's flows, those that were added first are needed first. None of its bytes is ready yet.
   virtual void Add(Instant now, FlowId flow, const Demand& demand) = 0;
   // So many of the flow's leading bytes could move. If that is fewer than were granted, it takes the rest of

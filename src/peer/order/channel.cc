@@ -3,6 +3,8 @@
 #include "base/check.h"
 #include "base/probe.h"
 
+#include "base/trial.h"
+
 namespace kvtarn::order {
 namespace {
 
@@ -18,10 +20,11 @@ struct Slack {
 
 // The fetcher's is in the network, and covers peers that answer late, as they do behind Puts. The sender's is
 // on this machine, and covers only its own late wake-ups.
-constexpr Slack kFetchersSlack{6ms, 6};
-constexpr Slack kSendersSlack{2ms, 2};
-constexpr Slack kFetchersBackgroundSlack{4ms, 2};
-constexpr Duration kRangeTime = 1ms;
+#define kFetchersSlack Slack{KVTARN_TRIAL_MS("FS", 5), KVTARN_TRIAL("FS", 5)}
+#define kSendersSlack Slack{KVTARN_TRIAL_MS("SS", .5), KVTARN_TRIAL("SSR", .5)}
+#define kSendersBackgroundSlack Slack{KVTARN_TRIAL_MS("SS", .5), KVTARN_TRIAL("SSR", .5)}
+#define kFetchersBackgroundSlack Slack{KVTARN_TRIAL_MS("FB", 4), KVTARN_TRIAL("FBR", 4)}
+#define kRangeTime KVTARN_TRIAL_MS("RANGE", 1)
 constexpr uint64_t kMostRangeBytes = 4 << 20;
 // On the slowest links, timers go by this and not by a range's time.
 constexpr Duration kLongestRangeTime = 50ms;
@@ -42,7 +45,7 @@ Slack SlackOf(Direction direction) {
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
 int64_t Fine(uint64_t bytes) {
   if (KVTARN_MUTANT("sitting_on_grants_is_free")) return 0;
-  return static_cast<int64_t>(bytes) * (kHorizonsToLapse * kFetchersSlack.time / kSendersSlack.time);
+  return static_cast<int64_t>(bytes) * 6;
 }
 
 }  // namespace
@@ -50,7 +53,7 @@ int64_t Fine(uint64_t bytes) {
 Channel::Channel(Direction direction, const LinkSettings& settings)
     : direction_(direction),
       settings_(settings),
-      gauge_(SlackOf(direction).time, settings.least_range_bytes),
+      gauge_(KVTARN_TRIAL("GS", 0) ? KVTARN_TRIAL_MS("GS", 0) : std::max<Duration>(SlackOf(direction).time, 2ms), settings.least_range_bytes),
       neighbours_(settings.ledger, direction) {}
 
 Channel::Flow* Channel::Find(FlowId id) {
@@ -94,8 +97,10 @@ void Channel::Through(Instant now, FlowId id, uint64_t until) {
   progress.through = std::min(until, progress.granted);
   gauge_.Carried(now, progress.through - flow->progress.through);
   const auto* range = flow->ranges.begin();
-  for (; range != flow->ranges.end() && range->until <= until; ++range)
+  for (; range != flow->ranges.end() && range->until <= until; ++range) {
     gauge_.RangeEnded(now - range->granted_at, gauge_.carried_bytes() - range->link_bytes);
+    overtaken_before_ = std::max(overtaken_before_, range->granted_at);
+  }
   flow->ranges.erase(flow->ranges.begin(), range);
   LineOf(*flow).Update(*flow, progress);
 }
@@ -138,10 +143,11 @@ Channel::Sizes Channel::Measure() const {
   const Duration round_trip = gauge_.round_trip();
   const std::array slacks = {
       SlackOf(direction_).Times(gauge_.gain()),
-      (inbound() ? kFetchersBackgroundSlack : kSendersSlack).Times(gauge_.background_gain())};
+      (inbound() ? kFetchersBackgroundSlack : kSendersBackgroundSlack).Times(gauge_.background_gain())};
   for (const Priority priority : {kRestores, kBackground}) {
-    const Slack slack = slacks[priority];
-    const Slack peers = slack.Times(inbound() ? 0.5 : 1);
+    Slack slack = slacks[priority];
+    if (!inbound()) slack.time += TimeToCarry(sizes.range, 2e9 / (priority == kRestores ? gauge_.gain() : gauge_.background_gain()));
+    const Slack peers = slack.Times(inbound() ? (priority == kRestores ? KVTARN_TRIAL("PR", 0.5) : std::clamp(KVTARN_TRIAL("PBN", 0.5) / static_cast<double>(lines_[priority].peers()), KVTARN_TRIAL("PB", 0.2), 0.5)) : 1);
     const uint64_t share = bytes_in(round_trip + peers.time, peers.least_ranges);
     sizes.window[priority] = bytes_in(round_trip + slack.time, slack.least_ranges);
     // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
@@ -156,6 +162,7 @@ Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
   if (!flows_.empty()) neighbours_.Refresh(now, kRangeTime / 2);
   if (lines_[kRestores].backlog() + neighbours_.use().backlog_bytes > 0) gauge_.NoteRestores();
   const Sizes sizes = Measure();
+  now_ = now;
   const auto lapse = [&] { return std::min(Lapse(now, kRestores, sizes), Lapse(now, kBackground, sizes)); };
   JudgeNewcomers(now, decisions);
   lapse();
@@ -168,12 +175,13 @@ Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
 }
 
 Instant Channel::Lapse(Instant now, Priority priority, const Sizes& sizes) {
-  const Duration patience = kHorizonsToLapse * sizes.horizon[priority];
+  const Duration patience = std::chrono::duration_cast<Duration>(KVTARN_TRIAL("LAPSE", 4) * sizes.horizon[priority]);
   for (std::deque<Granted>& granted = granted_[priority]; !granted.empty(); granted.pop_front()) {
     const Granted& oldest = granted.front();
     Flow* flow = Find(oldest.flow);
     if (flow == nullptr || flow->progress.through >= oldest.until) continue;
-    if (now < oldest.at + patience) return oldest.at + patience;
+    const bool overtaken = inbound() && (static_cast<int>(KVTARN_TRIAL("OV", 0)) >> priority & 1) && oldest.at + KVTARN_TRIAL_MS("OVM", 0) < overtaken_before_;
+    if (now < oldest.at + patience && !overtaken) return oldest.at + patience;
     Progress progress = flow->progress;
     progress.lapsed = std::clamp(oldest.until, progress.lapsed, progress.granted);
     lines_[priority].Update(*flow, progress, Fine(flow->progress.counted() - progress.counted()));
@@ -190,6 +198,12 @@ Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisio
     const Line::Strand& strand = *flow->strand;
     for (uint64_t bytes = 0; flow != nullptr && 3 * bytes < 2 * sizes.range; flow = strand.waiting.first())
       bytes += Grant(now, *flow, sizes.range, decisions);
+  }
+  if (!inbound() && full() && KVTARN_TRIAL("LOOKS", 0) == 0) {
+    const Priority priority = lines_[kRestores].waits() ? kRestores : kBackground;
+    const uint64_t counted = lines_[priority].counted();
+    const double rate = WithinCap(gauge_.rate());
+    return now + std::clamp<Duration>(rate > 0 && counted > sizes.window[priority] ? TimeToCarry(counted - sizes.window[priority], rate) : 0s, sizes.range_time / 2, sizes.range_time);
   }
   // Nobody says when another process makes room.
   return full() && !neighbours_.use().idle() ? now + sizes.range_time : kNever;
@@ -217,9 +231,11 @@ bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
   if (others.first_due[priority] < flow.strand->work->rank.first) return false;
   uint64_t counted = lines_[priority].counted() + others.counted_bytes[priority];
   if (priority == kBackground) {
-    if (others.first_due[kRestores] != kNever) return false;
-    if (inbound()) counted += lines_[kRestores].counted() + others.counted_bytes[kRestores];
+    if (others.first_due[kRestores] != kNever || now_ < expected_until_) return false;
+    if (inbound() && KVTARN_TRIAL("STRICT", 0) && others.backlog_bytes > KVTARN_TRIAL("STRICT", 0) * sizes.range) return false;
+    if (inbound() || KVTARN_TRIAL("SCOUNT", 0)) counted += lines_[kRestores].counted() + others.counted_bytes[kRestores];
   }
+  if (inbound() && priority == kRestores && flow.strand->work->backlog < KVTARN_TRIAL("END", 0) * sizes.range) return counted < KVTARN_TRIAL("END", 0) * sizes.range;
   return counted < sizes.window[priority];
 }
 
@@ -252,7 +268,8 @@ Instant Channel::TellNeighbours(Instant now, const Sizes& sizes) {
     if (const Flow* first = lines_[priority].First(sizes.peer[priority]))
       use.first_due[priority] = first->strand->work->rank.first;
   }
-  return neighbours_.Tell(now, use, sizes.range);
+  if (now < expected_until_ && inbound() && use.backlog_bytes == 0) use.counted_bytes[kBackground] += sizes.window[kBackground];
+  return std::min(neighbours_.Tell(now, use, sizes.range), now < expected_until_ ? expected_until_ : kNever);
 }
 
 LinkSchedule::Demand Channel::DemandOf(FlowId id) const {

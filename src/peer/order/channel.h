@@ -10,6 +10,8 @@
 #include "peer/order/ledger.h"
 #include "peer/order/line.h"
 
+#include "base/trial.h"
+
 namespace kvtarn::order {
 
 // Its calls are those of LinkSchedule.
@@ -18,6 +20,7 @@ class Channel {
   Channel(Direction direction, const LinkSettings& settings);
 
   void Add(Instant now, FlowId id, const LinkSchedule::Demand& demand);
+  void ExpectRestore(Instant now) { expected_until_ = now + KVTARN_TRIAL_MS("HOLD", 0); }
   void Ready(FlowId id, uint64_t until);
   void Through(Instant now, FlowId id, uint64_t until);
   void Remove(FlowId id);
@@ -89,6 +92,8 @@ class Channel {
   Instant paced_until_;
   std::array<Instant, 2> had_room_at_{};  // When each line last had a grant that was not for being starved.
   Instant ping_at_;
+  Instant expected_until_, now_;
+  Instant overtaken_before_;
 };
 
 }  // namespace kvtarn::order

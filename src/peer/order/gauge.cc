@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/trial.h"
+
 namespace kvtarn::order {
 namespace {
 
@@ -52,8 +54,9 @@ void Gauge::EndSample(Instant now) {
     period_ = {};
     best_ = {0, best_[0]};
   }
-  Probe(background_gain_, seen, pressed && !sample.met_restores);
-  Probe(gain_, seen, sample.pressed_by_restores > took * 3 / 4);
+  const bool queued = round_trip() >= KVTARN_TRIAL_MS("GATE", 1) || pings_[0].count + pings_[1].count == 0;
+  Probe(background_gain_, seen, pressed && !sample.met_restores && queued);
+  Probe(gain_, seen, sample.pressed_by_restores > took * 3 / 4 && (queued || seen < peak_ * KVTARN_TRIAL("SHORTOF", 0.6)));
   best_[0] = std::max(best_[0], seen);
   peak_ = std::max(peak_, seen);
 }
@@ -68,7 +71,7 @@ void Gauge::Probe(double& gain, double seen, bool pressed) {
   } else {
     gain *= ++pressed_samples_ % 8 == 0 ? 2 : 0.8;
   }
-  gain = std::clamp(gain, 1.0, kMostGain);
+  gain = std::clamp(gain, 1.0, KVTARN_TRIAL("PROBE", kMostGain));
 }
 
 // While ranges come back early, this triples the window in each round trip.
@@ -95,6 +98,7 @@ bool Gauge::NoteIdle(Instant now) {
 
 // Most pings meet this pool's own bytes in some queue, so only the least of many is believed.
 Duration Gauge::round_trip() const {
+  if (KVTARN_TRIAL("RTT", 1) == 0) return 0s;
   const Duration believable = kBelievedPerPing * (pings_[0].count + pings_[1].count);
   return std::min({pings_[0].least, pings_[1].least, believable, kLongestSilence});
 }

@@ -40,7 +40,7 @@ class Gauge {
   // Zero unless the link has lately been measured while bytes waited for it.
   double ProvenRate(Instant now) const;
   // What the link may well carry for a peer that had no part in the recent measurements.
-  double peak_rate() const { return peak_; }
+  double peak_rate() const { return std::max(peak_, 125e6); }
   // How many times the slack restores need at present, to hold their own against other traffic.
   double gain() const { return gain_; }
   // The same for the rest. They probe only while the server has no restore to delay.
@@ -76,7 +76,7 @@ class Gauge {
   Instant pressed_noted_at_;
   Sample sample_;
   std::array<double, 2> best_{};  // Of this period and the last.
-  double peak_ = 125e6;           // The best ever. A link that has shown no more is taken for 1 Gbit/s.
+  double peak_ = 0;           // The best ever. A link that has shown no more is taken for 1 Gbit/s.
   Duration period_{};
   Instant proven_until_ = Instant::min();
   double glimpse_ = 0;  // By single ranges, which is quick and rough.

@@ -4,6 +4,8 @@
 
 #include "base/probe.h"
 
+#include "base/trial.h"
+
 namespace kvtarn::order {
 namespace {
 
@@ -18,9 +20,8 @@ constexpr size_t kMostJobsCounted = 128;
 constexpr size_t kRangesBeforeNextFlow = 3;
 
 Instant DueTime(const Job& job) {
-  if (job.kind != wire::Job::RESTORE) return job.began_at;
   const double shortness = kLongBytes / std::clamp(static_cast<double>(job.lacking_bytes), 1.0, kLongBytes);
-  return job.began_at - std::chrono::duration_cast<Duration>(kHeadStart * std::log(shortness));
+  return job.began_at - std::chrono::duration_cast<Duration>((job.kind == wire::Job::RESTORE ? kHeadStart : KVTARN_TRIAL_MS("PUTHEAD", 0)) * std::log(shortness));
 }
 
 // Repairs share with Puts as one more tenant, so neither starves the other.
@@ -61,7 +62,7 @@ void Line::Add(Instant now, Flow& flow, bool all_here) {
   if (strand.flows.empty()) {
     strand.work = &work;
     strand.peer = &token.peers[demand.peer];
-    ++strand.peer->strands;
+    peers_ += strand.peer->strands++ == 0;
   }
   strand.flows.emplace(flow.number, flow.id);
   flow.strand = &strand;
@@ -93,7 +94,7 @@ void Line::Remove(Flow& flow) {
   Tenant& tenant = *token.tenant;
   strand.flows.erase(flow.number);
   if (!strand.flows.empty()) return;
-  if (--strand.peer->strands == 0) token.peers.erase(demand.peer);
+  if (--strand.peer->strands == 0) peers_ -= token.peers.erase(demand.peer);
   work.strands.erase(demand.peer);
   if (!work.strands.empty()) return;
   work.job.lacking_bytes = 0;
@@ -118,6 +119,8 @@ void Line::Update(Flow& flow, const Progress& progress, int64_t charge) {
   work.left_bytes += progress.size - before.size - moved;
   Recount(work);
 
+  strand.granted += progress.granted - before.granted;
+  strand.ungranted += (progress.size - progress.granted) - (before.size - before.granted);
   strand.owed += progress.owed() - before.owed();
   strand.peer->owed += progress.owed() - before.owed();
   strand.peer->counted += progress.counted() - before.counted();
@@ -151,7 +154,7 @@ void Line::Seat(Strand& strand, int64_t charge) {
 void Line::Seat(Token& token, Peer& peer, bool has_room, int64_t charge) {
   std::optional<Peer::Key> key;
   if (const Strand* first = peer.waiting.first(); first != nullptr && has_room)
-    key.emplace(first->work->rank, peer.owed, first->waiting.first()->number);
+    key.emplace(first->work->rank, KVTARN_TRIAL("PICK", 0) == 0 || !first->work->all_here ? peer.owed : KVTARN_TRIAL("PICK", 0) == 1 ? first->granted : KVTARN_TRIAL("PICK", 0) == 2 ? ~first->ungranted : ((first->owed + 300000) << 20) / (first->ungranted + 1), first->waiting.first()->number);
   token.waiting.Move(peer, key);
   Tenant& tenant = *token.tenant;
   tenant.waiting.Update(token, charge, token.waiting.first() != nullptr);

@@ -74,6 +74,7 @@ class Line {
     Work* work = nullptr;
     Peer* peer = nullptr;
     uint64_t owed = 0;
+    uint64_t granted = 0, ungranted = 0;
     absl::btree_map<uint64_t, FlowId> flows;
     Seats<Flow::Key, Flow> waiting;
     std::optional<Rank> seat;
@@ -123,6 +124,7 @@ class Line {
   uint64_t BytesAhead(const Work& work) const;
 
   uint64_t counted() const { return counted_; }
+  size_t peers() const { return peers_; }
   uint64_t backlog() const { return backlog_; }
   // Whether bytes are ready and not granted.
   bool waits() const { return waiting_flows_ > 0; }
@@ -139,6 +141,7 @@ class Line {
   uint64_t counted_ = 0;
   uint64_t backlog_ = 0;
   size_t waiting_flows_ = 0;
+  size_t peers_ = 0;
 };
 
 }  // namespace kvtarn::order

@@ -21,6 +21,7 @@ class Schedule final : public LinkSchedule {
     (on_link ? link_ : loopback_).Add(now, flow, demand);
   }
 
+  void ExpectRestore(Instant now) override { link_.ExpectRestore(now); }
   void Ready(FlowId flow, uint64_t until) override { ChannelOf(flow).Ready(flow, until); }
   void Through(Instant now, FlowId flow, uint64_t until) override {
     ChannelOf(flow).Through(now, flow, until);

@@ -6,6 +6,8 @@
 
 #include "base/probe.h"
 
+#include "base/trial.h"
+
 namespace kvtarn::meta {
 namespace {
 
@@ -155,7 +157,7 @@ bool Placement::Widen(GroupId group, Filter suits, absl::FunctionRef<bool(const 
 
   const auto usable = [&](NodeId id) { return fleet_[id].takes_replicas() && suits(id); };
   const auto comfortable = [&](NodeId id) {
-    return members_[Raw(id)].age >= kOverfull * ranking.median_age && !fleet_[id].slow && usable(id);
+    return (KVTARN_TRIAL("PL", 1) || members_[Raw(id)].age >= kOverfull * ranking.median_age) && !fleet_[id].slow && usable(id);
   };
   if (attempt(ranking, comfortable) || attempt(ranking, usable)) return true;
   if (ring_.size() <= kCandidates * kPointsPerNode) return false;
@@ -247,9 +249,15 @@ NodeList Placement::TakeTurns(const Ranking& ranking, const NodeList& group, siz
   absl::InlinedVector<Turn, 12> turns;
   double latest = 0;
   double longest = 0;
+  const auto fill = [&](NodeId id) {
+    const Node& node = fleet_[id];
+    return (static_cast<double>(node.stats.memory_used_bytes() + node.stats.ssd_used_bytes()) + KVTARN_TRIAL("CLAIMED", 3) * static_cast<double>(node.claimed_bytes + node.published_bytes)) / members_[Raw(id)].capacity;
+  };
+  double mean_fill = 0;
+  for (const NodeId id : group) mean_fill += fill(id) / static_cast<double>(group.size());
   for (const NodeId id : group) {
     const Member& member = members_[Raw(id)];
-    const double correction = member.age == kNeverEvicts || ranking.mean_age == 0
+    const double correction = KVTARN_TRIAL("PL", 1) ? std::clamp(std::exp(KVTARN_TRIAL("GAIN", 4) * (mean_fill - fill(id))), KVTARN_TRIAL("LEASTC", 0.5), kMaxCorrection) : member.age == kNeverEvicts || ranking.mean_age == 0
                                   ? kMaxCorrection
                                   : std::clamp(member.eagerness * member.age / ranking.mean_age,
                                                1 / kMaxCorrection, kMaxCorrection);
@@ -265,14 +273,14 @@ NodeList Placement::TakeTurns(const Ranking& ranking, const NodeList& group, siz
   // prompt.
   for (const NodeId id : group) {
     double& due = members_[Raw(id)].due;
-    if (due < latest - 3 * longest) due = latest - (2 + random_.Fraction()) * longest;
+    if (due < latest - (3 + KVTARN_TRIAL("LOCAL", 0)) * longest) due = latest - (2 + KVTARN_TRIAL("LOCAL", 0) + random_.Fraction()) * longest;
   }
 
   NodeList chosen;
   while (chosen.size() < count) {
     const auto next = std::ranges::min_element(turns, {}, [&](const Turn& turn) {
       return std::pair(!IsApart(turn.node, chosen) && !KVTARN_MUTANT("racks_ignored"),
-                       members_[Raw(turn.node)].due);
+                       members_[Raw(turn.node)].due - (turn.node == writer ? KVTARN_TRIAL("LOCAL", 0) * longest : 0));
     });
     chosen.push_back(next->node);
     // A little unevenness keeps the order changing, so that no two nodes always hold the same objects.

@@ -66,6 +66,7 @@ class Placement {
     return MemberOf(one).rack == MemberOf(other).rack || one == other;
   }
 
+  std::optional<NodeId> writer;
   // The simulator's objects are tiny.
   void set_least_piece_bytes(uint32_t bytes) { least_piece_bytes_ = bytes; }
 
