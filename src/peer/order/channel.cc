@@ -13,23 +13,24 @@ struct Slack {
   Slack Times(double factor) const {
     return {std::chrono::duration_cast<Duration>(time * factor), least_ranges * factor};
   }
+  Slack Plus(const Slack& more) const { return {time + more.time, least_ranges + more.least_ranges}; }
 
   Duration time;
   double least_ranges;
 };
 
-// The fetcher's is in the network, and covers peers that answer late, as they do behind Puts. The sender's is
-// on this machine, and covers only its own late wake-ups.
+// The fetcher's is in the network, and covers peers that answer late. The sender's is on this machine, and
+// covers only its own late wake-ups. Every lookup and pull of this server waits behind that one.
 #define kFetchersSlack Slack{KVTARN_TRIAL_MS("FS", 5), KVTARN_TRIAL("FS", 5)}
-#define kSendersSlack Slack{KVTARN_TRIAL_MS("SS", .5), KVTARN_TRIAL("SSR", .5)}
-#define kSendersBackgroundSlack Slack{KVTARN_TRIAL_MS("SS", .5), KVTARN_TRIAL("SSR", .5)}
-#define kFetchersBackgroundSlack Slack{KVTARN_TRIAL_MS("FB", 4), KVTARN_TRIAL("FBR", 4)}
-#define kRangeTime KVTARN_TRIAL_MS("RANGE", 1)
+#define kFetchersBackgroundSlack Slack{KVTARN_TRIAL_MS("FB", 4), KVTARN_TRIAL("FB", 4)}
+#define kSendersSlack Slack{KVTARN_TRIAL_MS("SS", .5), KVTARN_TRIAL("SS", .5)}
+#define kSendersBackgroundSlack Slack{KVTARN_TRIAL_MS("SB", .5), KVTARN_TRIAL("SB", .5)}
+constexpr Duration kRangeTime = 1ms;
 constexpr uint64_t kMostRangeBytes = 4 << 20;
 // On the slowest links, timers go by this and not by a range's time.
 constexpr Duration kLongestRangeTime = 50ms;
 // A range leaves the window when it has taken so many times as long as a full window does.
-constexpr int kHorizonsToLapse = 2;
+constexpr int kHorizonsToLapse = 4;
 // A job that has been kept waiting for this long may have a range whatever else fills the window. Most bursts
 // of restores have passed by then.
 constexpr Duration kLongestGivingWay = 2s;
@@ -42,10 +43,18 @@ Slack SlackOf(Direction direction) {
   return direction == Direction::kInbound ? kFetchersSlack : kSendersSlack;
 }
 
+// A range goes over one connection, which on a fast link is much slower than the link: it has one core at
+// each end and one socket's buffer, and some clouds cap it. The slack allows for only so much of that.
+Duration LagOf(uint64_t range_bytes) {
+  constexpr double kConnectionsBytesPerSecond = 5e9 / 8;
+  constexpr Duration kWithinSlack = 2ms;
+  return std::max(TimeToCarry(range_bytes, kConnectionsBytesPerSecond), kWithinSlack) - kWithinSlack;
+}
+
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
 int64_t Fine(uint64_t bytes) {
   if (KVTARN_MUTANT("sitting_on_grants_is_free")) return 0;
-  return static_cast<int64_t>(bytes) * 6;
+  return static_cast<int64_t>(bytes) * (kHorizonsToLapse * kFetchersSlack.time / kSendersSlack.time);
 }
 
 }  // namespace
@@ -53,7 +62,7 @@ int64_t Fine(uint64_t bytes) {
 Channel::Channel(Direction direction, const LinkSettings& settings)
     : direction_(direction),
       settings_(settings),
-      gauge_(KVTARN_TRIAL("GS", 0) ? KVTARN_TRIAL_MS("GS", 0) : std::max<Duration>(SlackOf(direction).time, 2ms), settings.least_range_bytes),
+      gauge_(std::max<Duration>(SlackOf(direction).time, 2 * kRangeTime), settings.least_range_bytes),
       neighbours_(settings.ledger, direction) {}
 
 Channel::Flow* Channel::Find(FlowId id) {
@@ -97,10 +106,8 @@ void Channel::Through(Instant now, FlowId id, uint64_t until) {
   progress.through = std::min(until, progress.granted);
   gauge_.Carried(now, progress.through - flow->progress.through);
   const auto* range = flow->ranges.begin();
-  for (; range != flow->ranges.end() && range->until <= until; ++range) {
+  for (; range != flow->ranges.end() && range->until <= until; ++range)
     gauge_.RangeEnded(now - range->granted_at, gauge_.carried_bytes() - range->link_bytes);
-    overtaken_before_ = std::max(overtaken_before_, range->granted_at);
-  }
   flow->ranges.erase(flow->ranges.begin(), range);
   LineOf(*flow).Update(*flow, progress);
 }
@@ -140,14 +147,16 @@ Channel::Sizes Channel::Measure() const {
   sizes.range = std::min((bytes_in(kRangeTime, 1) + least / 2) / least * least, kMostRangeBytes);
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
-  const Duration round_trip = gauge_.round_trip();
+  const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range);
+  const Slack probe = inbound() ? Slack{6ms, 6} : Slack{3ms, 3};
   const std::array slacks = {
-      SlackOf(direction_).Times(gauge_.gain()),
-      (inbound() ? kFetchersBackgroundSlack : kSendersBackgroundSlack).Times(gauge_.background_gain())};
+      SlackOf(direction_).Plus(probe.Times(gauge_.gain() - 1)),
+      (inbound() ? kFetchersBackgroundSlack : kSendersBackgroundSlack).Plus(probe.Times(gauge_.background_gain() - 1))};
   for (const Priority priority : {kRestores, kBackground}) {
-    Slack slack = slacks[priority];
-    if (!inbound()) slack.time += TimeToCarry(sizes.range, 2e9 / (priority == kRestores ? gauge_.gain() : gauge_.background_gain()));
-    const Slack peers = slack.Times(inbound() ? (priority == kRestores ? KVTARN_TRIAL("PR", 0.5) : std::clamp(KVTARN_TRIAL("PBN", 0.5) / static_cast<double>(lines_[priority].peers()), KVTARN_TRIAL("PB", 0.2), 0.5)) : 1);
+    const Slack slack = slacks[priority];
+    // Every node puts the oldest publish first, so its writer would strand all their windows.
+    const bool few_peers = priority == kRestores || lines_[priority].peers() <= 1;
+    const Slack peers = slack.Times(inbound() ? (few_peers ? 0.5 : KVTARN_TRIAL("PB", 0.2)) : 1);
     const uint64_t share = bytes_in(round_trip + peers.time, peers.least_ranges);
     sizes.window[priority] = bytes_in(round_trip + slack.time, slack.least_ranges);
     // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
@@ -162,7 +171,6 @@ Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
   if (!flows_.empty()) neighbours_.Refresh(now, kRangeTime / 2);
   if (lines_[kRestores].backlog() + neighbours_.use().backlog_bytes > 0) gauge_.NoteRestores();
   const Sizes sizes = Measure();
-  now_ = now;
   const auto lapse = [&] { return std::min(Lapse(now, kRestores, sizes), Lapse(now, kBackground, sizes)); };
   JudgeNewcomers(now, decisions);
   lapse();
@@ -175,13 +183,12 @@ Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
 }
 
 Instant Channel::Lapse(Instant now, Priority priority, const Sizes& sizes) {
-  const Duration patience = std::chrono::duration_cast<Duration>(KVTARN_TRIAL("LAPSE", 4) * sizes.horizon[priority]);
+  const Duration patience = kHorizonsToLapse * sizes.horizon[priority];
   for (std::deque<Granted>& granted = granted_[priority]; !granted.empty(); granted.pop_front()) {
     const Granted& oldest = granted.front();
     Flow* flow = Find(oldest.flow);
     if (flow == nullptr || flow->progress.through >= oldest.until) continue;
-    const bool overtaken = inbound() && (static_cast<int>(KVTARN_TRIAL("OV", 0)) >> priority & 1) && oldest.at + KVTARN_TRIAL_MS("OVM", 0) < overtaken_before_;
-    if (now < oldest.at + patience && !overtaken) return oldest.at + patience;
+    if (now < oldest.at + patience) return oldest.at + patience;
     Progress progress = flow->progress;
     progress.lapsed = std::clamp(oldest.until, progress.lapsed, progress.granted);
     lines_[priority].Update(*flow, progress, Fine(flow->progress.counted() - progress.counted()));
@@ -194,19 +201,31 @@ Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisio
   if (full() && empty && neighbours_.use().idle() && gauge_.NoteIdle(now)) ping_at_ = now;
   while (Flow* flow = Next(now, sizes)) {
     if (paced_until_ > now) return paced_until_;
+    if (lines_[kRestores].owed() + lines_[kBackground].owed() == 0) gauge_.EndPause(now);
     // A range spans small flows, so that they share frames.
     const Line::Strand& strand = *flow->strand;
     for (uint64_t bytes = 0; flow != nullptr && 3 * bytes < 2 * sizes.range; flow = strand.waiting.first())
       bytes += Grant(now, *flow, sizes.range, decisions);
   }
-  if (!inbound() && full() && KVTARN_TRIAL("LOOKS", 0) == 0) {
-    const Priority priority = lines_[kRestores].waits() ? kRestores : kBackground;
-    const uint64_t counted = lines_[priority].counted();
-    const double rate = WithinCap(gauge_.rate());
-    return now + std::clamp<Duration>(rate > 0 && counted > sizes.window[priority] ? TimeToCarry(counted - sizes.window[priority], rate) : 0s, sizes.range_time / 2, sizes.range_time);
+  return WhenToLookForRoom(now, sizes);
+}
+
+// Nobody says when bytes have left this machine, or when another process has made room.
+Instant Channel::WhenToLookForRoom(Instant now, const Sizes& sizes) {
+  if (!full()) return kNever;
+  const LinkUse& others = neighbours_.use();
+  if (inbound()) {
+    const bool restore_gives_way = !others.idle(kRestores) && lines_[kRestores].waits();
+    const bool other_gives_way = !others.idle() && lines_[kBackground].waits();
+    if (!restore_gives_way && !other_gives_way) return kNever;
+    if (restore_gives_way) return now + sizes.range_time;
+    return std::clamp(neighbours_.restoring_until(), now + sizes.range_time, now + sizes.range_time * static_cast<int>(KVTARN_TRIAL("NAP", 8)));
   }
-  // Nobody says when another process makes room.
-  return full() && !neighbours_.use().idle() ? now + sizes.range_time : kNever;
+  const Priority priority = lines_[kRestores].waits() ? kRestores : kBackground;
+  const uint64_t counted = lines_[priority].counted();
+  const double rate = WithinCap(gauge_.rate());
+  if (rate == 0 || counted < sizes.window[priority]) return now + sizes.range_time;
+  return now + std::clamp(TimeToCarry(counted - sizes.window[priority], rate), std::chrono::duration_cast<Duration>(sizes.range_time * KVTARN_TRIAL("LOOK", 0.75)), sizes.range_time);
 }
 
 Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
@@ -231,11 +250,9 @@ bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
   if (others.first_due[priority] < flow.strand->work->rank.first) return false;
   uint64_t counted = lines_[priority].counted() + others.counted_bytes[priority];
   if (priority == kBackground) {
-    if (others.first_due[kRestores] != kNever || now_ < expected_until_) return false;
-    if (inbound() && KVTARN_TRIAL("STRICT", 0) && others.backlog_bytes > KVTARN_TRIAL("STRICT", 0) * sizes.range) return false;
-    if (inbound() || KVTARN_TRIAL("SCOUNT", 0)) counted += lines_[kRestores].counted() + others.counted_bytes[kRestores];
+    if (others.first_due[kRestores] != kNever) return false;
+    if (inbound()) counted += lines_[kRestores].counted() + others.counted_bytes[kRestores];
   }
-  if (inbound() && priority == kRestores && flow.strand->work->backlog < KVTARN_TRIAL("END", 0) * sizes.range) return counted < KVTARN_TRIAL("END", 0) * sizes.range;
   return counted < sizes.window[priority];
 }
 
@@ -250,7 +267,7 @@ uint64_t Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::D
   const uint64_t wanted = progress.ready - progress.granted;
   const uint64_t bytes = wanted < range + range / 2 ? wanted : range;
   progress.granted += bytes;
-  flow.ranges.push_back({progress.granted, now, gauge_.carried_bytes()});
+  flow.ranges.push_back({progress.granted, inbound() ? now : std::max(gauge_.counted_at(), now - kRangeTime), gauge_.carried_bytes()});
   LineOf(flow).Update(flow, progress, static_cast<int64_t>(bytes));
   granted_[PriorityOf(flow.demand)].push_back({flow.id, progress.granted, now});
   restored_bytes_ = PriorityOf(flow.demand) == kRestores ? restored_bytes_ + bytes : 0;
@@ -264,12 +281,11 @@ Instant Channel::TellNeighbours(Instant now, const Sizes& sizes) {
   LinkUse use{.backlog_bytes = lines_[kRestores].backlog(),
               .bytes_per_s = static_cast<uint64_t>(gauge_.ProvenRate(now))};
   for (const Priority priority : {kRestores, kBackground}) {
-    use.counted_bytes[priority] = lines_[priority].counted();
+    if (inbound() || KVTARN_TRIAL("OUTCOUNT", 0)) use.counted_bytes[priority] = lines_[priority].counted();
     if (const Flow* first = lines_[priority].First(sizes.peer[priority]))
       use.first_due[priority] = first->strand->work->rank.first;
   }
-  if (now < expected_until_ && inbound() && use.backlog_bytes == 0) use.counted_bytes[kBackground] += sizes.window[kBackground];
-  return std::min(neighbours_.Tell(now, use, sizes.range), now < expected_until_ ? expected_until_ : kNever);
+  return neighbours_.Tell(now, use, static_cast<uint64_t>(KVTARN_TRIAL("NEWS", 2)) * sizes.range);
 }
 
 LinkSchedule::Demand Channel::DemandOf(FlowId id) const {

@@ -10,8 +10,6 @@
 #include "peer/order/ledger.h"
 #include "peer/order/line.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::order {
 
 // Its calls are those of LinkSchedule.
@@ -20,7 +18,6 @@ class Channel {
   Channel(Direction direction, const LinkSettings& settings);
 
   void Add(Instant now, FlowId id, const LinkSchedule::Demand& demand);
-  void ExpectRestore(Instant now) { expected_until_ = now + KVTARN_TRIAL_MS("HOLD", 0); }
   void Ready(FlowId id, uint64_t until);
   void Through(Instant now, FlowId id, uint64_t until);
   void Remove(FlowId id);
@@ -67,6 +64,7 @@ class Channel {
   Instant GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisions& decisions);
   Instant TellNeighbours(Instant now, const Sizes& sizes);
 
+  Instant WhenToLookForRoom(Instant now, const Sizes& sizes);
   Flow* Next(Instant now, const Sizes& sizes);
   bool HasRoom(const Flow& flow, const Sizes& sizes) const;
   bool IsStarved(Instant now, const Flow& flow) const;
@@ -74,7 +72,7 @@ class Channel {
   uint64_t Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions);
 
   // These are in admission.cc.
-  double RateFor(Instant now, const Line& line, const Line::Token& token) const;
+  double RateFor(Instant now, const Line& line, const Line::Strand& strand) const;
   void JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions);
   Instant TurnAwayLate(Instant now, LinkSchedule::Decisions& decisions);
   void TurnAway(const Line::Work& work, LinkSchedule::Decisions& decisions);
@@ -92,8 +90,6 @@ class Channel {
   Instant paced_until_;
   std::array<Instant, 2> had_room_at_{};  // When each line last had a grant that was not for being starved.
   Instant ping_at_;
-  Instant expected_until_, now_;
-  Instant overtaken_before_;
 };
 
 }  // namespace kvtarn::order

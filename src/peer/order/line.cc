@@ -4,8 +4,6 @@
 
 #include "base/probe.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::order {
 namespace {
 
@@ -20,8 +18,9 @@ constexpr size_t kMostJobsCounted = 128;
 constexpr size_t kRangesBeforeNextFlow = 3;
 
 Instant DueTime(const Job& job) {
+  if (job.kind != wire::Job::RESTORE) return job.began_at;
   const double shortness = kLongBytes / std::clamp(static_cast<double>(job.lacking_bytes), 1.0, kLongBytes);
-  return job.began_at - std::chrono::duration_cast<Duration>((job.kind == wire::Job::RESTORE ? kHeadStart : KVTARN_TRIAL_MS("PUTHEAD", 0)) * std::log(shortness));
+  return job.began_at - std::chrono::duration_cast<Duration>(kHeadStart * std::log(shortness));
 }
 
 // Repairs share with Puts as one more tenant, so neither starves the other.
@@ -62,7 +61,10 @@ void Line::Add(Instant now, Flow& flow, bool all_here) {
   if (strand.flows.empty()) {
     strand.work = &work;
     strand.peer = &token.peers[demand.peer];
-    peers_ += strand.peer->strands++ == 0;
+    if (strand.peer->strands++ == 0) {
+      strand.peer->since = now;
+      ++peers_;
+    }
   }
   strand.flows.emplace(flow.number, flow.id);
   flow.strand = &strand;
@@ -103,7 +105,7 @@ void Line::Remove(Flow& flow) {
   token.works.erase(demand.job.id);
   if (token.works.empty()) tenant.tokens.erase(demand.party.token);
   if (tenant.tokens.empty()) tenants_.erase(TenantOf(demand));
-  KVTARN_INVARIANT(!tenants_.empty() || (counted_ == 0 && backlog_ == 0 && waiting_flows_ == 0));
+  KVTARN_INVARIANT(!tenants_.empty() || (counted_ == 0 && backlog_ == 0 && waiting_flows_ == 0 && peers_ == 0));
 }
 
 void Line::Update(Flow& flow, const Progress& progress, int64_t charge) {
@@ -119,11 +121,10 @@ void Line::Update(Flow& flow, const Progress& progress, int64_t charge) {
   work.left_bytes += progress.size - before.size - moved;
   Recount(work);
 
-  strand.granted += progress.granted - before.granted;
-  strand.ungranted += (progress.size - progress.granted) - (before.size - before.granted);
   strand.owed += progress.owed() - before.owed();
   strand.peer->owed += progress.owed() - before.owed();
   strand.peer->counted += progress.counted() - before.counted();
+  owed_ += progress.owed() - before.owed();
   counted_ += progress.counted() - before.counted();
 
   const bool waits = progress.ready > progress.granted;
@@ -154,7 +155,7 @@ void Line::Seat(Strand& strand, int64_t charge) {
 void Line::Seat(Token& token, Peer& peer, bool has_room, int64_t charge) {
   std::optional<Peer::Key> key;
   if (const Strand* first = peer.waiting.first(); first != nullptr && has_room)
-    key.emplace(first->work->rank, KVTARN_TRIAL("PICK", 0) == 0 || !first->work->all_here ? peer.owed : KVTARN_TRIAL("PICK", 0) == 1 ? first->granted : KVTARN_TRIAL("PICK", 0) == 2 ? ~first->ungranted : ((first->owed + 300000) << 20) / (first->ungranted + 1), first->waiting.first()->number);
+    key.emplace(first->work->rank, peer.owed, first->waiting.first()->number);
   token.waiting.Move(peer, key);
   Tenant& tenant = *token.tenant;
   tenant.waiting.Update(token, charge, token.waiting.first() != nullptr);

@@ -74,7 +74,6 @@ class Line {
     Work* work = nullptr;
     Peer* peer = nullptr;
     uint64_t owed = 0;
-    uint64_t granted = 0, ungranted = 0;
     absl::btree_map<uint64_t, FlowId> flows;
     Seats<Flow::Key, Flow> waiting;
     std::optional<Rank> seat;
@@ -83,6 +82,7 @@ class Line {
   struct Peer {
     using Key = std::tuple<Rank, uint64_t, uint64_t>;
 
+    Instant since;  // When it last joined the line.
     size_t strands = 0;
     uint64_t owed = 0;
     uint64_t counted = 0;
@@ -124,6 +124,8 @@ class Line {
   uint64_t BytesAhead(const Work& work) const;
 
   uint64_t counted() const { return counted_; }
+  uint64_t owed() const { return owed_; }
+  // Those that have flows here. One that has several tokens counts for each.
   size_t peers() const { return peers_; }
   uint64_t backlog() const { return backlog_; }
   // Whether bytes are ready and not granted.
@@ -139,6 +141,7 @@ class Line {
   FairShares<Tenant> waiting_;
   uint64_t last_number_ = 0;
   uint64_t counted_ = 0;
+  uint64_t owed_ = 0;
   uint64_t backlog_ = 0;
   size_t waiting_flows_ = 0;
   size_t peers_ = 0;
