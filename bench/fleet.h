@@ -33,6 +33,7 @@ struct Link {
   double gbit_per_s = 0;     // Zero is no cap.
   uint64_t queue_bytes = 0;  // At each end.
   uint32_t mtu = kUsualMtu;
+  double loss = 0;  // The share of packets that the switch drops. One may be many segments.
 };
 
 // What a link carries in about 3 ms, but never so little that a few streams' windows overflow it.
