@@ -1,5 +1,5 @@
 // Which jobs a channel turns away: those that are optional, have not begun, and would not end within four
-// fifths of their time. That is judged as a job arrives, and again if it is kept waiting.
+// fifths of the time that they have left. That is judged as a job arrives, and again if it is kept waiting.
 #include "peer/order/channel.h"
 
 namespace kvtarn::order {
@@ -17,10 +17,13 @@ bool MayBeTurnedAway(const Line::Work& work) {
 }
 
 // A job that is too long to end in time may still begin early, since its leading chunks are of use.
-Instant LatestStart(const Line::Work& work, double rate) {
+//
+// The margin shrinks while a job waits in its caller's line. Under overload, jobs leave that at their last
+// moment. If that were their last moment at the nodes too, one node would begin what another turns away.
+Instant LatestStart(Instant now, const Line::Work& work, double rate) {
   const Duration timeout = work.job.deadline - work.job.began_at;
   const Duration alone = rate == 0 ? Duration::zero() : TimeToCarry(work.backlog, rate);
-  return work.job.deadline - timeout / 5 - std::min(alone, timeout / 2);
+  return work.job.deadline - (work.job.deadline - now) / 5 - std::min(alone, timeout / 2);
 }
 
 }  // namespace
@@ -51,7 +54,7 @@ void Channel::JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions) {
       ahead += std::min(neighbours_.use().backlog_bytes,
                         static_cast<uint64_t>(rate * ToSeconds(kMostTimeForNeighbours)));
     }
-    const Instant latest = LatestStart(work, rate);
+    const Instant latest = LatestStart(now, work, rate);
     if (rate > 0 && ahead > 0 && now + TimeToCarry(ahead, rate) > latest) {
       TurnAway(work, decisions);
     } else {
