@@ -13,8 +13,6 @@
 #include "net/clock.h"
 #include "net/thread.h"
 
-#include "base/trial.h"
-
 namespace kvtarn {
 namespace {
 
@@ -125,7 +123,6 @@ void Loops::StartThread() {
   threads_.emplace_back([this] {
     const net::OwnThread own;
     pthread_setname_np(pthread_self(), "kvtarn-bytes");
-    if (KVTARN_TRIAL("SLICE", 0)) net::PreferShortWaits();
     Run();
   });
 }
