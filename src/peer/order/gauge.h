@@ -37,6 +37,8 @@ class Gauge {
   // When that count was last known to be whole. A sender learns late what has left.
   Instant counted_at() const { return std::max(carried_at_, pause_ended_at_); }
   Duration round_trip() const;
+  // How much longer than that the latest ping took.
+  Duration queue() const { return latest_ping_ - round_trip(); }
   // To size the window by. It may be a guess, or zero.
   double rate() const { return glimpse_ > 2 * best() ? glimpse_ : best(); }
   // To tell others. It is zero until more than a burst has crossed the link.
@@ -93,6 +95,7 @@ class Gauge {
   uint64_t pressed_samples_ = 0;
   std::array<Pings, 2> pings_;  // Of this period and the last.
   Instant pings_began_at_;
+  Duration latest_ping_{};
 };
 
 }  // namespace kvtarn::order
