@@ -126,7 +126,6 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
     if (Leader* leader = admit(item.key(), Priority::kWorkUnderWay, {})) leader->claims.Abandon(item);
   }
   for (const auto& item : message.claims()) {
-    shared_state_->placement.writer = shared_state_->fleet.FindOn(message.sender_host());
     const Priority priority = item.renewal() ? Priority::kWorkUnderWay : Priority::kNewPut;
     if (Leader* leader = admit(item.key(), priority, item.tag())) leader->claims.Claim(from, item);
   }

@@ -12,8 +12,6 @@
 #include "net/connect_race.h"
 #include "wire/frame.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::net {
 namespace {
 
@@ -28,10 +26,6 @@ void SetOption(int fd, int level, int option, int value) {
 // A peer that has vanished is noticed within seconds if we are sending, and within a minute if not.
 void TuneAny(int fd) {
   SetOption(fd, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (const int rto = static_cast<int>(KVTARN_TRIAL("RTO", 0) * 1000)) {
-    SetOption(fd, IPPROTO_TCP, 45, rto);
-    SetOption(fd, IPPROTO_TCP, 46, static_cast<int>(KVTARN_TRIAL("DELACK", 20) * 1000));
-  }
   SetOption(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, 5000);
   SetOption(fd, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(fd, IPPROTO_TCP, TCP_KEEPIDLE, 30);

@@ -2,6 +2,8 @@
 
 #include "base/probe.h"
 
+#include "base/trial.h"
+
 namespace kvtarn::node {
 namespace {
 
@@ -13,7 +15,8 @@ uint64_t Headroom::WantedBytes() const {
   if (drainer_.draining()) return 0;
   const uint64_t capacity = memory_.capacity_bytes();
   const uint64_t usual = std::max(capacity / 256, std::min<uint64_t>(capacity / 64, 4 << 20));
-  const uint64_t for_demotions = ssd_.usable() ? DemotionHeadroom(capacity) : 0;
+  const uint64_t affordable = (capacity + ssd_.CapacityBytes()) / static_cast<uint64_t>(KVTARN_TRIAL("FREE", 64));
+  const uint64_t for_demotions = ssd_.usable() ? std::min(DemotionHeadroom(capacity), affordable) : 0;
   return std::max(usual, for_demotions - std::min(for_demotions, ssd_.borrowed_bytes()));
 }
 

@@ -134,6 +134,12 @@ bool SsdTier::Busy(int times) const {
          memory_evictor_.demotions() >= times * kMostPromptDemotions || std::ranges::any_of(drives_, slow);
 }
 
+uint64_t SsdTier::CapacityBytes() const {
+  uint64_t bytes = 0;
+  for (const Drive& drive : drives_) bytes += table_.CapacityOf(drive.id);
+  return bytes;
+}
+
 uint64_t SsdTier::DemotionWindow() const {
   return std::min(table_.memory().capacity_bytes() / 4, kMostDemotionBytes);
 }
@@ -243,7 +249,7 @@ void SsdTier::Published(Replica& replica, Instant now) {
   const ExtentAllocator& memory = table_.memory();
   if (source == nullptr && memory.free_bytes() < 2 * DemotionHeadroom(memory.capacity_bytes()))
     inflow_.Arrived(memory.Footprint(replica.object.piece_bytes()), now);
-  memory_evictor_.Published(replica, now);
+  memory_evictor_.Published(replica, replica.last_used != Instant() ? replica.last_used : now);
   if (replica.cold && DriveFor(replica.object)) memory_evictor_.Shun(replica);
   if (source != nullptr) GiveUp(*source, now);
 }

@@ -139,8 +139,11 @@ double Channel::ProvenRate(Instant now) const {
   return own == 0 && settings_.cap_bytes_per_s == 0 ? 0 : WithinCap(own);
 }
 
+// The sender's window is no more than a shaped link lets through in a burst, so single ranges mislead it.
+double Channel::SizingRate() const { return WithinCap(inbound() ? gauge_.rate() : gauge_.known_rate()); }
+
 Channel::Sizes Channel::Measure() const {
-  const double rate = WithinCap(gauge_.rate());
+  const double rate = SizingRate();
   const uint64_t least = settings_.least_range_bytes;
   const auto bytes_in = [&](Duration time, double least_ranges) {
     return static_cast<uint64_t>(std::max(rate * ToSeconds(time), static_cast<double>(least) * least_ranges));
@@ -225,7 +228,7 @@ Instant Channel::WhenToLookForRoom(Instant now, const Sizes& sizes) {
   }
   const Priority priority = lines_[kRestores].waits() ? kRestores : kBackground;
   const uint64_t counted = lines_[priority].counted();
-  const double rate = WithinCap(gauge_.rate());
+  const double rate = SizingRate();
   if (rate == 0 || counted < sizes.window[priority]) return now + sizes.range_time;
   return now + std::clamp(TimeToCarry(counted - sizes.window[priority], rate), std::chrono::duration_cast<Duration>(sizes.range_time * KVTARN_TRIAL("LOOK", 0.75)), sizes.range_time);
 }

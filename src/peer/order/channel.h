@@ -57,6 +57,7 @@ class Channel {
   Priority PriorityOf(const LinkSchedule::Demand& demand) const;
   Line& LineOf(const Flow& flow) { return lines_[PriorityOf(flow.demand)]; }
   double WithinCap(double measured) const;
+  double SizingRate() const;
   Sizes Measure() const;
 
   // Each of these returns when it next has something to do.

@@ -17,26 +17,19 @@ constexpr size_t kCandidates = 32;
 constexpr size_t kMostCandidates = 256;  // When those will not do.
 
 constexpr double kMaxCorrection = 2;
-// A node that evicts at less than this share of the usual age is passed over while there are others.
+// A node that evicts at less than this share of the usual age gets no lone copy while there are others.
 constexpr double kOverfull = 2.0 / 3;
-// An object leaves all its nodes when the first of them evicts it, so nodes that are short of full by a
-// little have replicas just as old as those that are full, and only their room tells them apart. Each
-// hundredth of room gives a node this many hundredths more turns. A replica reaches an SSD long after it was
-// placed, so a much stronger answer would overshoot.
-constexpr double kTurnsForRoom = 4;
-constexpr double kMostRoom = 1.0 / 8;  // A node with more reports no age.
+// Each hundredth by which a node is fuller than its group's median costs it this many hundredths of its turns.
+#define kTurnsForRoom KVTARN_TRIAL("GAIN", 20)
+#define kLeastShare KVTARN_TRIAL("LEASTC", 0.125)
+// Nodes that are emptier than this count as equal, so that their links share the Puts evenly.
+constexpr double kLeastFill = 0.75;
+// One server lets a node take so much of its capacity out of turn.
+#define kMostOutOfTurn KVTARN_TRIAL("LOCAL", 1.0 / 32)
 // So that a node which is one large object behind does not get the next thousand small ones.
 constexpr uint32_t kLeastTurnBytes = 1 << 20;
 constexpr double kNeverEvicts = std::numeric_limits<double>::infinity();
 constexpr size_t kWidest = 8;
-
-// As a share of the tier that evicts for good.
-double FreeShareOf(const wire::NodeStats& stats) {
-  const bool on_ssd = stats.ssd_bytes() > 0;
-  return 1 -
-         static_cast<double>(on_ssd ? stats.ssd_used_bytes() : stats.memory_used_bytes()) /
-             static_cast<double>(std::max<uint64_t>(on_ssd ? stats.ssd_bytes() : stats.memory_bytes(), 1));
-}
 
 // These two are the same on every server.
 uint64_t HashOf(const std::string& text) { return PayloadSum({std::as_bytes(std::span(text))}).low | 1; }
@@ -67,8 +60,6 @@ void Placement::Hear(NodeId id) {
   member.capacity = std::max(node.capacity_bytes(), 1.0);
   const uint64_t age_us = node.stats.eviction_age_us();
   member.age = age_us == 0 ? kNeverEvicts : static_cast<double>(age_us) / 1e6;
-  member.eagerness =
-      age_us == 0 ? 1 : std::exp(kTurnsForRoom * std::clamp(FreeShareOf(node.stats), 0.0, kMostRoom));
 }
 
 void Placement::Forget(NodeId id) {
@@ -78,13 +69,13 @@ void Placement::Forget(NodeId id) {
 }
 
 std::optional<Placement::Layout> Placement::Place(GroupId group, uint32_t size_bytes, uint32_t copies,
-                                                  Filter suits) {
+                                                  Filter suits, std::optional<NodeId> writers_node) {
   const size_t most =
       copies > 0 ? copies : std::clamp(size_bytes / least_piece_bytes_, 1u, kMaxDataPieces) + 1;
   // The number of pieces is not known yet, and an object that fits only in pieces would empty its nodes.
   const auto fits = [&](NodeId id) { return fleet_[id].stats.memory_bytes() >= size_bytes && suits(id); };
   Layout layout;
-  const bool placed = Widen(group, fits, [&](const Ranking& ranking, Filter accepts) {
+  const bool placed = Widen(group, copies == 1, fits, [&](const Ranking& ranking, Filter accepts) {
     const NodeList members = Gather(ranking, WidthFor(most, ranking.nodes.size()), most, accepts);
     const size_t racks = CountRacks(members);
     if (members.size() < copies || racks < std::min<size_t>(most, 2)) return false;
@@ -98,12 +89,18 @@ std::optional<Placement::Layout> Placement::Place(GroupId group, uint32_t size_b
           DataPiecesFor(static_cast<uint32_t>(most - 1), std::max(nodes, members.size()), racks);
       replicas = layout.data_pieces + 1;
     }
-    layout.nodes = TakeTurns(ranking, members, replicas, PieceBytes(size_bytes, layout.data_pieces));
+    const uint32_t piece_bytes = PieceBytes(size_bytes, layout.data_pieces);
+    if (layout.data_pieces > 1 && writers_node && MayTakeOutOfTurn(*writers_node, piece_bytes) && accepts(*writers_node)) {
+      members_[Raw(*writers_node)].owed_bytes += piece_bytes;
+      layout.nodes.push_back(*writers_node);
+    }
+    TakeTurns(ranking, members, copies == 1 ? ByAge(ranking, members) : ByFill(members), replicas, piece_bytes, layout.nodes);
     return true;
   });
   if (!placed) return std::nullopt;
-  // Parity is seldom read, so no node should get more than its share of it.
-  std::swap(layout.nodes.back(), layout.nodes[random_.Below(layout.nodes.size())]);
+  // Parity is seldom read, so no node should get more than its share of it. A prompt's next turn mostly comes back to its writer, which therefore keeps data.
+  const size_t first = layout.data_pieces > 1 && layout.nodes.front() == writers_node ? 1 : 0;
+  std::swap(layout.nodes.back(), layout.nodes[first + random_.Below(layout.nodes.size() - first)]);
   return layout;
 }
 
@@ -114,7 +111,8 @@ std::optional<NodeId> Placement::Choose(const Object& object, GroupId group, std
            fleet_[id].stats.memory_bytes() >= object.piece_bytes() && suits(id);
   };
   const auto fits_apart = [&](NodeId id) { return IsApart(id, holders) && fits(id); };
-  std::optional<NodeId> chosen;
+  NodeList chosen;
+  const bool lone = object.wanted_replicas == 1;
   const auto attempt = [&](const Ranking& ranking, Filter accepts) {
     const size_t width = WidthFor(object.wanted_replicas, ranking.nodes.size());
     NodeList members = Gather(ranking, width - std::min(width - 1, holders.size()), 0, accepts);
@@ -126,11 +124,11 @@ std::optional<NodeId> Placement::Choose(const Object& object, GroupId group, std
     } else if (NodeList others = AnyWithRoom(group, accepts); !others.empty()) {
       members = std::move(others);
     }
-    chosen = TakeTurns(ranking, members, 1, object.piece_bytes()).front();
+    TakeTurns(ranking, members, lone ? ByAge(ranking, members) : ByFill(members), 1, object.piece_bytes(), chosen);
     return true;
   };
-  if (!Widen(group, fits_apart, attempt) && fleet_.has_racks()) Widen(group, fits, attempt);
-  return chosen;
+  if (!Widen(group, lone, fits_apart, attempt) && fleet_.has_racks()) Widen(group, lone, fits, attempt);
+  return chosen.empty() ? std::nullopt : std::optional(chosen.front());
 }
 
 std::vector<NodeId> Placement::OthersFirst(const Object& object) const {
@@ -151,13 +149,14 @@ std::vector<NodeId> Placement::OthersFirst(const Object& object) const {
   return nodes;
 }
 
-bool Placement::Widen(GroupId group, Filter suits, absl::FunctionRef<bool(const Ranking&, Filter)> attempt) {
+bool Placement::Widen(GroupId group, bool lone_copy, Filter suits, absl::FunctionRef<bool(const Ranking&, Filter)> attempt) {
   Ranking& ranking = recent_[Mix(Raw(group), 0) % recent_.size()];
   if (ranking.group != group || ranking.fleet_version != fleet_.version()) Rank(group, kCandidates, ranking);
 
   const auto usable = [&](NodeId id) { return fleet_[id].takes_replicas() && suits(id); };
   const auto comfortable = [&](NodeId id) {
-    return (KVTARN_TRIAL("PL", 1) || members_[Raw(id)].age >= kOverfull * ranking.median_age) && !fleet_[id].slow && usable(id);
+    const bool overfull = lone_copy && members_[Raw(id)].age < kOverfull * ranking.median_age;
+    return !overfull && !fleet_[id].slow && usable(id);
   };
   if (attempt(ranking, comfortable) || attempt(ranking, usable)) return true;
   if (ring_.size() <= kCandidates * kPointsPerNode) return false;
@@ -239,9 +238,45 @@ bool Placement::IsApart(NodeId node, std::span<const NodeId> others) const {
   return std::ranges::none_of(others, [&](NodeId other) { return ShareRack(node, other); });
 }
 
-// The `count` nodes of the group whose turns come first, in different racks as far as there are any.
-NodeList Placement::TakeTurns(const Ranking& ranking, const NodeList& group, size_t count,
-                              uint32_t size_bytes) {
+bool Placement::MayTakeOutOfTurn(NodeId node, uint32_t size_bytes) const {
+  const Member member = MemberOf(node);
+  return member.name != 0 && member.owed_bytes + size_bytes <= kMostOutOfTurn * member.capacity;
+}
+
+// A ticket's bytes may take seconds to arrive, so they count from the start, or the shares would swing.
+double Placement::FillOf(NodeId node) const {
+  const wire::NodeStats& stats = fleet_[node].stats;
+  const uint64_t used = stats.memory_used_bytes() + stats.ssd_used_bytes();
+  const uint64_t promised = fleet_[node].claimed_bytes + fleet_[node].published_bytes;
+  return std::max((static_cast<double>(used) - KVTARN_TRIAL("RESERVED", 1) * static_cast<double>(stats.reserved_bytes()) + KVTARN_TRIAL("CLAIMED", 2) * static_cast<double>(promised)) / members_[Raw(node)].capacity, kLeastFill);
+}
+
+// An object leaves all its nodes when the first of them evicts it. The others' oldest replicas are then
+// whatever happened to be spared, so only their room tells how near they are to evicting.
+Placement::Shares Placement::ByFill(const NodeList& group) const {
+  Shares shares;
+  for (const NodeId id : group) shares.push_back(FillOf(id));
+  Shares fills = shares;
+  auto* const median = fills.begin() + fills.size() / 2;
+  std::ranges::nth_element(fills, median);
+  for (double& share : shares)
+    share = std::clamp(std::exp(kTurnsForRoom * (*median - share)), kLeastShare, kMaxCorrection);
+  return shares;
+}
+
+// Lone copies keep every node full, so only their ages tell the nodes apart.
+Placement::Shares Placement::ByAge(const Ranking& ranking, const NodeList& group) const {
+  Shares shares;
+  for (const NodeId id : group) {
+    const double ratio = ranking.mean_age == 0 ? kNeverEvicts : members_[Raw(id)].age / ranking.mean_age;
+    shares.push_back(std::clamp(ratio, 1 / kMaxCorrection, kMaxCorrection));
+  }
+  return shares;
+}
+
+// Takes the nodes whose turns would end first, in different racks as far as there are any.
+void Placement::TakeTurns(const Ranking& ranking, const NodeList& group, const Shares& shares, size_t count,
+                          uint32_t size_bytes, NodeList& chosen) {
   struct Turn {
     NodeId node;
     double length;
@@ -249,45 +284,37 @@ NodeList Placement::TakeTurns(const Ranking& ranking, const NodeList& group, siz
   absl::InlinedVector<Turn, 12> turns;
   double latest = 0;
   double longest = 0;
-  const auto fill = [&](NodeId id) {
-    const Node& node = fleet_[id];
-    return (static_cast<double>(node.stats.memory_used_bytes() + node.stats.ssd_used_bytes()) + KVTARN_TRIAL("CLAIMED", 3) * static_cast<double>(node.claimed_bytes + node.published_bytes)) / members_[Raw(id)].capacity;
-  };
-  double mean_fill = 0;
-  for (const NodeId id : group) mean_fill += fill(id) / static_cast<double>(group.size());
-  for (const NodeId id : group) {
-    const Member& member = members_[Raw(id)];
-    const double correction = KVTARN_TRIAL("PL", 1) ? std::clamp(std::exp(KVTARN_TRIAL("GAIN", 4) * (mean_fill - fill(id))), KVTARN_TRIAL("LEASTC", 0.5), kMaxCorrection) : member.age == kNeverEvicts || ranking.mean_age == 0
-                                  ? kMaxCorrection
-                                  : std::clamp(member.eagerness * member.age / ranking.mean_age,
-                                               1 / kMaxCorrection, kMaxCorrection);
+  for (size_t i = 0; i < group.size(); ++i) {
+    if (std::ranges::count(chosen, group[i]) > 0) continue;
+    const Member& member = members_[Raw(group[i])];
     // A larger node is in more groups, until it is in all of them. Only from there on does it need more
     // turns.
     const double weight =
         std::max(member.capacity, ranking.nodes.size() > kWidest ? ranking.capacity / kWidest : 0);
-    turns.push_back({id, std::max(size_bytes, kLeastTurnBytes) / (weight * correction)});
+    turns.push_back({group[i], std::max(size_bytes, kLeastTurnBytes) / (weight * shares[i])});
     latest = std::max(latest, member.due);
     longest = std::max(longest, turns.back().length);
   }
-  // A node that has been idle is owed two or three turns at most, or it would get the whole of the next
-  // prompt.
-  for (const NodeId id : group) {
-    double& due = members_[Raw(id)].due;
-    if (due < latest - (3 + KVTARN_TRIAL("LOCAL", 0)) * longest) due = latest - (2 + KVTARN_TRIAL("LOCAL", 0) + random_.Fraction()) * longest;
+  for (const auto& [id, length] : turns) {
+    Member& member = members_[Raw(id)];
+    // A node that has been idle is owed two or three turns at most, or it would get the whole of the next
+    // prompt.
+    if (member.due < latest - 3 * longest) member.due = latest - (2 + random_.Fraction()) * longest;
+    const double sat_out = std::min(member.owed_bytes / size_bytes, (latest - member.due) / length);
+    member.owed_bytes -= sat_out * size_bytes;
+    member.due += sat_out * length;
   }
 
-  NodeList chosen;
   while (chosen.size() < count) {
     const auto next = std::ranges::min_element(turns, {}, [&](const Turn& turn) {
       return std::pair(!IsApart(turn.node, chosen) && !KVTARN_MUTANT("racks_ignored"),
-                       members_[Raw(turn.node)].due - (turn.node == writer ? KVTARN_TRIAL("LOCAL", 0) * longest : 0));
+                       members_[Raw(turn.node)].due + turn.length);
     });
     chosen.push_back(next->node);
     // A little unevenness keeps the order changing, so that no two nodes always hold the same objects.
     members_[Raw(next->node)].due += next->length * (0.9 + 0.2 * random_.Fraction());
     turns.erase(next);
   }
-  return chosen;
 }
 
 }  // namespace kvtarn::meta

@@ -6,11 +6,10 @@
 // hashing ranks those by capacity. The group is the first few that can be used just now, so a node that comes
 // or goes changes one member.
 //
-// Within a group nodes take turns, so that each gets bytes in proportion to its capacity, corrected by how
-// long its replicas last beside the others', and by how much room it has left. Turns, unlike dice, stripe
-// each prompt evenly and keep every node's replicas the same age; an object lasts only as long as it does on
-// the node that evicts soonest. The correction is bounded, so an empty node fills at a few times its share
-// and is not flooded, and all the leaders, which act on the same stale figures, do not herd.
+// Within a group nodes take turns, so that each gets bytes in proportion to its capacity. Turns, unlike dice,
+// stripe each prompt evenly. An object lasts only as long as it does on the node that evicts soonest, so the
+// shares are corrected to keep the nodes even (journal/even-fill.md). The correction is bounded, so an empty
+// node fills at a few times its share and is not flooded.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -49,8 +48,9 @@ class Placement {
   };
   // Nodes that `suits` accepts for a new object: for so many whole `copies` or, if that is zero, for as many
   // pieces as its size and the pool allow. Nothing if more than one replica is wanted and the object could
-  // not outlive the loss of any one rack.
-  std::optional<Layout> Place(GroupId group, uint32_t size_bytes, uint32_t copies, Filter suits);
+  // not outlive the loss of any one rack. The `writers_node` takes a piece if it can, which then crosses no
+  // link.
+  std::optional<Layout> Place(GroupId group, uint32_t size_bytes, uint32_t copies, Filter suits, std::optional<NodeId> writers_node = {});
 
   // One more node for an object, other than its `holders` and, if there is one, in a rack that none of them
   // is in. Any node with room comes before a full one of the group.
@@ -66,7 +66,6 @@ class Placement {
     return MemberOf(one).rack == MemberOf(other).rack || one == other;
   }
 
-  std::optional<NodeId> writer;
   // The simulator's objects are tiny.
   void set_least_piece_bytes(uint32_t bytes) { least_piece_bytes_ = bytes; }
 
@@ -77,8 +76,8 @@ class Placement {
     uint64_t rack = 0;  // Likewise.
     double capacity = 0;
     double age = 0;        // At which it evicts, in seconds. Infinite while it has room.
-    double eagerness = 1;  // For more turns, because it is not quite full.
     double due = 0;        // When its next turn is, in bytes for each unit of weight.
+    double owed_bytes = 0;  // Taken out of turn. It sits out as many.
   };
   // A group's candidates, the best first.
   struct Ranking {
@@ -89,18 +88,25 @@ class Placement {
     double median_age = 0;
     double mean_age = 0;  // Of those that are full, or zero.
   };
+  using Shares = absl::InlinedVector<double, 12>;
 
   Member MemberOf(NodeId node) const {
     return Raw(node) < members_.size() ? members_[Raw(node)] : Member{.rack = Raw(node)};
   }
   void Rank(GroupId group, size_t candidates, Ranking& ranking) const;
   // Calls `attempt` with ever more nodes to choose from, until it succeeds.
-  bool Widen(GroupId group, Filter suits, absl::FunctionRef<bool(const Ranking&, Filter)> attempt);
+  bool Widen(GroupId group, bool lone_copy, Filter suits, absl::FunctionRef<bool(const Ranking&, Filter)> attempt);
   NodeList Gather(const Ranking& ranking, size_t width, size_t racks, Filter accepts) const;
   NodeList AnyWithRoom(GroupId group, Filter accepts) const;
   size_t CountRacks(std::span<const NodeId> nodes) const;
   bool IsApart(NodeId node, std::span<const NodeId> others) const;
-  NodeList TakeTurns(const Ranking& ranking, const NodeList& group, size_t count, uint32_t size_bytes);
+  bool MayTakeOutOfTurn(NodeId node, uint32_t size_bytes) const;
+  double FillOf(NodeId node) const;
+  // How many times its share each node of the group is to get.
+  Shares ByFill(const NodeList& group) const;
+  Shares ByAge(const Ranking& ranking, const NodeList& group) const;
+  // Adds to `chosen` until that has `count` nodes.
+  void TakeTurns(const Ranking& ranking, const NodeList& group, const Shares& shares, size_t count, uint32_t size_bytes, NodeList& chosen);
 
   const Fleet& fleet_;
   Random& random_;
