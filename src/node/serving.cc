@@ -65,15 +65,18 @@ class SampleSpace final : public Store::Space {
 std::unique_ptr<Source> StorageNode::OpenRead(Instant now, const wire::Read& request, const Visitor& reader,
                                               Wake wake) {
   if (request.trial()) return ReadSample(request);
+  rest_.Stir();
   const Key key = FromWire(request.key());
   if (!sessions_.ServesReads(key)) return RefuseRead(wire::BUSY);
-  if (request.length() == 0 || request.offset() % BlockBytes() != 0) return RefuseRead(wire::NO_REPLICA);
+  if (request.length() == 0) return RefuseRead(wire::NO_REPLICA);
 
   Replica* replica = table_.Find(key, ReplicaId{request.replica()});
   if (replica == nullptr && KVTARN_MUTANT("no_replica_check")) replica = table_.FirstAfter(ReplicaId{});
   // A failed drive's replicas are dropped a step at a time.
   if (replica != nullptr && replica->tier == wire::SSD && ssd_.store(replica->drive).failed())
     replica = nullptr;
+  if (replica != nullptr && replica->object.grid().Floor(request.offset()) != request.offset())
+    return RefuseRead(wire::NO_REPLICA);
   const bool sealed = replica != nullptr && replica->state >= ReplicaState::kSealed;
   if (request.relay() && !request.local()) counters_.set_relayed_reads(counters_.relayed_reads() + 1);
   if (!sealed && request.relay()) return relays_.Open(now, request, std::move(wake));
@@ -110,6 +113,7 @@ void StorageNode::CountUse(Instant now, Replica& replica, const wire::Read& requ
 std::unique_ptr<Store::Space> StorageNode::BeginWrite(Instant now, const wire::Write& request,
                                                       const Visitor& writer, Wake wake) {
   if (request.trial() != 0) return std::make_unique<SampleSpace>(trials_, request.trial());
+  rest_.Stir();
   const Object object = FromWire(request.object());
   if (undecided_at_stop_ || drainer_.draining() || !sessions_.IsOpen(object.key)) return nullptr;
   const ReplicaId id{request.target().replica()};
@@ -143,6 +147,8 @@ void StorageNode::Answer(Instant now, const wire::NodeMessage& request, wire::No
   if (!request.has_status_request() && !request.has_release_node()) return;
   if (request.has_release_node() && request.release_node() == name()) ReleaseWithheld();
   if (request.status_request().probe()) {
+    rest_.Stir();
+    if (probed_) probed_();
     ProbeDrives();
     HastenTrial();
   }

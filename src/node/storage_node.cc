@@ -48,6 +48,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   if (strangers_.contains(from)) return;
   if (std::ranges::count(leaders_.servers(), from) > 0) heard_at_[from] = now;
 
+  if (!message.copy_orders().empty() || !message.verdicts().empty()) rest_.Stir();
   for (const auto& question : message.key_questions()) sessions_.OnKeyQuestion(from, question);
   for (const auto& answer : message.notebook_answers()) {
     if (pool_ != PoolId{} && notebooks_.Hear(from, answer, outbox())) OfferNewInventories();
@@ -157,6 +158,9 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
       verdict.outcome() == wire::Verdict::PUBLISHED || verdict.outcome() == wire::Verdict::RECHECK;
   if (published && replica != nullptr && replica->state == ReplicaState::kSealed) {
     if (verdict.has_checksum()) replica->object.checksum = FromWire(verdict.checksum());
+    if (RunMembers members = MembersFromWire(verdict.members());
+        members.list().size() == replica->object.member_count && !KVTARN_MUTANT("node_keeps_tickets_list"))
+      replica->object.members = std::move(members);
     table_.Publish(*replica);
     ssd_.Published(*replica, now);
   }
@@ -278,6 +282,7 @@ void StorageNode::Disconnected(Instant, const Address& peer) {
 Instant StorageNode::Poll(Instant now) {
   if (taking_up()) TakeUpKept(now);
   TendNotebooks(now);
+  table_.SettleLoan();
   reservation_queue_.Grant(now);
   if (now >= next_tick_) {
     next_tick_ = now + config_.timing.resend / 2;
@@ -300,8 +305,13 @@ Instant StorageNode::Poll(Instant now) {
   tickets_.Poll(now);
   unlisted_.ReportNew();
   drainer_.Poll(now);
-  Instant next =
-      std::min({next_tick_, ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict))});
+  Instant next = std::min(ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict)));
+  if (!outbox().batches().empty() || reservation_queue_.size() > 0 || drainer_.draining()) rest_.Stir();
+  if (rest_.Review(now) && ssd_.idle()) {
+    KVTARN_REACHED("node_rests");
+  } else {
+    next = std::min(next, next_tick_);
+  }
   if (rechecker_.Step(now) || taking_up()) next = now;
   if (now >= next_heartbeat_) SendHeartbeats(now);
   trials_.Poll(

@@ -168,10 +168,12 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
     return proposal.KeepBriefly();
   }
   if (!alone && !lost && !IsFragment(record)) {
-    ++counters.evictions;
+    counters.evictions += record.live_keys();
     KVTARN_TRACE(now, "evict tier %d wish %d idle %.2f bytes %u", static_cast<int>(proposed.tier), static_cast<int>(request.demotion()), ToSeconds(proposal.idle), record.object.size_bytes);
     Observe(counters.eviction_age, proposal.idle);
-    leader.leadership.namespaces().ActivityOf(proposal.key.name_space).Evicted(proposal.idle);
+    leader.leadership.namespaces()
+        .ActivityOf(proposal.key.name_space)
+        .Evicted(proposal.idle, record.live_keys());
   }
   leader.removals.Drop(record, lost ? Cause::kDamaged : Cause::kEvicted, goes, proposal.replica);
 }
