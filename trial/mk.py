@@ -24,4 +24,5 @@ def mk(name,flags,N,cap):
     print(name,len(T),T[-1]['timestamp'],max(r['chunk_bytes'] for r in T),sum(r['chunk_bytes']*len(r['hash_ids']) for r in T))
 for s in (1,5,6):
     mk(f'n{s}',f'--scale=0.25 --load=70% --seed {s}',8,8e9/1.25)
-mk('w1','--wide --nodes=64 --link=0.1 --load=50% --seed 1',64,64*80e6/1.25)
+    mk(f'w{s}',f'--wide --nodes=64 --link=0.1 --load=50% --seed {s}',64,64*80e6/1.25)
+    mk(f'a{s}',f'--scale=0.25 --load=50% --workload agent --seed {s}',8,8e9/1.25)

@@ -48,6 +48,7 @@ class Summary {
                    {"hit_rate", HitRates(measured_)},
                    {"hit_rate_largest_tenth", HitRates(largest_tenth_)},
                    {"lost_hits", LostHits(all_, measured_)},
+                   {"lost_hits_largest_tenth", LostHits(all_, largest_tenth_)},
                    {"wrong_chunks", WrongChunks()},
                    {"restores", Restores()},
                    {"puts", PutCounts()},
@@ -224,6 +225,7 @@ class Summary {
         {"refused", count(PutResult::kRefused)},
         {"unknown", count(PutResult::kUnknown)},
         {"refused_share", Figure(Ratio(count(PutResult::kRefused), Total(measured_, &Sample::puts_size)))},
+        {"publish_p50_ms", Figure(Percentile(Each(publishes, PublishMs), 0.5))},
         {"publish_p99_ms", Figure(Percentile(Each(publishes, PublishMs), 0.99))}};
   }
 

@@ -32,7 +32,7 @@ Claims::~Claims() {
   for (const auto& [key, claim] : claims_) CountOnNodes(claim, -1);
 }
 
-void Claims::Claim(const Address& from, const wire::Claim& request) {
+void Claims::Claim(const Address& from, const wire::Claim& request, uint64_t sender_host) {
   const Key key = FromWire(request.key());
   Caller caller{from, request.tag()};
   const auto live = claims_.find(key);
@@ -54,6 +54,7 @@ void Claims::Claim(const Address& from, const wire::Claim& request) {
        .wanted = std::move(wanted),
        .replicas = request.replicas() == 0 ? leadership_.shared_state().default_replicas : request.replicas(),
        .group = GroupId{request.group()},
+       .own_node = leadership_.fleet().FindOn(sender_host),
        .avoid_nodes = NodesAt(leadership_.fleet(), request.avoid_nodes()),
        .unreachable_nodes = NodesAt(leadership_.fleet(), request.unreachable_nodes()),
        .in_doubt = request.has_in_doubt() ? std::optional(FromWire(request.in_doubt())) : std::nullopt,

@@ -37,7 +37,7 @@ class Claims {
 
   ~Claims();
 
-  void Claim(const Address& from, const wire::Claim& request);
+  void Claim(const Address& from, const wire::Claim& request, uint64_t sender_host);
   void Abandon(const wire::Abandon& request);
   // The quota for which this writer was waiting has room, and it is the first in line.
   void CallUp(const Key& key, uint64_t attempt);
@@ -79,6 +79,7 @@ class Claims {
     Object wanted;      // Only its keys and its size.
     uint32_t replicas;  // Whole copies, or zero for pieces.
     GroupId group;
+    std::optional<NodeId> own_node;
     std::vector<NodeId> avoid_nodes;
     std::vector<NodeId> unreachable_nodes;
     std::optional<Object> in_doubt;
