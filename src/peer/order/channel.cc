@@ -165,7 +165,7 @@ Channel::Sizes Channel::Measure() const {
     const uint64_t share = bytes_in(round_trip + peers.time, peers.least_ranges);
     sizes.window[priority] = bytes_in(round_trip + slack.time, slack.least_ranges);
     // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
-    sizes.peer[priority] = {share, inbound() && priority == kRestores ? UINT64_MAX : share};
+    sizes.peer[priority] = {share, inbound() && priority == kRestores ? UINT64_MAX : share, inbound() ? sizes.window[priority] : UINT64_MAX};
     sizes.horizon[priority] =
         round_trip + std::max(slack.time, kFetchersSlack.time) / kRangeTime * sizes.range_time;
   }
