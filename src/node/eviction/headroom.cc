@@ -16,7 +16,7 @@ uint64_t Headroom::WantedBytes() const {
   const uint64_t capacity = memory_.capacity_bytes();
   const uint64_t usual = std::max(capacity / 256, std::min<uint64_t>(capacity / 64, 4 << 20));
   const uint64_t affordable = (capacity + ssd_.CapacityBytes()) / static_cast<uint64_t>(KVTARN_TRIAL("FREE", 64));
-  const uint64_t for_demotions = ssd_.usable() ? std::min(DemotionHeadroom(capacity), affordable) : 0;
+  const uint64_t for_demotions = ssd_.usable() ? std::min(DemotionHeadroom(capacity), std::max<uint64_t>(affordable, 1 << 20)) : 0;
   return std::max(usual, for_demotions - std::min(for_demotions, ssd_.borrowed_bytes()));
 }
 

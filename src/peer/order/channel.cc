@@ -140,7 +140,9 @@ double Channel::ProvenRate(Instant now) const {
 }
 
 // The sender's window is no more than a shaped link lets through in a burst, so single ranges mislead it.
-double Channel::SizingRate() const { return WithinCap(inbound() ? gauge_.rate() : gauge_.known_rate()); }
+double Channel::SizingRate() const {
+  return WithinCap(inbound() || !gauge_.sampled() ? gauge_.rate() : gauge_.known_rate());
+}
 
 Channel::Sizes Channel::Measure() const {
   const double rate = SizingRate();
@@ -149,7 +151,7 @@ Channel::Sizes Channel::Measure() const {
     return static_cast<uint64_t>(std::max(rate * ToSeconds(time), static_cast<double>(least) * least_ranges));
   };
   Sizes sizes{};
-  sizes.range = std::min((bytes_in(kRangeTime, 1) + least / 2) / least * least, kMostRangeBytes);
+  sizes.range = std::min((bytes_in(kRangeTime, 1) + least - 1) / least * least, kMostRangeBytes);
   sizes.range_time =
       rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
   const Slack probe = inbound() ? Slack{6ms, 6} : Slack{3ms, 3};
@@ -159,13 +161,16 @@ Channel::Sizes Channel::Measure() const {
       (inbound() ? kFetchersBackgroundSlack : kSendersBackgroundSlack).Plus(probe.Times(gauge_.background_gain() - 1))};
   for (const Priority priority : {kRestores, kBackground}) {
     const Slack slack = slacks[priority];
-    // Every node puts the oldest publish first, so its writer would strand all their windows.
-    const bool few_peers = priority == kRestores || lines_[priority].peers() <= 1;
-    const Slack peers = slack.Times(inbound() ? (few_peers ? 0.5 : KVTARN_TRIAL("PB", 0.2)) : 1);
-    const uint64_t share = bytes_in(round_trip + peers.time, peers.least_ranges);
-    sizes.window[priority] = bytes_in(round_trip + slack.time, slack.least_ranges);
+    const auto part = [&](double share) {
+      const Slack own = slack.Times(inbound() ? share : 1);
+      return bytes_in(round_trip + own.time, own.least_ranges);
+    };
+    sizes.window[priority] = part(1);
     // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
-    sizes.peer[priority] = {share, inbound() && priority == kRestores ? UINT64_MAX : share, inbound() ? sizes.window[priority] : UINT64_MAX};
+    // And every node puts the oldest publish first, so that writer would strand half of all their windows.
+    sizes.peer[priority] = {.share = part(0.5),
+                            .share_among_many = part(priority == kRestores ? 0.5 : 0.25),
+                            .lapsed_counts = !inbound() || priority == kBackground};
     sizes.horizon[priority] =
         round_trip + std::max(slack.time, kFetchersSlack.time) / kRangeTime * sizes.range_time;
   }

@@ -39,6 +39,7 @@ class Gauge {
   Duration round_trip() const;
   // How much longer than that the latest ping took.
   Duration queue() const { return latest_ping_ - round_trip(); }
+  bool sampled() const { return best() > 0; }
   // To size the window by. It may be a guess, or zero.
   double rate() const { return glimpse_ > 2 * best() ? glimpse_ : best(); }
   // To tell others. It is zero until more than a burst has crossed the link.

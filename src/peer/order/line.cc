@@ -4,8 +4,6 @@
 
 #include "base/probe.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::order {
 namespace {
 
@@ -34,13 +32,6 @@ uint64_t TenantOf(const LinkSchedule::Demand& demand) {
 uint64_t WithOthers(uint64_t own, size_t members, uint64_t others_backlog) {
   if (KVTARN_MUTANT("admission_ignores_shares")) return own;
   return own + std::min(own * (members - 1), others_backlog);
-}
-
-// A write that finds no memory gives its grant back. If all those behind it then tried, a node would evict for
-// everything on offer, long before the link could bring it.
-bool WouldHoardMemory(const Line::Flow& flow, const Line::PeerLimits& limits) {
-  return KVTARN_TRIAL("HOARD", 1) && flow.demand.job.kind == wire::Job::PUT && flow.progress.granted == 0 && !flow.progress.taken_back &&
-         flow.strand->awaiting_memory >= limits.awaiting_memory;
 }
 
 }  // namespace
@@ -131,7 +122,6 @@ void Line::Update(Flow& flow, const Progress& progress, int64_t charge) {
   Recount(work);
 
   strand.owed += progress.owed() - before.owed();
-  strand.awaiting_memory += progress.awaiting_memory() - before.awaiting_memory();
   strand.peer->owed += progress.owed() - before.owed();
   strand.peer->counted += progress.counted() - before.counted();
   owed_ += progress.owed() - before.owed();
@@ -177,8 +167,9 @@ Line::Flow* Line::First(const PeerLimits& limits) {
     Token& token = *tenant->waiting.first();
     Peer& peer = *token.waiting.first();
     Strand& strand = *peer.waiting.first();
-    const bool has_room = peer.counted < limits.share && peer.owed < limits.owed;
-    if (has_room && strand.owed < limits.share && !WouldHoardMemory(*strand.waiting.first(), limits)) return strand.waiting.first();
+    const uint64_t share = token.peers.size() > 2 ? limits.share_among_many : limits.share;
+    const bool has_room = (limits.lapsed_counts ? peer.owed : peer.counted) < share;
+    if (has_room && strand.owed < share) return strand.waiting.first();
     if (has_room) peer.waiting.Move(strand, std::nullopt);
     Seat(token, peer, has_room, 0);
   }

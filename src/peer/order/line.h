@@ -14,18 +14,16 @@
 
 namespace kvtarn::order {
 
-// Each number is a count of a flow's leading bytes.
+// Each is a count of a flow's leading bytes.
 struct Progress {
   uint64_t owed() const { return granted - through; }
   uint64_t counted() const { return granted - std::clamp(lapsed, through, granted); }
-  uint64_t awaiting_memory() const { return taken_back ? size - ready : 0; }
 
   uint64_t size = 0;
   uint64_t ready = 0;
   uint64_t granted = 0;
   uint64_t through = 0;
   uint64_t lapsed = 0;  // These are so late that they must be waiting elsewhere, and leave the window.
-  bool taken_back = false;  // A grant has been, at some time.
 };
 
 class Line {
@@ -76,7 +74,6 @@ class Line {
     Work* work = nullptr;
     Peer* peer = nullptr;
     uint64_t owed = 0;
-    uint64_t awaiting_memory = 0;
     absl::btree_map<uint64_t, FlowId> flows;
     Seats<Flow::Key, Flow> waiting;
     std::optional<Rank> seat;
@@ -109,11 +106,11 @@ class Line {
     FairShares<Token> waiting;
   };
 
-  // A peer that has reached any of these is passed over.
+  // A peer is passed over once it has its share of the window. So is a job to which it owes that much.
   struct PeerLimits {
-    uint64_t share;  // In the window; and owed to one job, in the window or not.
-    uint64_t owed;
-    uint64_t awaiting_memory;  // Of one publish, whose other writes then do not begin.
+    uint64_t share;
+    uint64_t share_among_many;  // If its token has more than two peers.
+    bool lapsed_counts;         // Against the peer, and not only against the job.
   };
 
   // The flow has its id and demand, and must stay where it is until it is removed.

@@ -248,7 +248,7 @@ double Placement::FillOf(NodeId node) const {
   const wire::NodeStats& stats = fleet_[node].stats;
   const uint64_t used = stats.memory_used_bytes() + stats.ssd_used_bytes();
   const uint64_t promised = fleet_[node].claimed_bytes + fleet_[node].published_bytes;
-  return std::max((static_cast<double>(used) - KVTARN_TRIAL("RESERVED", 1) * static_cast<double>(stats.reserved_bytes()) + KVTARN_TRIAL("CLAIMED", 1) * static_cast<double>(promised)) / members_[Raw(node)].capacity, kLeastFill);
+  return std::max((static_cast<double>(used) - KVTARN_TRIAL("RESERVED", 1) * static_cast<double>(stats.reserved_bytes()) + KVTARN_TRIAL("CLAIMED", 2) * static_cast<double>(promised)) / members_[Raw(node)].capacity, kLeastFill);
 }
 
 // An object leaves all its nodes when the first of them evicts it. The others' oldest replicas are then
