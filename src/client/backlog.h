@@ -13,8 +13,6 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "base/trial.h"
-
 namespace kvtarn::client {
 
 class Backlog {
@@ -23,6 +21,8 @@ class Backlog {
     uint64_t bytes = 0;
     size_t parts = 0;
     uint64_t least_bytes = kLeastBytes;
+    size_t least_parts = kLeastParts;
+    uint64_t most_bytes = UINT32_MAX;
   };
 
   Backlog() = default;
@@ -42,6 +42,12 @@ class Backlog {
   bool IsLow(uint64_t enough_bytes) const { return IsUnder(1, enough_bytes); }
   bool HasRoom(uint64_t enough_bytes) const { return IsUnder(2, enough_bytes); }
   uint64_t bytes() const { return own_.bytes; }
+  // For publishes. They need enough on offer to go on while a node's link is taken by a restore. On a slow
+  // link the least backlog is far more than that. The rate is zero if it is not known.
+  void FitToLink(uint64_t bytes_per_s) {
+    shared_->least_parts = 2 * kLeastParts;
+    if (bytes_per_s > 0) shared_->most_bytes = std::max(bytes_per_s / 4, 2 * kLeastOwnBytes);
+  }
   // The call has ended. If it was long enough to have found the link's pace, the next begins with that.
   void Bequeath(uint64_t moved_bytes, uint64_t enough_bytes) {
     if (moved_bytes > 2 * kLeastBytes) shared_->least_bytes = std::max(enough_bytes, kLeastBytes);
@@ -58,8 +64,9 @@ class Backlog {
   bool IsUnder(size_t times, uint64_t enough_bytes) const {
     if (own_.parts >= times * kMostParts || relayed_parts_ >= times * kMostRelayedParts) return false;
     const Total& all = shared_ != nullptr ? *shared_ : own_;
-    return all.parts < times * (shared_ != nullptr ? KVTARN_TRIAL("BPARTS", 32) : kLeastParts) || all.bytes < times * all.least_bytes ||
-           own_.bytes < times * std::max(enough_bytes, kLeastOwnBytes);
+    if (own_.bytes < times * std::max(enough_bytes, kLeastOwnBytes)) return true;
+    if (all.bytes >= times * all.most_bytes) return false;
+    return all.parts < times * all.least_parts || all.bytes < times * all.least_bytes;
   }
 
   Total own_;

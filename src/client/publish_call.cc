@@ -35,6 +35,7 @@ PublishCall::PublishCall(Context& context, PromptMemory& prompts, Instant now, I
   keys_.reserve(request.keys.size());
   for (uint32_t i = 0; i < request.keys.size(); ++i)
     keys_.push_back({request.keys[i], std::move(request.buffers[i]), request.position.depth + i});
+  backlog_.FitToLink(context.mover.inbound().bytes_per_s);
   for (Put::Keys& run : FormRuns()) Add(std::move(run), nullptr);
 }
 
