@@ -16,8 +16,6 @@
 #include "base/check.h"
 #include "base/status.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::bench {
 namespace {
 
@@ -96,7 +94,10 @@ absl::StatusOr<std::unique_ptr<Fleet>> Fleet::Make(int servers, Link link) {
   KVTARN_TRY(Shell(fleet->switch_, absl::StrCat("ip link set lo up; ip address add ", kSwitchHost,
                                                 "/32 dev lo; echo 1 >/proc/sys/net/ipv4/ip_forward")));
   if (link.loss > 0) {
-    KVTARN_TRY(Shell(fleet->switch_, absl::StrFormat("nft 'table ip lossy { chain forwarded { type filter hook postrouting priority 0; oifname != lo numgen random mod 1000000 < %.0f drop; }; }'", link.loss * 1e6)));
+    KVTARN_TRY(Shell(fleet->switch_,
+                     absl::StrFormat("nft 'table ip lossy { chain forwarded { type filter hook postrouting "
+                                     "priority 0; oifname != lo numgen random mod 1000000 < %.0f drop; }; }'",
+                                     link.loss * 1e6)));
   }
   while (fleet->size() < servers) KVTARN_TRY(fleet->AddServer());
   return fleet;

@@ -21,8 +21,6 @@
 #include "bench/wide.h"
 #include "net/thread.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::cli {
 namespace {
 
@@ -411,7 +409,8 @@ void AddShapeFlags(Command& replay, ReplayFlags& flags) {
   replay.Add("--link", flags.link.gbit_per_s,
              "Gbit/s of each server's link; 0 is 10. With --address, what this machine's really has", 0,
              1000);
-  replay.Add("--link-loss", flags.link.loss, "The share of packets that the switch drops; needs nftables", 0, 0.5);
+  replay.Add("--link-loss", flags.link.loss, "The share of packets that the switch drops; needs nftables", 0,
+             0.5);
   replay.AddSize("--link-queue", flags.link.queue_bytes,
                  "The queue at each end of a link; 0 is 4MB at 10 Gbit/s", 0, 1 << 30);
   replay.Add("--mtu", flags.link.mtu, "Of the links", 1280, 65'000);

@@ -2,8 +2,6 @@
 
 #include "base/check.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::client {
 namespace {
 
@@ -47,7 +45,7 @@ std::vector<Put::Keys> PublishCall::FormRuns() {
     size_t run = runs.size();
     if (key.key.grouped) {
       const uint64_t bytes = SizeOf(key.bytes);
-      const uint64_t most = std::min<uint64_t>(kMaxRunMembers, context_.settings.most_run_bytes / static_cast<uint64_t>(KVTARN_TRIAL("RUNDIV", 1)) / bytes);
+      const uint64_t most = std::min<uint64_t>(kMaxRunMembers, context_.settings.most_run_bytes / bytes);
       const auto same = [&](const PutKey* other) { return other->key.key == key.key.key; };
       size_t& open = latest.try_emplace({key.key.key.high & kShardBits, bytes}, run).first->second;
       if (open < run && runs[open].size() >= most) open = run;

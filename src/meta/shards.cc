@@ -133,7 +133,8 @@ void Shards::ReceiveFromClient(const Address& from, const wire::Message& message
   }
   for (const auto& item : message.claims()) {
     const Priority priority = item.renewal() ? Priority::kWorkUnderWay : Priority::kNewPut;
-    if (Leader* leader = admit(item.key(), priority, item.tag())) leader->claims.Claim(from, item, message.sender_host());
+    if (Leader* leader = admit(item.key(), priority, item.tag()))
+      leader->claims.Claim(from, item, message.sender_host());
   }
   // After the claims, since one of them may be for the chunk that is asked about.
   for (const auto& item : message.group_requests()) {

@@ -125,7 +125,8 @@ std::unique_ptr<Store::Space> StorageNode::BeginWrite(Instant now, const wire::W
                                               /*held_back=*/ticket == Tickets::Standing::kInDoubt);
   if (!reservation) return nullptr;
   reservation->replica().depth = request.depth();
-  const Instant began_at = now - FromMicros(std::min(request.job().waited_us(), ToMicros(config_.timing.max_lease)));
+  const Instant began_at =
+      now - FromMicros(std::min(request.job().waited_us(), ToMicros(config_.timing.max_lease)));
   // A prompt's tail may arrive long after its head, and must not outlast it.
   reservation->replica().last_used = began_at;
   reservation_queue_.JoinPublish(*reservation, {request.job().id(), writer.party.token, began_at});

@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/probe.h"
-#include "base/trial.h"
 #include "base/release.h"
 
 namespace kvtarn::node {
@@ -348,14 +347,6 @@ void StorageNode::SetDraining(bool draining) {
 
 void StorageNode::SendHeartbeats(Instant now) {
   next_heartbeat_ = now + config_.timing.node_heartbeat;
-  if (TraceFile() >= 0) {
-    double b[8] = {};
-    for (Replica* r = table_.FirstAfter({}); r != nullptr; r = table_.FirstAfter(r->id)) {
-      const int kind = r->tier == wire::SSD ? (table_.Find(r->counterpart) ? 5 : 4) : r->state == ReplicaState::kWaiting ? 0 : r->state == ReplicaState::kReserved ? 1 : r->state == ReplicaState::kSealed ? 2 : 3;
-      b[kind] += r->object.piece_bytes() / 1e6;
-    }
-    KVTARN_TRACE(now, "node wait %.0f open %.0f sealed %.0f mem %.0f ssd %.0f twice %.0f free %.0f age %.2f in %.0f", b[0], b[1], b[2], b[3], b[4], b[5], static_cast<double>(table_.memory().free_bytes()) / 1e6, static_cast<double>(Stats(now).eviction_age_us()) / 1e6, static_cast<double>(counters_.payload_bytes_received()) / 1e6);
-  }
   wire::Heartbeat heartbeat;
   heartbeat.set_name(config_.name);
   heartbeat.set_incarnation(Raw(incarnation_));

@@ -8,7 +8,7 @@ namespace kvtarn {
 namespace {
 
 // Asking what has left this machine costs system calls for each connection. It is done so many times in the
-// sender's horizon, and has a timer only while bytes wait for room.
+// sender's horizon, and whenever the sender expects room.
 constexpr int kLooksInAHorizon = 6;
 // A connection from which nothing leaves for so long is looked at again only when it is touched.
 constexpr int kHorizonsOfLooking = 4;
@@ -174,8 +174,8 @@ Instant Endpoint::Poll(Instant now) {
     while (parts_->undecided()) parts_->Decide(now);
     parts_->Flush(now);
   }
-  return std::min({parts_->fetcher_due_, parts_->sender_due_,
-                   reviews.empty() ? kNever : reviews.begin()->first});
+  return std::min(
+      {parts_->fetcher_due_, parts_->sender_due_, reviews.empty() ? kNever : reviews.begin()->first});
 }
 
 void Endpoint::RetireConnections() { parts_->peers_.RetireAll(); }

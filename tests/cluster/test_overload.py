@@ -21,7 +21,7 @@ SCHEDULING_SLACK_S = 1
 
 
 @pytest.mark.parametrize("distinct_prompts", [16, 10_000], ids=["restores", "publishes"])
-def test_three_times_the_capacity_wastes_little_of_it(make_pool, tmp_path, request, distinct_prompts):
+def test_three_times_the_capacity_wastes_little_of_it(make_pool, tmp_path, distinct_prompts):
     pool = make_pool(
         nodes=NODES,
         replicas=1,
@@ -44,8 +44,6 @@ def test_three_times_the_capacity_wastes_little_of_it(make_pool, tmp_path, reque
     assert not any(row["errors"] for row in report["series"] if row["second"] >= 18 + 2)
     assert not [line for _, lines in pool.logs() for line in lines if "absent" in line]
     assert surge["goodput_gbit_per_s"] > 0.5 * CAPACITY_GBIT_PER_S
-    if distinct_prompts == 16:  # Only what follows is expected to fail.
-        request.applymarker(pytest.mark.xfail(reason="an open bug: see journal/one-window.md"))
     assert surge["goodput_gbit_per_s"] > 0.8 * CAPACITY_GBIT_PER_S
     assert surge["early_goodput_gbit_per_s"] > 0.8 * CAPACITY_GBIT_PER_S
 

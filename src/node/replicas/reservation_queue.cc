@@ -3,8 +3,6 @@
 #include "base/log.h"
 #include "base/probe.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::node {
 namespace {
 
@@ -50,13 +48,14 @@ void ReservationQueue::JoinPublish(Reservation& reservation, const Reservation::
 
 // It trades places only with its own token's Puts, so a false start gains nothing.
 void ReservationQueue::PassLaterPublishes(Reservation& reservation) {
-  if (!KVTARN_TRIAL("MORD", 1)) return;
+  if (KVTARN_MUTANT("space_goes_by_arrival")) return;
   auto own = line_.find(reservation.place_in_line_);
   const auto first = line_.lower_bound({Urgency::kPut, 0});
   for (auto ahead = own; ahead != first;) {
     Reservation& other = *(--ahead)->second;
     if (other.publish_.token != reservation.publish_.token) continue;
-    if (other.publish_.id == reservation.publish_.id || other.publish_.began_at <= reservation.publish_.began_at)
+    if (other.publish_.id == reservation.publish_.id ||
+        other.publish_.began_at <= reservation.publish_.began_at)
       return;
     std::swap(other.place_in_line_, reservation.place_in_line_);
     std::swap(ahead->second, own->second);

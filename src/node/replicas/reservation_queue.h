@@ -64,8 +64,8 @@ class ReservationQueue {
   std::unique_ptr<Reservation> Begin(Instant now, ReplicaId id, const Object& object, Urgency urgency,
                                      Store::Wake wake, bool held_back = false);
   // For a Put that has just begun. A piece holds its space until the rest of its object has some on other
-  // nodes. So every node takes a token's oldest publish first, or each could fill up with pieces that wait for
-  // the others.
+  // nodes. So every node takes a token's oldest publish first, or each could fill up with pieces that wait
+  // for the others.
   void JoinPublish(Reservation& reservation, const Reservation::Publish& publish);
   // Lets a replica that is held back into the line, or else cancels it. Any other is left alone.
   void Decide(Replica& replica, bool admitted);

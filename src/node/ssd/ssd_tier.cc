@@ -249,6 +249,7 @@ void SsdTier::Published(Replica& replica, Instant now) {
   const ExtentAllocator& memory = table_.memory();
   if (source == nullptr && memory.free_bytes() < 2 * DemotionHeadroom(memory.capacity_bytes()))
     inflow_.Arrived(memory.Footprint(replica.object.piece_bytes()), now);
+  // A Put already counts as used when its publish began.
   memory_evictor_.Published(replica, replica.last_used != Instant() ? replica.last_used : now);
   if (replica.cold && DriveFor(replica.object)) memory_evictor_.Shun(replica);
   if (source != nullptr) GiveUp(*source, now);

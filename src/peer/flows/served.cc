@@ -114,7 +114,10 @@ void ServedWrite::Resume(Instant now) {
 
 // Space that is reserved is lost to the cache, so the wait for the link comes first.
 void ServedWrite::OnGrant(Instant now, uint64_t until) {
-  if (!space_) space_ = visit_.store().BeginWrite(now, request_, visit_.visitor(), WakeFor(hub(), id()));
+  if (!space_) {
+    request_.mutable_job()->set_waited_us(ToMicros(now - schedule().DemandOf(id()).job.began_at));
+    space_ = visit_.store().BeginWrite(now, request_, visit_.visitor(), WakeFor(hub(), id()));
+  }
   if (!space_) return Stop(now, wire::BUSY);
   if (!SpaceIs(SpaceState::kOpen)) return Resume(now);
   if (landing() == nullptr) LandIn(space_->bytes(), GridOf(request_));

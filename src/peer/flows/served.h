@@ -64,7 +64,7 @@ class ServedWrite final : public Inflow {
 
   Visit& visit_;
   const Instant began_at_;
-  const wire::Write request_;
+  wire::Write request_;
   std::unique_ptr<Store::Space> space_;  // From its first grant on.
   std::optional<Checksum> writers_sum_;
   Headway headway_{began_at_};

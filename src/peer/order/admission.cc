@@ -2,8 +2,6 @@
 // fifths of the time that they have left. That is judged as a job arrives, and again if it is kept waiting.
 #include "peer/order/channel.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::order {
 namespace {
 
@@ -58,7 +56,6 @@ void Channel::JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions) {
     }
     const Instant latest = LatestStart(now, work, rate);
     if (rate > 0 && ahead > 0 && now + TimeToCarry(ahead, rate) > latest) {
-      KVTARN_TRACE(now, "away in %d waited %.2f rate %.1f ahead %.1f own %.1f", inbound(), ToSeconds(now - work.job.began_at), rate / 1e6, static_cast<double>(ahead) / 1e6, static_cast<double>(work.job.lacking_bytes) / 1e6);
       TurnAway(work, decisions);
     } else {
       admitted_.Move(work, Line::Rank(latest, static_cast<uint64_t>(id)));
@@ -74,7 +71,6 @@ Instant Channel::TurnAwayLate(Instant now, LinkSchedule::Decisions& decisions) {
     if (MayBeTurnedAway(*work) && now < latest) return latest;
     admitted_.Move(*work, std::nullopt);
     if (MayBeTurnedAway(*work) && work->waiting_flows > 0) {
-      KVTARN_TRACE(now, "late in %d own %.1f", inbound(), static_cast<double>(work->job.lacking_bytes) / 1e6);
       TurnAway(*work, decisions);
       return now;  // What was behind it may have room.
     }

@@ -3,32 +3,9 @@
 #include "base/check.h"
 #include "base/probe.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::order {
 namespace {
 
-// The queue that a window aims for.
-struct Slack {
-  Slack Times(double factor) const {
-    return {std::chrono::duration_cast<Duration>(time * factor), least_ranges * factor};
-  }
-  Slack Plus(const Slack& more) const { return {time + more.time, least_ranges + more.least_ranges}; }
-
-  Duration time;
-  double least_ranges;
-};
-
-// The fetcher's is in the network, and covers peers that answer late. The sender's is on this machine, and
-// covers only its own late wake-ups. Every lookup and pull of this server waits behind that one.
-#define kFetchersSlack Slack{KVTARN_TRIAL_MS("FS", 5), KVTARN_TRIAL("FS", 5)}
-#define kFetchersBackgroundSlack Slack{KVTARN_TRIAL_MS("FB", 4), KVTARN_TRIAL("FB", 4)}
-#define kSendersSlack Slack{KVTARN_TRIAL_MS("SS", .5), KVTARN_TRIAL("SS", .5)}
-#define kSendersBackgroundSlack Slack{KVTARN_TRIAL_MS("SB", .5), KVTARN_TRIAL("SB", .5)}
-constexpr Duration kRangeTime = 1ms;
-constexpr uint64_t kMostRangeBytes = 4 << 20;
-// On the slowest links, timers go by this and not by a range's time.
-constexpr Duration kLongestRangeTime = 50ms;
 // A range leaves the window when it has taken so many times as long as a full window does.
 constexpr int kHorizonsToLapse = 4;
 // A job that has been kept waiting for this long may have a range whatever else fills the window. Most bursts
@@ -38,25 +15,13 @@ constexpr uint64_t kRangesPerStarvedRange = 9;
 // A capped link saves up this much while idle, which makes up for timers that fire late.
 constexpr Duration kCapsBurst = 10ms;
 constexpr Duration kPingInterval = 20ms;
-
-Slack SlackOf(Direction direction) {
-  return direction == Direction::kInbound ? kFetchersSlack : kSendersSlack;
-}
-
-// A range goes over one connection, which on a fast link is much slower than the link: it has one core at
-// each end and one socket's buffer, and some clouds cap it. The slack allows for only so much of that.
-// A `queue` that pings meet shows that the link is full all the same, and more bytes would only lengthen it.
-Duration LagOf(uint64_t range_bytes, Duration queue) {
-  constexpr double kConnectionsBytesPerSecond = 5e9 / 8;
-  constexpr Duration kWithinSlack = 2ms;
-  const Duration covered = std::max(kWithinSlack, queue);
-  return std::max(TimeToCarry(range_bytes, kConnectionsBytesPerSecond), covered) - covered;
-}
+// While another process restores, Puts look for room only after so many ranges' time.
+constexpr int kLongestNapInRanges = 8;
 
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
 int64_t Fine(uint64_t bytes) {
   if (KVTARN_MUTANT("sitting_on_grants_is_free")) return 0;
-  return static_cast<int64_t>(bytes) * (kHorizonsToLapse * kFetchersSlack.time / kSendersSlack.time);
+  return static_cast<int64_t>(bytes) * (kHorizonsToLapse * kFetchersSlack / kSendersSlack);
 }
 
 }  // namespace
@@ -64,7 +29,7 @@ int64_t Fine(uint64_t bytes) {
 Channel::Channel(Direction direction, const LinkSettings& settings)
     : direction_(direction),
       settings_(settings),
-      gauge_(std::max<Duration>(SlackOf(direction).time, 2 * kRangeTime), settings.least_range_bytes),
+      gauge_(inbound() ? kFetchersSlack : 2 * kRangeTime, settings.least_range_bytes),
       neighbours_(settings.ledger, direction) {}
 
 Channel::Flow* Channel::Find(FlowId id) {
@@ -139,44 +104,6 @@ double Channel::ProvenRate(Instant now) const {
   return own == 0 && settings_.cap_bytes_per_s == 0 ? 0 : WithinCap(own);
 }
 
-// The sender's window is no more than a shaped link lets through in a burst, so single ranges mislead it.
-double Channel::SizingRate() const {
-  return WithinCap(inbound() || !gauge_.sampled() ? gauge_.rate() : gauge_.known_rate());
-}
-
-Channel::Sizes Channel::Measure() const {
-  const double rate = SizingRate();
-  const uint64_t least = settings_.least_range_bytes;
-  const auto bytes_in = [&](Duration time, double least_ranges) {
-    return static_cast<uint64_t>(std::max(rate * ToSeconds(time), static_cast<double>(least) * least_ranges));
-  };
-  Sizes sizes{};
-  sizes.range = std::min((bytes_in(kRangeTime, 1) + least - 1) / least * least, kMostRangeBytes);
-  sizes.range_time =
-      rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
-  const Slack probe = inbound() ? Slack{6ms, 6} : Slack{3ms, 3};
-  const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range, gauge_.queue());
-  const std::array slacks = {
-      SlackOf(direction_).Plus(probe.Times(gauge_.gain() - 1)),
-      (inbound() ? kFetchersBackgroundSlack : kSendersBackgroundSlack).Plus(probe.Times(gauge_.background_gain() - 1))};
-  for (const Priority priority : {kRestores, kBackground}) {
-    const Slack slack = slacks[priority];
-    const auto part = [&](double share) {
-      const Slack own = slack.Times(inbound() ? share : 1);
-      return bytes_in(round_trip + own.time, own.least_ranges);
-    };
-    sizes.window[priority] = part(1);
-    // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
-    // And every node puts the oldest publish first, so that writer would strand half of all their windows.
-    sizes.peer[priority] = {.share = part(0.5),
-                            .share_among_many = part(priority == kRestores ? 0.5 : 0.25),
-                            .lapsed_counts = !inbound() || priority == kBackground};
-    sizes.horizon[priority] =
-        round_trip + std::max(slack.time, kFetchersSlack.time) / kRangeTime * sizes.range_time;
-  }
-  return sizes;
-}
-
 Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
   if (!flows_.empty()) neighbours_.Refresh(now, kRangeTime / 2);
   if (lines_[kRestores].backlog() + neighbours_.use().backlog_bytes > 0) gauge_.NoteRestores();
@@ -221,7 +148,7 @@ Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisio
 }
 
 // Nobody says when bytes have left this machine, or when another process has made room.
-Instant Channel::WhenToLookForRoom(Instant now, const Sizes& sizes) {
+Instant Channel::WhenToLookForRoom(Instant now, const Sizes& sizes) const {
   if (!full()) return kNever;
   const LinkUse& others = neighbours_.use();
   if (inbound()) {
@@ -229,13 +156,15 @@ Instant Channel::WhenToLookForRoom(Instant now, const Sizes& sizes) {
     const bool other_gives_way = !others.idle() && lines_[kBackground].waits();
     if (!restore_gives_way && !other_gives_way) return kNever;
     if (restore_gives_way) return now + sizes.range_time;
-    return std::clamp(neighbours_.restoring_until(), now + sizes.range_time, now + sizes.range_time * static_cast<int>(KVTARN_TRIAL("NAP", 8)));
+    return std::clamp(neighbours_.restoring_until(), now + sizes.range_time,
+                      now + sizes.range_time * kLongestNapInRanges);
   }
   const Priority priority = lines_[kRestores].waits() ? kRestores : kBackground;
   const uint64_t counted = lines_[priority].counted();
   const double rate = SizingRate();
   if (rate == 0 || counted < sizes.window[priority]) return now + sizes.range_time;
-  return now + std::clamp(TimeToCarry(counted - sizes.window[priority], rate), std::chrono::duration_cast<Duration>(sizes.range_time * KVTARN_TRIAL("LOOK", 0.75)), sizes.range_time);
+  return now + std::clamp(TimeToCarry(counted - sizes.window[priority], rate), sizes.range_time * 3 / 4,
+                          sizes.range_time);
 }
 
 Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
@@ -277,7 +206,8 @@ uint64_t Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::D
   const uint64_t wanted = progress.ready - progress.granted;
   const uint64_t bytes = wanted < range + range / 2 ? wanted : range;
   progress.granted += bytes;
-  flow.ranges.push_back({progress.granted, inbound() ? now : std::max(gauge_.counted_at(), now - kRangeTime), gauge_.carried_bytes()});
+  flow.ranges.push_back({progress.granted, inbound() ? now : std::max(gauge_.counted_at(), now - kRangeTime),
+                         gauge_.carried_bytes()});
   LineOf(flow).Update(flow, progress, static_cast<int64_t>(bytes));
   granted_[PriorityOf(flow.demand)].push_back({flow.id, progress.granted, now});
   restored_bytes_ = PriorityOf(flow.demand) == kRestores ? restored_bytes_ + bytes : 0;
@@ -291,11 +221,12 @@ Instant Channel::TellNeighbours(Instant now, const Sizes& sizes) {
   LinkUse use{.backlog_bytes = lines_[kRestores].backlog(),
               .bytes_per_s = static_cast<uint64_t>(gauge_.ProvenRate(now))};
   for (const Priority priority : {kRestores, kBackground}) {
-    if (inbound() || KVTARN_TRIAL("OUTCOUNT", 0)) use.counted_bytes[priority] = lines_[priority].counted();
+    // A sender's count is out of date unless its bytes wait, and then its due time says enough.
+    if (inbound()) use.counted_bytes[priority] = lines_[priority].counted();
     if (const Flow* first = lines_[priority].First(sizes.peer[priority]))
       use.first_due[priority] = first->strand->work->rank.first;
   }
-  return neighbours_.Tell(now, use, static_cast<uint64_t>(KVTARN_TRIAL("NEWS", 2)) * sizes.range);
+  return neighbours_.Tell(now, use, 2 * sizes.range);
 }
 
 LinkSchedule::Demand Channel::DemandOf(FlowId id) const {

@@ -12,6 +12,14 @@
 
 namespace kvtarn::order {
 
+inline constexpr Duration kRangeTime = 1ms;
+// The queue that a window aims for. The fetcher's is in the network, and covers peers that answer late. The
+// sender's is on this machine, and covers only its own late wake-ups. Every lookup and pull waits behind
+// both.
+inline constexpr Duration kFetchersSlack = 5ms;
+inline constexpr Duration kFetchersBackgroundSlack = 4ms;
+inline constexpr Duration kSendersSlack = 500us;
+
 // Its calls are those of LinkSchedule.
 class Channel {
  public:
@@ -57,15 +65,18 @@ class Channel {
   Priority PriorityOf(const LinkSchedule::Demand& demand) const;
   Line& LineOf(const Flow& flow) { return lines_[PriorityOf(flow.demand)]; }
   double WithinCap(double measured) const;
+
+  // These are in sizes.cc.
   double SizingRate() const;
+  double SlackInRanges(Priority priority) const;
   Sizes Measure() const;
 
   // Each of these returns when it next has something to do.
   Instant Lapse(Instant now, Priority priority, const Sizes& sizes);
   Instant GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisions& decisions);
   Instant TellNeighbours(Instant now, const Sizes& sizes);
+  Instant WhenToLookForRoom(Instant now, const Sizes& sizes) const;
 
-  Instant WhenToLookForRoom(Instant now, const Sizes& sizes);
   Flow* Next(Instant now, const Sizes& sizes);
   bool HasRoom(const Flow& flow, const Sizes& sizes) const;
   bool IsStarved(Instant now, const Flow& flow) const;

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "base/trial.h"
-
 namespace kvtarn::order {
 namespace {
 
@@ -22,6 +20,9 @@ constexpr Duration kProofLasts = 10s;
 // If nothing moves for this long, it is this process or its peers that stand still, and not the link.
 constexpr Duration kLongestSilence = 250ms;
 constexpr double kMostGain = 8;
+constexpr Duration kLeastForeignQueue = 1ms;
+// Busy peers seldom hold restores under this share of the link's best rate.
+constexpr double kSqueezed = 0.6;
 
 }  // namespace
 
@@ -65,9 +66,10 @@ void Gauge::EndSample(Instant now) {
     period_ = {};
     best_ = {0, best_[0]};
   }
-  const bool queued = round_trip() >= KVTARN_TRIAL_MS("GATE", 1) || pings_[0].count + pings_[1].count == 0;
+  // A probe lengthens the pool's own queues, so it takes a sign of somebody else's. A sender has no pings.
+  const bool queued = round_trip() >= kLeastForeignQueue || pings_[0].count + pings_[1].count == 0;
   Probe(background_gain_, seen, pressed && !sample.met_restores && queued);
-  Probe(gain_, seen, sample.pressed_by_restores > took * 3 / 4 && (queued || seen < peak_ * KVTARN_TRIAL("SHORTOF", 0.6)));
+  Probe(gain_, seen, sample.pressed_by_restores > took * 3 / 4 && (queued || seen < kSqueezed * peak_));
   best_[0] = std::max(best_[0], seen);
   peak_ = std::max(peak_, seen);
 }
@@ -82,7 +84,7 @@ void Gauge::Probe(double& gain, double seen, bool pressed) {
   } else {
     gain *= ++pressed_samples_ % 8 == 0 ? 2 : 0.8;
   }
-  gain = std::clamp(gain, 1.0, KVTARN_TRIAL("PROBE", kMostGain));
+  gain = std::clamp(gain, 1.0, kMostGain);
 }
 
 // While ranges come back early, this triples the window in each round trip.
@@ -110,7 +112,6 @@ bool Gauge::NoteIdle(Instant now) {
 
 // Most pings meet this pool's own bytes in some queue, so only the least of many is believed.
 Duration Gauge::round_trip() const {
-  if (KVTARN_TRIAL("RTT", 1) == 0) return 0s;
   const Duration believable = kBelievedPerPing * (pings_[0].count + pings_[1].count);
   return std::min({pings_[0].least, pings_[1].least, believable, kLongestSilence});
 }

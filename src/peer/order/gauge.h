@@ -85,7 +85,7 @@ class Gauge {
   Instant pressed_noted_at_;
   Sample sample_;
   std::array<double, 2> best_{};  // Of this period and the last.
-  double peak_ = 0;           // The best ever. A link that has shown no more is taken for 1 Gbit/s.
+  double peak_ = 0;               // The best ever. A link that has shown no more is taken for 1 Gbit/s.
   Duration period_{};
   Instant proven_until_ = Instant::min();
   double glimpse_ = 0;  // By single ranges, which is quick and rough.

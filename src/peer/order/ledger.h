@@ -60,7 +60,7 @@ class Neighbours {
 
   // All the others' together.
   const LinkUse& use() const { return sum_; }
-  // Their restores cannot have ended before then.
+  // Their restores will hardly end before then.
   Instant restoring_until() const { return restoring_until_; }
 
  private:

@@ -105,7 +105,8 @@ void Line::Remove(Flow& flow) {
   token.works.erase(demand.job.id);
   if (token.works.empty()) tenant.tokens.erase(demand.party.token);
   if (tenant.tokens.empty()) tenants_.erase(TenantOf(demand));
-  KVTARN_INVARIANT(!tenants_.empty() || (counted_ == 0 && backlog_ == 0 && waiting_flows_ == 0 && peers_ == 0));
+  KVTARN_INVARIANT(!tenants_.empty() ||
+                   (counted_ == 0 && backlog_ == 0 && waiting_flows_ == 0 && peers_ == 0));
 }
 
 void Line::Update(Flow& flow, const Progress& progress, int64_t charge) {

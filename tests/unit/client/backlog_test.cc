@@ -23,5 +23,14 @@ TEST(Backlog, CallsShareTheLeastButEachKeepsItsOwnPace) {
   EXPECT_EQ(Fill(second), 64 * kMiB);
 }
 
+TEST(Backlog, PublishesOfferNoMoreThanASlowLinkSoonCarries) {
+  for (const auto& [rate, bytes] : {std::pair(0, 64), {1, 8}, {40, 20}, {1000, 64}}) {
+    Backlog::Total total;
+    Backlog backlog(total);
+    backlog.FitToLink(rate * kMiB);
+    EXPECT_EQ(Fill(backlog), bytes * kMiB) << rate;
+  }
+}
+
 }  // namespace
 }  // namespace kvtarn::client

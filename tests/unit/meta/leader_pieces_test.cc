@@ -420,14 +420,37 @@ TEST_F(PiecesTest, AGroupIsTheSameFewNodesAtEveryServerAndGroupsCoverThePoolEven
   EXPECT_LT(most, 500 * 1.2);
 }
 
-TEST_F(PiecesTest, OfNodesWhoseReplicasAreEquallyOldOneWithSomeRoomGetsMore) {
+TEST_F(PiecesTest, PiecesGoByRoomWhateverTheNodesAges) {
   MakePool(8);
   for (auto& [name, node] : nodes_) node.eviction_age = 100s;
-  nodes_["0"].fill = 0.9;
+  nodes_["0"].fill = nodes_["1"].fill - 0.02;
+  nodes_["2"].eviction_age = 40s;
   Pass(1s);
-  std::map<std::string, int> copies;
-  for (int i = 0; i < 2000; ++i) ++copies[Claim(++last_key_, 1, /*replicas=*/1).targets(0).node()];
-  EXPECT_NEAR(copies["0"], 1.5 * copies["1"], 0.1 * copies["1"]);
+  std::map<std::string, int> pieces;
+  for (int i = 0; i < 400; ++i) {
+    for (const wire::Target& target : Put(++last_key_)) ++pieces[target.node()];
+    Pass(250ms);
+  }
+  EXPECT_NEAR(pieces["0"], 1.5 * pieces["1"], 0.1 * pieces["1"]);
+  EXPECT_NEAR(pieces["2"], pieces["1"], 0.1 * pieces["1"]);
+}
+
+TEST_F(PiecesTest, AWritersNodeTakesADataPieceButInTheLongRunOnlyItsShare) {
+  MakePool(8);
+  nodes_["0"].host = 7;
+  Pass(1s);
+  const auto held_of = [&](int puts) {
+    int held = 0;
+    for (int i = 0; i < puts; ++i) {
+      held += std::ranges::count(Put(++last_key_), "0", &wire::Target::node) > 0 ? 1 : 0;
+      Pass(250ms);
+    }
+    return held;
+  };
+  writers_host_ = 7;
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(Put(++last_key_)[0].node(), "0");
+  held_of(400);
+  EXPECT_NEAR(held_of(400), 250, 10);
 }
 
 TEST_F(PiecesTest, AConversationIsFollowedAndASystemPromptIsNot) {

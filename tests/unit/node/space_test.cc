@@ -12,6 +12,29 @@ using testing::UnorderedElementsAre;
 using State = Store::Space::State;
 using wire::Verdict;
 
+TEST_F(NodeTest, ATokensOldestPublishGetsSpaceFirstButPassesNoOtherToken) {
+  for (uint64_t n = 1; n <= 4; ++n) Put(n);
+  const auto offer = [&](uint64_t n, uint64_t token, Duration waited) {
+    wire::Write write;
+    *write.mutable_object() = ObjectOf(n, kQuarter);
+    write.mutable_target()->set_replica(n);
+    write.mutable_target()->set_stamp(sent_.heartbeat().stamp());
+    write.mutable_job()->set_id(n);
+    write.mutable_job()->set_waited_us(ToMicros(waited));
+    return node_.store().BeginWrite(now_, write, {.party = {token, token}}, [] {});
+  };
+  Pass(300ms);
+  const auto young = offer(5, 0, 0s);
+  const auto boastful = offer(6, 9, 5s);
+  const auto old = offer(7, 0, 1s);
+  uint64_t freed = 0;
+  for (const Store::Space* next : {old.get(), boastful.get(), young.get()}) {
+    EXPECT_EQ(next->state(), Store::Space::State::kWaiting);
+    Rule(++freed, wire::Verdict::FREE);
+    EXPECT_EQ(next->state(), Store::Space::State::kOpen);
+  }
+}
+
 TEST_F(NodeTest, AWriteIsReadableOnceSealedAndReservedUntilPublished) {
   auto write = Begin(1);
   EXPECT_FALSE(Holds(1));

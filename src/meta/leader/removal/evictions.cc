@@ -1,6 +1,5 @@
 // Deciding whether a replica may go, on its node's proposal.
 #include "base/probe.h"
-#include "base/trial.h"
 #include "meta/leader/leader.h"
 #include "meta/leader/wire_records.h"
 #include "wire/histogram.h"
@@ -169,7 +168,6 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
   }
   if (!alone && !lost && !IsFragment(record)) {
     counters.evictions += record.live_keys();
-    KVTARN_TRACE(now, "evict tier %d wish %d idle %.2f bytes %u", static_cast<int>(proposed.tier), static_cast<int>(request.demotion()), ToSeconds(proposal.idle), record.object.size_bytes);
     Observe(counters.eviction_age, proposal.idle);
     leader.leadership.namespaces()
         .ActivityOf(proposal.key.name_space)

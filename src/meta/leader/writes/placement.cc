@@ -6,8 +6,6 @@
 
 #include "base/probe.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::meta {
 namespace {
 
@@ -19,13 +17,14 @@ constexpr size_t kMostCandidates = 256;  // When those will not do.
 constexpr double kMaxCorrection = 2;
 // A node that evicts at less than this share of the usual age gets no lone copy while there are others.
 constexpr double kOverfull = 2.0 / 3;
-// Each hundredth by which a node is fuller than its group's median costs it this many hundredths of its turns.
-#define kTurnsForRoom KVTARN_TRIAL("GAIN", 20)
-#define kLeastShare KVTARN_TRIAL("LEASTC", 0.125)
+// Each hundredth by which a node is fuller than its group's median costs it this many hundredths of its
+// turns.
+constexpr double kTurnsForRoom = 20;
+constexpr double kLeastShare = 1.0 / 8;
 // Nodes that are emptier than this count as equal, so that their links share the Puts evenly.
 constexpr double kLeastFill = 0.75;
 // One server lets a node take so much of its capacity out of turn.
-#define kMostOutOfTurn KVTARN_TRIAL("LOCAL", 1.0 / 32)
+constexpr double kMostOutOfTurn = 1.0 / 32;
 // So that a node which is one large object behind does not get the next thousand small ones.
 constexpr uint32_t kLeastTurnBytes = 1 << 20;
 constexpr double kNeverEvicts = std::numeric_limits<double>::infinity();
@@ -90,15 +89,18 @@ std::optional<Placement::Layout> Placement::Place(GroupId group, uint32_t size_b
       replicas = layout.data_pieces + 1;
     }
     const uint32_t piece_bytes = PieceBytes(size_bytes, layout.data_pieces);
-    if (layout.data_pieces > 1 && writers_node && MayTakeOutOfTurn(*writers_node, piece_bytes) && accepts(*writers_node)) {
+    if (layout.data_pieces > 1 && writers_node && MayTakeOutOfTurn(*writers_node, piece_bytes) &&
+        accepts(*writers_node)) {
       members_[Raw(*writers_node)].owed_bytes += piece_bytes;
       layout.nodes.push_back(*writers_node);
     }
-    TakeTurns(ranking, members, copies == 1 ? ByAge(ranking, members) : ByFill(members), replicas, piece_bytes, layout.nodes);
+    TakeTurns(ranking, members, copies == 1 ? ByAge(ranking, members) : ByFill(members), replicas,
+              piece_bytes, layout.nodes);
     return true;
   });
   if (!placed) return std::nullopt;
-  // Parity is seldom read, so no node should get more than its share of it. A prompt's next turn mostly comes back to its writer, which therefore keeps data.
+  // Parity is seldom read, so no node should get more than its share of it. A prompt's next turn mostly comes
+  // back to its writer, which therefore keeps data.
   const size_t first = layout.data_pieces > 1 && layout.nodes.front() == writers_node ? 1 : 0;
   std::swap(layout.nodes.back(), layout.nodes[first + random_.Below(layout.nodes.size() - first)]);
   return layout;
@@ -124,7 +126,8 @@ std::optional<NodeId> Placement::Choose(const Object& object, GroupId group, std
     } else if (NodeList others = AnyWithRoom(group, accepts); !others.empty()) {
       members = std::move(others);
     }
-    TakeTurns(ranking, members, lone ? ByAge(ranking, members) : ByFill(members), 1, object.piece_bytes(), chosen);
+    TakeTurns(ranking, members, lone ? ByAge(ranking, members) : ByFill(members), 1, object.piece_bytes(),
+              chosen);
     return true;
   };
   if (!Widen(group, lone, fits_apart, attempt) && fleet_.has_racks()) Widen(group, lone, fits, attempt);
@@ -149,7 +152,8 @@ std::vector<NodeId> Placement::OthersFirst(const Object& object) const {
   return nodes;
 }
 
-bool Placement::Widen(GroupId group, bool lone_copy, Filter suits, absl::FunctionRef<bool(const Ranking&, Filter)> attempt) {
+bool Placement::Widen(GroupId group, bool lone_copy, Filter suits,
+                      absl::FunctionRef<bool(const Ranking&, Filter)> attempt) {
   Ranking& ranking = recent_[Mix(Raw(group), 0) % recent_.size()];
   if (ranking.group != group || ranking.fleet_version != fleet_.version()) Rank(group, kCandidates, ranking);
 
@@ -243,12 +247,14 @@ bool Placement::MayTakeOutOfTurn(NodeId node, uint32_t size_bytes) const {
   return member.name != 0 && member.owed_bytes + size_bytes <= kMostOutOfTurn * member.capacity;
 }
 
-// A ticket's bytes may take seconds to arrive, so they count from the start, or the shares would swing.
+// A ticket's bytes may take seconds to arrive, so they count from the start, or the shares would swing. They
+// count twice, since the other servers have tickets of their own.
 double Placement::FillOf(NodeId node) const {
   const wire::NodeStats& stats = fleet_[node].stats;
   const uint64_t used = stats.memory_used_bytes() + stats.ssd_used_bytes();
+  const uint64_t published = used - std::min(used, stats.reserved_bytes());
   const uint64_t promised = fleet_[node].claimed_bytes + fleet_[node].published_bytes;
-  return std::max((static_cast<double>(used) - KVTARN_TRIAL("RESERVED", 1) * static_cast<double>(stats.reserved_bytes()) + KVTARN_TRIAL("CLAIMED", 2) * static_cast<double>(promised)) / members_[Raw(node)].capacity, kLeastFill);
+  return std::max(static_cast<double>(published + 2 * promised) / members_[Raw(node)].capacity, kLeastFill);
 }
 
 // An object leaves all its nodes when the first of them evicts it. The others' oldest replicas are then

@@ -50,7 +50,8 @@ class Placement {
   // pieces as its size and the pool allow. Nothing if more than one replica is wanted and the object could
   // not outlive the loss of any one rack. The `writers_node` takes a piece if it can, which then crosses no
   // link.
-  std::optional<Layout> Place(GroupId group, uint32_t size_bytes, uint32_t copies, Filter suits, std::optional<NodeId> writers_node = {});
+  std::optional<Layout> Place(GroupId group, uint32_t size_bytes, uint32_t copies, Filter suits,
+                              std::optional<NodeId> writers_node = {});
 
   // One more node for an object, other than its `holders` and, if there is one, in a rack that none of them
   // is in. Any node with room comes before a full one of the group.
@@ -75,8 +76,8 @@ class Placement {
     uint64_t name = 0;  // A hash. Zero unless it is on the ring.
     uint64_t rack = 0;  // Likewise.
     double capacity = 0;
-    double age = 0;        // At which it evicts, in seconds. Infinite while it has room.
-    double due = 0;        // When its next turn is, in bytes for each unit of weight.
+    double age = 0;         // At which it evicts, in seconds. Infinite while it has room.
+    double due = 0;         // When its next turn is, in bytes for each unit of weight.
     double owed_bytes = 0;  // Taken out of turn. It sits out as many.
   };
   // A group's candidates, the best first.
@@ -95,7 +96,8 @@ class Placement {
   }
   void Rank(GroupId group, size_t candidates, Ranking& ranking) const;
   // Calls `attempt` with ever more nodes to choose from, until it succeeds.
-  bool Widen(GroupId group, bool lone_copy, Filter suits, absl::FunctionRef<bool(const Ranking&, Filter)> attempt);
+  bool Widen(GroupId group, bool lone_copy, Filter suits,
+             absl::FunctionRef<bool(const Ranking&, Filter)> attempt);
   NodeList Gather(const Ranking& ranking, size_t width, size_t racks, Filter accepts) const;
   NodeList AnyWithRoom(GroupId group, Filter accepts) const;
   size_t CountRacks(std::span<const NodeId> nodes) const;
@@ -106,7 +108,8 @@ class Placement {
   Shares ByFill(const NodeList& group) const;
   Shares ByAge(const Ranking& ranking, const NodeList& group) const;
   // Adds to `chosen` until that has `count` nodes.
-  void TakeTurns(const Ranking& ranking, const NodeList& group, const Shares& shares, size_t count, uint32_t size_bytes, NodeList& chosen);
+  void TakeTurns(const Ranking& ranking, const NodeList& group, const Shares& shares, size_t count,
+                 uint32_t size_bytes, NodeList& chosen);
 
   const Fleet& fleet_;
   Random& random_;

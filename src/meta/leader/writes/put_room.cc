@@ -2,8 +2,6 @@
 
 #include "base/probe.h"
 
-#include "base/trial.h"
-
 namespace kvtarn::meta {
 namespace {
 
@@ -53,7 +51,6 @@ std::optional<Placement::Layout> PlaceWhereRoomIs(const SharedState& shared_stat
   }
   if (!better && blocked) better = place(prompt);
   if (!better) return usual;
-  KVTARN_TRACE(std::chrono::steady_clock::now(), "better k %u", better->data_pieces);
   KVTARN_REACHED("put_goes_where_room_is");
   return better;
 }

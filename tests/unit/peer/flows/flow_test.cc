@@ -148,7 +148,8 @@ TEST_F(FlowTest, AReadThatTheNodeEndsKeepsTheBytesOfThatFrame) {
 }
 
 TEST_F(FlowTest, AReceiptWaitsALittleForAFrameUnlessTheMemoryIsScarce) {
-  Connect();
+  Read(kBlockBytes);  // A sender's first ranges are too small to be lent.
+  wires_->Run(Timing().node_heartbeat);
   store_.readable_bytes = kBlockBytes / 2;
   for (const bool scarce : {false, true}) {
     store_.scarce = scarce;

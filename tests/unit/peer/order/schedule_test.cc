@@ -26,20 +26,22 @@ LinkSchedule::Demand Optional(LinkSchedule::Demand demand, Instant deadline) {
 // A link of 1 GB/s that its one process has measured.
 class Fetcher : public testing::Test {
  protected:
-  explicit Fetcher(decltype(MakeFetcher)* make = MakeFetcher) : process_(link_.NewProcess(0, make)) {
+  explicit Fetcher(decltype(MakeFetcher)* make = MakeFetcher, Duration round_trip = 100us)
+      : link_(kRate, round_trip), process_(link_.NewProcess(0, make)) {
     link_.Finish(Start(Restore(200 * kMB)));
   }
   std::vector<FlowId> Start(const LinkSchedule::Demand& demand, uint64_t peers = 4) {
     return link_.Start(process_, demand, peers);
   }
 
-  ModelledLink link_{kRate};
+  ModelledLink link_;
   LinkSchedule& process_;
 };
 
+// Its bytes are through as they leave, with no round trip.
 class Sender : public Fetcher {
  protected:
-  Sender() : Fetcher(MakeSender) {}
+  Sender() : Fetcher(MakeSender, 0s) {}
 };
 
 TEST(Window, AColdProcessFillsAnyLinkInItsFirstRestoreAndKeepsItsQueueShort) {
@@ -68,6 +70,44 @@ TEST(Window, MeasuresALinkThatIsIdleBetweenShortRestores) {
     link.Run(25ms);
   }
   EXPECT_NEAR(static_cast<double>(process.link().bytes_per_s), 24e9, 1e9);
+}
+
+TEST_F(Sender, FillsItsLinkWithLittleMoreThanARangeQueued) {
+  const auto job = Start(Restore(1000 * kMB));
+  Duration queued{};
+  for (int i = 0; i < 1000; ++i) {
+    link_.Run(900us);
+    queued += link_.queue();
+  }
+  EXPECT_LT(queued / 1000, 2500us);
+  EXPECT_LT(link_.Finish(job), 1.01);
+}
+
+TEST_F(Fetcher, DoesNotProbeALinkThatNobodyElseUses) {
+  Start(Restore(10'000 * kMB));
+  for (int i = 0; i < 300; ++i) {
+    link_.Run(10ms);
+    ASSERT_LT(link_.queue(), 6500us) << i;
+  }
+}
+
+TEST_F(Fetcher, ThreeBusyWritersLeaveRoomForAFourth) {
+  link_.stalled_peers = {0, 1, 2};
+  Start(Put(300 * kMB), 3);
+  const auto put = Start(Put(10 * kMB, {}, 3), 1);
+  EXPECT_LT(link_.Finish(put), 0.012);
+}
+
+TEST_F(Fetcher, ASlowWriterDoesNotHaveOthersOfItsTokenTurnedAway) {
+  link_.bytes_per_s = 2 * kMB;
+  Start(Put(1000 * kMB), 1);
+  link_.Run(20s);
+  ASSERT_NEAR(process_.ProvenBytesPerSecond(link_.now), 2 * kMB, kMB);
+  link_.bytes_per_s = kRate;
+  link_.stalled_peers = {0};
+  const auto put = Start(Optional(Put(100 * kMB, {}, 1), link_.now + 3s), 1);
+  link_.Finish(put);
+  EXPECT_EQ(link_.Moved(put), 100 * kMB);
 }
 
 TEST_F(Fetcher, FollowsALinkThatSlowsAndRecovers) {

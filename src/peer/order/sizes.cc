@@ -1,0 +1,64 @@
+// How large a channel's ranges and windows are (docs/transfers.md#the-window).
+#include "peer/order/channel.h"
+
+namespace kvtarn::order {
+namespace {
+
+constexpr uint64_t kMostRangeBytes = 4 << 20;
+// On the slowest links, timers go by this and not by a range's time.
+constexpr Duration kLongestRangeTime = 50ms;
+// What each step of the gauge's gain adds to the slack.
+constexpr Duration kFetchersProbe = 6ms;
+constexpr Duration kSendersProbe = 3ms;
+
+// A range goes over one connection, which on a fast link is much slower than the link: it has one core at
+// each end and one socket's buffer, and some clouds cap it. The slack allows for only so much of that.
+// A `queue` that pings meet shows that the link is full all the same, and more bytes would only lengthen it.
+Duration LagOf(uint64_t range_bytes, Duration queue) {
+  constexpr double kConnectionsBytesPerSecond = 5e9 / 8;
+  constexpr Duration kWithinSlack = 2ms;
+  const Duration covered = std::max(kWithinSlack, queue);
+  return std::max(TimeToCarry(range_bytes, kConnectionsBytesPerSecond), covered) - covered;
+}
+
+}  // namespace
+
+// The sender's window is no more than a shaped link lets through in a burst, so single ranges mislead it.
+double Channel::SizingRate() const {
+  return WithinCap(inbound() || !gauge_.sampled() ? gauge_.rate() : gauge_.known_rate());
+}
+
+double Channel::SlackInRanges(Priority priority) const {
+  const Duration fetchers = priority == kRestores ? kFetchersSlack : kFetchersBackgroundSlack;
+  const double steps = (priority == kRestores ? gauge_.gain() : gauge_.background_gain()) - 1;
+  return (inbound() ? fetchers + steps * kFetchersProbe : kSendersSlack + steps * kSendersProbe) / kRangeTime;
+}
+
+Channel::Sizes Channel::Measure() const {
+  const double rate = SizingRate();
+  const uint64_t least = settings_.least_range_bytes;
+  const auto bytes_in = [&](Duration delay, double ranges) {
+    const double seconds = ToSeconds(delay) + ranges * ToSeconds(kRangeTime);
+    return static_cast<uint64_t>(std::max(rate * seconds, static_cast<double>(least) * ranges));
+  };
+  Sizes sizes{};
+  sizes.range = std::min((bytes_in(0s, 1) + least - 1) / least * least, kMostRangeBytes);
+  sizes.range_time =
+      rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
+  const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range, gauge_.queue());
+  for (const Priority priority : {kRestores, kBackground}) {
+    const double slack = SlackInRanges(priority);
+    const auto part = [&](double share) { return bytes_in(round_trip, inbound() ? slack * share : slack); };
+    sizes.window[priority] = part(1);
+    // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
+    // And every node puts the oldest publish first, so that writer would strand half of all their windows.
+    sizes.peer[priority] = {.share = part(0.5),
+                            .share_among_many = part(priority == kRestores ? 0.5 : 0.25),
+                            .lapsed_counts = !inbound() || priority == kBackground};
+    const double ranges = std::max(slack, 1.0 * kFetchersSlack / kRangeTime);
+    sizes.horizon[priority] = round_trip + std::chrono::duration_cast<Duration>(ranges * sizes.range_time);
+  }
+  return sizes;
+}
+
+}  // namespace kvtarn::order
