@@ -53,7 +53,7 @@ Channel::Sizes Channel::Measure() const {
     // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
     // And every node puts the oldest publish first, so that writer would strand half of all their windows.
     sizes.peer[priority] = {.share = part(0.5),
-                            .share_among_many = part(priority == kRestores ? 0.5 : 0.25),
+                            .share_among_many = part(priority == kRestores ? 0.5 : 0.125),
                             .lapsed_counts = !inbound() || priority == kBackground};
     const double ranges = std::max(slack, 1.0 * kFetchersSlack / kRangeTime);
     sizes.horizon[priority] = round_trip + std::chrono::duration_cast<Duration>(ranges * sizes.range_time);

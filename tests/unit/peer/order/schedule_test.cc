@@ -98,16 +98,17 @@ TEST_F(Fetcher, ThreeBusyWritersLeaveRoomForAFourth) {
   EXPECT_LT(link_.Finish(put), 0.012);
 }
 
-TEST_F(Fetcher, ASlowWriterDoesNotHaveOthersOfItsTokenTurnedAway) {
-  link_.bytes_per_s = 2 * kMB;
-  Start(Put(1000 * kMB), 1);
-  link_.Run(20s);
-  ASSERT_NEAR(process_.ProvenBytesPerSecond(link_.now), 2 * kMB, kMB);
-  link_.bytes_per_s = kRate;
-  link_.stalled_peers = {0};
-  const auto put = Start(Optional(Put(100 * kMB, {}, 1), link_.now + 3s), 1);
-  link_.Finish(put);
-  EXPECT_EQ(link_.Moved(put), 100 * kMB);
+TEST(Window, ASlowWriterDoesNotHaveOthersOfItsTokenTurnedAway) {
+  ModelledLink link(2 * kMB);
+  LinkSchedule& node = link.NewProcess();
+  link.Start(node, Put(100 * kMB), 1);
+  link.Run(20s);
+  ASSERT_NEAR(node.ProvenBytesPerSecond(link.now), 2 * kMB, kMB);
+  link.bytes_per_s = kRate;
+  link.stalled_peers = {0};
+  const auto put = link.Start(node, Optional(Put(100 * kMB, {}, 1), link.now + 3s), 1);
+  link.Finish(put);
+  EXPECT_EQ(link.Moved(put), 100 * kMB);
 }
 
 TEST_F(Fetcher, FollowsALinkThatSlowsAndRecovers) {
