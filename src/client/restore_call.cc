@@ -19,6 +19,7 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
       wait_until_(now + std::min(request.wait, (deadline - now) / 2)),
       buffer_bytes_(request.buffer_bytes),
       past_gaps_(request.past_gaps),
+      objects_(std::move(request.objects)),
       done_(std::move(done)),
       on_ready_(std::move(request.on_ready)),
       lookups_(request.keys.size()),
@@ -122,6 +123,11 @@ void RestoreCall::Report(Instant now) {
   done_(std::move(result));
 }
 
+bool RestoreCall::IsAnotherObject(size_t chunk, const Answer& answer) const {
+  const auto* found = std::get_if<const wire::LookupAnswer*>(&answer);
+  return !objects_.empty() && found != nullptr && ObjectId{(*found)->object().id()} != objects_[chunk];
+}
+
 // ---- Leases ----
 
 // A turn's lookups are one frame for each metadata server. So a long prompt's head is being read while its
@@ -163,6 +169,8 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     lookup.set_will_read(!chunks_[chunk].found || failed_relay != ReplicaId{});
     lookup.set_failed_relay(Raw(failed_relay));
     lookup.set_local_node(context_.settings.local_node);
+    lookup.set_without_relays(!lookup.will_read() && ReadOf(chunk).without_relays());
+    lookup.set_machine(context_.settings.machine);
     lookup.set_waiting(lookups_[chunk].again_at != kNever);
   };
   // A lookup can reach the leader before the claim of a Put that this client began earlier.
@@ -171,6 +179,7 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
   const auto listen = [this, &key, chunk, own_put, failed_relay, lease_until = now + term](Instant then,
                                                                                            Answer answer) {
     context_.pending_requests.Withdraw(lookups_[chunk].unanswered);
+    if (IsAnotherObject(chunk, answer)) answer = NoAnswer::kUnreachable;
     if (WaitsForWriter(then, chunk, answer, own_put)) return Wake();
     const StopReason outcome = OutcomeOf(key, answer);
     const auto* hit = outcome == StopReason::kNone ? std::get<const wire::LookupAnswer*>(answer) : nullptr;
@@ -184,7 +193,8 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     Wake();
   };
   lookups_[chunk].unanswered = context_.pending_requests.Ask(now, key, write, listen);
-  renew_at_ = std::min(renew_at_, now + term * 2 / 3);
+  // The first renewal is early, since a crowd may be gathering just behind this reader.
+  renew_at_ = std::min(renew_at_, now + (chunks_[chunk].found ? term : timing().restore_lease) * 2 / 3);
 }
 
 // Reads go in the order of their places, so a chunk never joins that of a later one.

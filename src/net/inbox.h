@@ -63,7 +63,7 @@ class Inbox {
     std::shared_ptr<const std::string> storage;  // Of all the frames that were collected together.
   };
 
-  // `wake` is called, on the adding thread, for the first arrival after each Collect.
+  // `wake` is called, on the adding thread, for the first arrival after each Collect that cannot wait.
   explicit Inbox(std::function<void()> wake) : wake_(std::move(wake)) {}
 
   void Add(const LinePtr& line, std::string_view frame);
@@ -73,7 +73,8 @@ class Inbox {
 
   // Makes what has been added available to Take. Drops new requests that have waited in a queue that does not
   // drain. Returns how many frames have lost requests, here or in Take, since the last call.
-  size_t Collect(Instant now);
+  // If `heartbeats_wait`, those that come before the next call wake nobody.
+  size_t Collect(Instant now, bool heartbeats_wait = false);
   bool Has(Urgency urgency) const { return !collected_[urgency].empty(); }
   Duration LongestWait(Instant now, Urgency urgency) const {
     return Has(urgency) ? now - collected_[urgency].front().collected_at : Duration{};
@@ -94,12 +95,23 @@ class Inbox {
     size_t size_bytes;
   };
 
+  // A frame that was served as under way, ahead of new lookups that had come before it.
+  struct Passing {
+    LinePtr line;
+    size_t size_bytes;
+    Instant collected_at;
+  };
+
   void Add(Added added, std::string_view frame);
+  void NotePassing(const Arrival& arrival);
+  void EndPassings();
   size_t Shed(Instant now, Urgency urgency);
   Arrival Pop(Urgency urgency);
 
   const std::function<void()> wake_;
   std::mutex mutex_;
+  bool woken_ = false;
+  bool heartbeats_wait_ = false;
   // Frames lie end to end, since malloc is slow with what one thread allocates and another frees.
   std::vector<Added> added_;
   std::string added_frames_;
@@ -107,6 +119,7 @@ class Inbox {
   std::vector<Added> spare_;
   std::string spare_frames_;
   std::array<std::deque<Arrival>, kUrgencies> collected_;
+  std::deque<Passing> passings_;
   std::array<Instant, kUrgencies> short_at_{};  // When each queue was last short.
   Instant now_{};                               // Of the last Collect.
   std::array<bool, kUrgencies> taken_{};        // Whether a frame has been since then.

@@ -104,6 +104,14 @@ double Channel::ProvenRate(Instant now) const {
   return own == 0 && settings_.cap_bytes_per_s == 0 ? 0 : WithinCap(own);
 }
 
+// The other processes' figures are older, so they do not count here.
+double Channel::RecentRate(Instant now, bool only_if_full) const {
+  const bool has_cap = settings_.cap_bytes_per_s > 0;
+  const bool counts = gauge_.WasRecentlyPressed(now) || !(only_if_full || has_cap);
+  const double own = counts ? gauge_.RecentRate(now) : 0;
+  return has_cap ? WithinCap(own) : own;
+}
+
 Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
   if (!flows_.empty()) neighbours_.Refresh(now, kRangeTime / 2);
   if (lines_[kRestores].backlog() + neighbours_.use().backlog_bytes > 0) gauge_.NoteRestores();

@@ -16,7 +16,7 @@ LeaderTest::LeaderTest(uint32_t default_replicas, Archive* archive)
 
 std::unique_ptr<Shards> LeaderTest::NewServer() {
   return std::make_unique<Shards>(1, default_replicas_, timing_, random_, static_cast<ShardLog&>(*this),
-                                  outbox_);
+                                  outbox_, /*lanes=*/2, OneAfterAnother(outbox_));
 }
 
 void LeaderTest::Append(ShardId shard, std::string_view entries) {
@@ -92,6 +92,8 @@ void LeaderTest::Beat() {
       heartbeat.mutable_stats()->set_memory_used_bytes(
           static_cast<uint64_t>(node.fill * static_cast<double>(node.memory_bytes)));
     *heartbeat.mutable_stats()->mutable_link() = node.link;
+    heartbeat.mutable_stats()->set_link_bytes_per_s(node.cap_bytes_per_s);
+    heartbeat.set_machine(node.machine);
     heartbeat.mutable_stats()->set_eviction_age_us(ToMicros(node.eviction_age));
     if (!node.attached) heartbeat.add_unattached_shards(0);
     leader_->Receive(now_, name, message);
@@ -113,6 +115,7 @@ void LeaderTest::Settle() {
   for (bool quiet = false; !quiet;) {
     wake_ = leader_->Poll(now_);
     if (rounds_finish_) leader_->RoundDone(now_, kShard, Round{++rounds_done_});
+    wake_ = leader_->Poll(now_);
     const Outbox::Batches batches = outbox_.Take();
     quiet = batches.empty();
     for (const auto& [peer, message] : batches) {

@@ -79,8 +79,9 @@ class Answering {
       : leader_(leader),
         from_(from),
         request_(request),
-        readers_node_(request.local_node().empty() ? leadership_.fleet().FindOn(sender_host)
-                                                   : leadership_.fleet().Find(request.local_node())) {}
+        readers_node_(request.local_node().empty()
+                          ? leadership_.fleet().FindOn(sender_host, request.machine())
+                          : leadership_.fleet().Find(request.local_node())) {}
 
   void Answer(uint64_t tag, const Key& key) {
     // Readers mostly ask for a run's members in order.
@@ -173,7 +174,7 @@ class Answering {
       ToWire(records_.MemberAt(home).checksum, answer.mutable_member_checksum());
       runs_.push_back({{home.position, home.place + 1}, OnlyMember(home.place), on_ssd, &answer});
     }
-    if (!request_.will_read()) return;
+    if (!request_.will_read() && !request_.without_relays()) return;
     leader_.fan_out.Direct(record, request_, readers_node_, answer);
     // A slow node is given nothing, so it evicts nothing, and what is popular would stay there for good.
     if (const Candidate& worst = needed.back(); worst.node->slow && !worst.local) {

@@ -49,6 +49,8 @@ size_t Placement::WidthFor(size_t replicas, size_t nodes) {
 
 void Placement::Hear(NodeId id) {
   if (Raw(id) >= members_.size()) members_.resize(Raw(id) + 1);
+  due_.resize(members_.size());
+  owed_bytes_.resize(members_.size());
   Member& member = members_[Raw(id)];
   const Node& node = fleet_[id];
   if (member.name == 0) {
@@ -59,10 +61,12 @@ void Placement::Hear(NodeId id) {
   member.capacity = std::max(node.capacity_bytes(), 1.0);
   const uint64_t age_us = node.stats.eviction_age_us();
   member.age = age_us == 0 ? kNeverEvicts : static_cast<double>(age_us) / 1e6;
+  age_us == 0 ? void(with_room_.insert(id)) : void(with_room_.erase(id));
 }
 
 void Placement::Forget(NodeId id) {
   if (Raw(id) >= members_.size()) return;
+  with_room_.erase(id);
   const uint64_t name = std::exchange(members_[Raw(id)].name, 0);
   for (size_t point = 0; point < kPointsPerNode; ++point) ring_.erase({Mix(name, ~point - 1), id});
 }
@@ -89,11 +93,9 @@ std::optional<Placement::Layout> Placement::Place(GroupId group, uint32_t size_b
       replicas = layout.data_pieces + 1;
     }
     const uint32_t piece_bytes = PieceBytes(size_bytes, layout.data_pieces);
-    if (layout.data_pieces > 1 && writers_node && MayTakeOutOfTurn(*writers_node, piece_bytes) &&
-        accepts(*writers_node)) {
-      members_[Raw(*writers_node)].owed_bytes += piece_bytes;
+    if (layout.data_pieces > 1 && writers_node && accepts(*writers_node) &&
+        TakeOutOfTurn(*writers_node, piece_bytes))
       layout.nodes.push_back(*writers_node);
-    }
     TakeTurns(ranking, members, copies == 1 ? ByAge(ranking, members) : ByFill(members), replicas,
               piece_bytes, layout.nodes);
     return true;
@@ -102,6 +104,7 @@ std::optional<Placement::Layout> Placement::Place(GroupId group, uint32_t size_b
   // Parity is seldom read, so no node should get more than its share of it. A prompt's next turn mostly comes
   // back to its writer, which therefore keeps data.
   const size_t first = layout.data_pieces > 1 && layout.nodes.front() == writers_node ? 1 : 0;
+  const std::lock_guard lock(mutex_);
   std::swap(layout.nodes.back(), layout.nodes[first + random_.Below(layout.nodes.size() - first)]);
   return layout;
 }
@@ -152,11 +155,20 @@ std::vector<NodeId> Placement::OthersFirst(const Object& object) const {
   return nodes;
 }
 
+Placement::Ranking Placement::RecentRanking(GroupId group) {
+  Ranking& recent = recent_[Mix(Raw(group), 0) % recent_.size()];
+  std::unique_lock lock(mutex_);
+  if (recent.group == group && recent.fleet_version == fleet_.version()) return recent;
+  lock.unlock();
+  Ranking ranking;
+  Rank(group, kCandidates, ranking);
+  lock.lock();
+  return recent = ranking;
+}
+
 bool Placement::Widen(GroupId group, bool lone_copy, Filter suits,
                       absl::FunctionRef<bool(const Ranking&, Filter)> attempt) {
-  Ranking& ranking = recent_[Mix(Raw(group), 0) % recent_.size()];
-  if (ranking.group != group || ranking.fleet_version != fleet_.version()) Rank(group, kCandidates, ranking);
-
+  const Ranking ranking = RecentRanking(group);
   const auto usable = [&](NodeId id) { return fleet_[id].takes_replicas() && suits(id); };
   const auto comfortable = [&](NodeId id) {
     const bool overfull = lone_copy && members_[Raw(id)].age < kOverfull * ranking.median_age;
@@ -223,11 +235,8 @@ NodeList Placement::Gather(const Ranking& ranking, size_t width, size_t racks, F
 NodeList Placement::AnyWithRoom(GroupId group, Filter accepts) const {
   NodeList best;
   const auto score = [&](NodeId id) { return Mix(Raw(group), members_[Raw(id)].name); };
-  for (uint32_t i = 0; i < members_.size(); ++i) {
-    const NodeId id{i};
-    if (members_[i].name != 0 && members_[i].age == kNeverEvicts &&
-        (best.empty() || score(id) < score(best.front())) && accepts(id))
-      best = {id};
+  for (const NodeId id : with_room_) {
+    if ((best.empty() || score(id) < score(best.front())) && accepts(id)) best = {id};
   }
   return best;
 }
@@ -242,9 +251,13 @@ bool Placement::IsApart(NodeId node, std::span<const NodeId> others) const {
   return std::ranges::none_of(others, [&](NodeId other) { return ShareRack(node, other); });
 }
 
-bool Placement::MayTakeOutOfTurn(NodeId node, uint32_t size_bytes) const {
-  const Member member = MemberOf(node);
-  return member.name != 0 && member.owed_bytes + size_bytes <= kMostOutOfTurn * member.capacity;
+bool Placement::TakeOutOfTurn(NodeId node, uint32_t size_bytes) {
+  if (Raw(node) >= members_.size()) return false;
+  const std::lock_guard lock(mutex_);
+  double& owed_bytes = owed_bytes_[Raw(node)];
+  if (owed_bytes + size_bytes > kMostOutOfTurn * members_[Raw(node)].capacity) return false;
+  owed_bytes += size_bytes;
+  return true;
 }
 
 // A ticket's bytes may take seconds to arrive, so they count from the start, or the shares would swing. They
@@ -290,6 +303,7 @@ void Placement::TakeTurns(const Ranking& ranking, const NodeList& group, const S
   absl::InlinedVector<Turn, 12> turns;
   double latest = 0;
   double longest = 0;
+  const std::lock_guard lock(mutex_);
   for (size_t i = 0; i < group.size(); ++i) {
     if (std::ranges::count(chosen, group[i]) > 0) continue;
     const Member& member = members_[Raw(group[i])];
@@ -298,27 +312,27 @@ void Placement::TakeTurns(const Ranking& ranking, const NodeList& group, const S
     const double weight =
         std::max(member.capacity, ranking.nodes.size() > kWidest ? ranking.capacity / kWidest : 0);
     turns.push_back({group[i], std::max(size_bytes, kLeastTurnBytes) / (weight * shares[i])});
-    latest = std::max(latest, member.due);
+    latest = std::max(latest, due_[Raw(group[i])]);
     longest = std::max(longest, turns.back().length);
   }
   for (const auto& [id, length] : turns) {
-    Member& member = members_[Raw(id)];
+    double& due = due_[Raw(id)];
     // A node that has been idle is owed two or three turns at most, or it would get the whole of the next
     // prompt.
-    if (member.due < latest - 3 * longest) member.due = latest - (2 + random_.Fraction()) * longest;
-    const double sat_out = std::min(member.owed_bytes / size_bytes, (latest - member.due) / length);
-    member.owed_bytes -= sat_out * size_bytes;
-    member.due += sat_out * length;
+    if (due < latest - 3 * longest) due = latest - (2 + random_.Fraction()) * longest;
+    const double sat_out = std::min(owed_bytes_[Raw(id)] / size_bytes, (latest - due) / length);
+    owed_bytes_[Raw(id)] -= sat_out * size_bytes;
+    due += sat_out * length;
   }
 
   while (chosen.size() < count) {
     const auto next = std::ranges::min_element(turns, {}, [&](const Turn& turn) {
       return std::pair(!IsApart(turn.node, chosen) && !KVTARN_MUTANT("racks_ignored"),
-                       members_[Raw(turn.node)].due + turn.length);
+                       due_[Raw(turn.node)] + turn.length);
     });
     chosen.push_back(next->node);
     // A little unevenness keeps the order changing, so that no two nodes always hold the same objects.
-    members_[Raw(next->node)].due += next->length * (0.9 + 0.2 * random_.Fraction());
+    due_[Raw(next->node)] += next->length * (0.9 + 0.2 * random_.Fraction());
     turns.erase(next);
   }
 }

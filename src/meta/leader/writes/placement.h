@@ -24,6 +24,7 @@
 #include "base/parity.h"
 #include "base/random.h"
 #include "meta/leader/nodes/fleet.h"
+#include "net/brief_mutex.h"
 
 namespace kvtarn::meta {
 
@@ -38,7 +39,8 @@ class Placement {
   // How many nodes make a group, for objects of so many replicas in a pool of so many nodes.
   static size_t WidthFor(size_t replicas, size_t nodes);
 
-  // After each of the node's heartbeats; and when it has gone.
+  // After each of the node's heartbeats; and when it has gone. The rest may be called by several lanes at
+  // once.
   void Hear(NodeId node);
   void Forget(NodeId node);
 
@@ -63,9 +65,7 @@ class Placement {
   std::vector<NodeId> OthersFirst(const Object& object) const;
 
   // A node without a label is a rack of its own.
-  bool ShareRack(NodeId one, NodeId other) const {
-    return MemberOf(one).rack == MemberOf(other).rack || one == other;
-  }
+  bool ShareRack(NodeId one, NodeId other) const { return RackOf(one) == RackOf(other) || one == other; }
 
   // The simulator's objects are tiny.
   void set_least_piece_bytes(uint32_t bytes) { least_piece_bytes_ = bytes; }
@@ -76,24 +76,23 @@ class Placement {
     uint64_t name = 0;  // A hash. Zero unless it is on the ring.
     uint64_t rack = 0;  // Likewise.
     double capacity = 0;
-    double age = 0;         // At which it evicts, in seconds. Infinite while it has room.
-    double due = 0;         // When its next turn is, in bytes for each unit of weight.
-    double owed_bytes = 0;  // Taken out of turn. It sits out as many.
+    double age = 0;  // At which it evicts, in seconds. Infinite while it has room.
   };
   // A group's candidates, the best first.
   struct Ranking {
     GroupId group{};
     uint64_t fleet_version = 0;
-    std::vector<NodeId> nodes;
+    absl::InlinedVector<NodeId, 32> nodes;
     double capacity = 0;
     double median_age = 0;
     double mean_age = 0;  // Of those that are full, or zero.
   };
   using Shares = absl::InlinedVector<double, 12>;
 
-  Member MemberOf(NodeId node) const {
-    return Raw(node) < members_.size() ? members_[Raw(node)] : Member{.rack = Raw(node)};
+  uint64_t RackOf(NodeId node) const {
+    return Raw(node) < members_.size() ? members_[Raw(node)].rack : Raw(node);
   }
+  Ranking RecentRanking(GroupId group);
   void Rank(GroupId group, size_t candidates, Ranking& ranking) const;
   // Calls `attempt` with ever more nodes to choose from, until it succeeds.
   bool Widen(GroupId group, bool lone_copy, Filter suits,
@@ -102,7 +101,8 @@ class Placement {
   NodeList AnyWithRoom(GroupId group, Filter accepts) const;
   size_t CountRacks(std::span<const NodeId> nodes) const;
   bool IsApart(NodeId node, std::span<const NodeId> others) const;
-  bool MayTakeOutOfTurn(NodeId node, uint32_t size_bytes) const;
+  // False if the node is too far ahead of its share already.
+  bool TakeOutOfTurn(NodeId node, uint32_t size_bytes);
   double FillOf(NodeId node) const;
   // How many times its share each node of the group is to get.
   Shares ByFill(const NodeList& group) const;
@@ -112,10 +112,15 @@ class Placement {
                  uint32_t size_bytes, NodeList& chosen);
 
   const Fleet& fleet_;
-  Random& random_;
   uint32_t least_piece_bytes_ = kLeastPieceBytes;
   std::vector<Member> members_;  // By node.
   absl::btree_set<std::pair<uint64_t, NodeId>> ring_;
+  absl::btree_set<NodeId> with_room_;  // Those on the ring that do not evict.
+
+  BriefMutex mutex_;  // For the rest.
+  Random& random_;
+  std::vector<double> due_;         // By node: when its next turn is, in bytes for each unit of weight.
+  std::vector<double> owed_bytes_;  // By node: taken out of turn. It sits out as many.
   std::array<Ranking, 64> recent_;  // A prompt's chunks come together.
 };
 

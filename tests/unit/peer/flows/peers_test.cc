@@ -18,6 +18,15 @@ TEST_F(PeersTest, OnlyMuchOutstandingBringsMoreConnectionsAndAtMostFour) {
   for (const Started& write : started_) ExpectWhole(write);
 }
 
+TEST_F(PeersTest, ReadsBringEightConnectionsAtMost) {
+  for (int round = 0; round < 10; ++round) {
+    for (int i = 0; i < 10; ++i) Read(2 * kLarge + 10 * round + i);
+    wires_->Run(5ms);
+  }
+  EXPECT_EQ(wires_->caller.plugs().size(), 8);
+  for (const Started& read : started_) ExpectWhole(read);
+}
+
 TEST_F(PeersTest, NothingWaitsForADialWhileAConnectionIsOpen) {
   Connect();
   wires_->answers_dials = false;
@@ -103,6 +112,25 @@ TEST_F(PeersTest, WritesThatWaitForSpaceLeaveRoomOnAConnectionToReads) {
   const Started& read = Read(5000);
   wires_->Run();
   ExpectWhole(read);
+}
+
+TEST_F(PeersTest, ACancelKeepsASilentConnectionOnlyUntilItsRespiteHasEnded) {
+  Plug& plug = Connect();
+  plug.may_send = 0;
+  const Started& first = Read(100);
+  wire::NodeMessage frame;
+  frame.mutable_reminder()->set_respite_us(ToMicros(500ms));
+  wire::AppendFrame(frame, plug.input);
+  wires_->Run(400ms);
+  caller().Cancel(first.id);
+  wires_->Run();
+  EXPECT_FALSE(plug.closed);
+
+  const Started& third = Read(100);
+  wires_->Run(200ms);
+  caller().Cancel(third.id);
+  wires_->Run();
+  EXPECT_TRUE(plug.closed);
 }
 
 TEST_F(PeersTest, ACancelBetweenTwoRemindersKeepsTheConnection) {
