@@ -128,7 +128,9 @@ Equal shares alone [let everything begin and nothing end](bugs/honest-puts-all-r
 | `heavy_tenants_refuse_light` | 8 of 8 are stored |
 | `surge_wasted` | Whole restores get 98 to 100% of the link, in two runs |
 
-## What is open
+## What was left open
+
+[Even fill](even-fill.md) and [short queues](short-queues.md) take these up.
 
 - `narrow` at 70% and `wide` hit too seldom to be valid, and less often than with turns. Their median publish takes 1.3 to 1.9 times as long. In `narrow`, 6 to 9 points count as evicted, for no known cause.
 - With shallow queues on a quiet host, the waits were longer than with turns.

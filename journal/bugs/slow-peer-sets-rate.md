@@ -15,4 +15,7 @@ Beside the slow reader, the victim's median restore took 13.0 ms, against 12.5 m
 
 **Test.** `tests/bugs/slow_peer_sets_rate.py`, also with `warm` and `puts`.
 
-**Cost.** On a link that really is slower than that, the first jobs of a token can be let in and then miss their deadline. Clients that share one token are not kept apart in this way.
+**Cost.** On a link that really is slower than that, the first jobs of a token can be let in and then miss their deadline.
+
+**Clients that share a token** were at first not kept apart. Now a peer that joins up to three others is judged in the same way (`ASlowWriterDoesNotHaveOthersOfItsTokenTurnedAway`).
+Doing so for every new peer would leave a node behind a slow link, whose many clients are all new, turning nobody away. So four slow clients of one token, with no quick one beside them, still set the rate.
