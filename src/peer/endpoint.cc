@@ -8,7 +8,7 @@ namespace kvtarn {
 namespace {
 
 // Asking what has left this machine costs system calls for each connection. It is done so many times in the
-// sender's horizon, and has a timer only while bytes wait for room.
+// sender's horizon, and whenever the sender expects room.
 constexpr int kLooksInAHorizon = 6;
 // A connection from which nothing leaves for so long is looked at again only when it is touched.
 constexpr int kHorizonsOfLooking = 4;
@@ -48,7 +48,7 @@ class Endpoint::Parts {
     peers_.Poll(now);
     hub_.changed = false;
     fetcher_due_ = Follow(now, *hub_.fetcher);
-    if (now >= look_at_) NoteDepartures(now);
+    if (now >= std::min(look_at_, sender_due_)) NoteDepartures(now);
     sender_due_ = Follow(now, *hub_.sender);
     if (payload_sent_ && hub_.sender->full()) {
       NoteDepartures(now);
@@ -174,9 +174,8 @@ Instant Endpoint::Poll(Instant now) {
     while (parts_->undecided()) parts_->Decide(now);
     parts_->Flush(now);
   }
-  const bool looks = !parts_->hub_.departing.empty() && parts_->hub_.sender->full();
-  return std::min({looks ? parts_->look_at_ : kNever, parts_->fetcher_due_, parts_->sender_due_,
-                   reviews.empty() ? kNever : reviews.begin()->first});
+  return std::min(
+      {parts_->fetcher_due_, parts_->sender_due_, reviews.empty() ? kNever : reviews.begin()->first});
 }
 
 void Endpoint::RetireConnections() { parts_->peers_.RetireAll(); }

@@ -24,6 +24,13 @@ class Reservation {
  public:
   using State = Store::Space::State;
 
+  // The call that a Put is part of. Its id and its start are its writer's word.
+  struct Publish {
+    uint64_t id = 0;
+    uint64_t token = 0;
+    Instant began_at = {};
+  };
+
   Reservation(ReservationQueue& reservation_queue, Pin pin, Store::Wake wake, Instant now);
   ~Reservation();
 
@@ -33,8 +40,6 @@ class Reservation {
   Pieces bytes() const { return pin_.bytes(0, replica().object.piece_bytes()); }
   // Call well within each Timing::write_stall while bytes arrive.
   void Advanced(Instant now) { advanced_ = now; }
-  // For a Put: the publish that it is part of.
-  void SetJob(uint64_t job) { job_ = job; }
 
  private:
   friend class ReservationQueue;
@@ -44,7 +49,7 @@ class Reservation {
   Store::Wake wake_;
   Instant advanced_;
   std::pair<Urgency, uint64_t> place_in_line_;
-  uint64_t job_ = 0;
+  Publish publish_;
   bool held_back_ = false;
 };
 
@@ -58,6 +63,10 @@ class ReservationQueue {
   // when the queue has changed its state.
   std::unique_ptr<Reservation> Begin(Instant now, ReplicaId id, const Object& object, Urgency urgency,
                                      Store::Wake wake, bool held_back = false);
+  // For a Put that has just begun. A piece holds its space until the rest of its object has some on other
+  // nodes. So every node takes a token's oldest publish first, or each could fill up with pieces that wait
+  // for the others.
+  void JoinPublish(Reservation& reservation, const Reservation::Publish& publish);
   // Lets a replica that is held back into the line, or else cancels it. Any other is left alone.
   void Decide(Replica& replica, bool admitted);
   // Drops a replica that is waiting or reserved.
@@ -90,6 +99,7 @@ class ReservationQueue {
   friend class Reservation;
 
   void JoinLine(Reservation& reservation);
+  void PassLaterPublishes(Reservation& reservation);
   void LeaveLine(Reservation& reservation);
   void End(Reservation& reservation);
 

@@ -1,5 +1,5 @@
 // Which jobs a channel turns away: those that are optional, have not begun, and would not end within four
-// fifths of their time. That is judged as a job arrives, and again if it is kept waiting.
+// fifths of the time that they have left. That is judged as a job arrives, and again if it is kept waiting.
 #include "peer/order/channel.h"
 
 namespace kvtarn::order {
@@ -7,28 +7,36 @@ namespace {
 
 // Other processes' entries may be lies, so they count for no more than a job gives way to them.
 constexpr Duration kMostTimeForNeighbours = 2s;
-// A token that has been in line for this long has had its part in the link's measure.
+// A token or a peer that has been in line for this long has had its part in the link's measure.
 constexpr Duration kTimeToMeasure = 250ms;
+// So many peers of one token are unlikely all to be slow.
+constexpr size_t kPeersThatProveARate = 4;
 
 bool MayBeTurnedAway(const Line::Work& work) {
   return work.job.optional && work.job.deadline != kNever && !work.begun && !work.granted;
 }
 
 // A job that is too long to end in time may still begin early, since its leading chunks are of use.
-Instant LatestStart(const Line::Work& work, double rate) {
+//
+// The margin shrinks while a job waits in its caller's line. Under overload, jobs leave that at their last
+// moment. If that were their last moment at the nodes too, one node would begin what another turns away.
+Instant LatestStart(Instant now, const Line::Work& work, double rate) {
   const Duration timeout = work.job.deadline - work.job.began_at;
   const Duration alone = rate == 0 ? Duration::zero() : TimeToCarry(work.backlog, rate);
-  return work.job.deadline - timeout / 5 - std::min(alone, timeout / 2);
+  return work.job.deadline - (work.job.deadline - now) / 5 - std::min(alone, timeout / 2);
 }
 
 }  // namespace
 
-// The recent rate may be only the pace of another token's slow peer. Nothing would correct that, if it turned
-// away all who could show a better one.
-double Channel::RateFor(Instant now, const Line& line, const Line::Token& token) const {
+// The recent rate may be only the pace of some slow peer. Nothing would correct that, if it turned away all
+// who could show a better one.
+double Channel::RateFor(Instant now, const Line& line, const Line::Strand& strand) const {
   const double rate = ProvenRate(now);
-  const bool measured_by_others = now - token.since < kTimeToMeasure && line.backlog() > token.backlog;
-  return rate > 0 && measured_by_others ? WithinCap(gauge_.peak_rate()) : rate;
+  const Line::Token& token = *strand.work->token;
+  const bool new_token = now - token.since < kTimeToMeasure && line.backlog() > token.backlog;
+  const bool new_peer =
+      now - strand.peer->since < kTimeToMeasure && line.peers() > 1 && line.peers() <= kPeersThatProveARate;
+  return rate > 0 && (new_token || new_peer) ? WithinCap(gauge_.peak_rate()) : rate;
 }
 
 void Channel::JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions) {
@@ -38,7 +46,7 @@ void Channel::JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions) {
     if (flow == nullptr) continue;
     Line::Work& work = *flow->strand->work;
     if (&work == judged || !MayBeTurnedAway(work)) continue;
-    const double rate = RateFor(now, LineOf(*flow), *work.token);
+    const double rate = RateFor(now, LineOf(*flow), *flow->strand);
     uint64_t ahead = LineOf(*flow).BytesAhead(work);
     const bool background = PriorityOf(flow->demand) == kBackground;
     if (background) ahead += lines_[kRestores].backlog();
@@ -46,7 +54,7 @@ void Channel::JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions) {
       ahead += std::min(neighbours_.use().backlog_bytes,
                         static_cast<uint64_t>(rate * ToSeconds(kMostTimeForNeighbours)));
     }
-    const Instant latest = LatestStart(work, rate);
+    const Instant latest = LatestStart(now, work, rate);
     if (rate > 0 && ahead > 0 && now + TimeToCarry(ahead, rate) > latest) {
       TurnAway(work, decisions);
     } else {

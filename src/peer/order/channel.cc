@@ -6,27 +6,8 @@
 namespace kvtarn::order {
 namespace {
 
-// The queue that a window aims for.
-struct Slack {
-  Slack Times(double factor) const {
-    return {std::chrono::duration_cast<Duration>(time * factor), least_ranges * factor};
-  }
-
-  Duration time;
-  double least_ranges;
-};
-
-// The fetcher's is in the network, and covers peers that answer late, as they do behind Puts. The sender's is
-// on this machine, and covers only its own late wake-ups.
-constexpr Slack kFetchersSlack{6ms, 6};
-constexpr Slack kSendersSlack{2ms, 2};
-constexpr Slack kFetchersBackgroundSlack{4ms, 2};
-constexpr Duration kRangeTime = 1ms;
-constexpr uint64_t kMostRangeBytes = 4 << 20;
-// On the slowest links, timers go by this and not by a range's time.
-constexpr Duration kLongestRangeTime = 50ms;
 // A range leaves the window when it has taken so many times as long as a full window does.
-constexpr int kHorizonsToLapse = 2;
+constexpr int kHorizonsToLapse = 4;
 // A job that has been kept waiting for this long may have a range whatever else fills the window. Most bursts
 // of restores have passed by then.
 constexpr Duration kLongestGivingWay = 2s;
@@ -34,25 +15,13 @@ constexpr uint64_t kRangesPerStarvedRange = 9;
 // A capped link saves up this much while idle, which makes up for timers that fire late.
 constexpr Duration kCapsBurst = 10ms;
 constexpr Duration kPingInterval = 20ms;
-
-Slack SlackOf(Direction direction) {
-  return direction == Direction::kInbound ? kFetchersSlack : kSendersSlack;
-}
-
-// A range goes over one connection, which on a fast link is much slower than the link: it has one core at
-// each end and one socket's buffer, and some clouds cap it. The slack allows for only so much of that.
-// A `queue` that pings meet shows that the link is full all the same, and more bytes would only lengthen it.
-Duration LagOf(uint64_t range_bytes, Duration queue) {
-  constexpr double kConnectionsBytesPerSecond = 5e9 / 8;
-  constexpr Duration kWithinSlack = 2ms;
-  const Duration covered = std::max(kWithinSlack, queue);
-  return std::max(TimeToCarry(range_bytes, kConnectionsBytesPerSecond), covered) - covered;
-}
+// While another process restores, Puts look for room only after so many ranges' time.
+constexpr int kLongestNapInRanges = 8;
 
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
 int64_t Fine(uint64_t bytes) {
   if (KVTARN_MUTANT("sitting_on_grants_is_free")) return 0;
-  return static_cast<int64_t>(bytes) * (kHorizonsToLapse * kFetchersSlack.time / kSendersSlack.time);
+  return static_cast<int64_t>(bytes) * (kHorizonsToLapse * kFetchersSlack / kSendersSlack);
 }
 
 }  // namespace
@@ -60,7 +29,7 @@ int64_t Fine(uint64_t bytes) {
 Channel::Channel(Direction direction, const LinkSettings& settings)
     : direction_(direction),
       settings_(settings),
-      gauge_(SlackOf(direction).time, settings.least_range_bytes),
+      gauge_(inbound() ? kFetchersSlack : 2 * kRangeTime, settings.least_range_bytes),
       neighbours_(settings.ledger, direction) {}
 
 Channel::Flow* Channel::Find(FlowId id) {
@@ -143,33 +112,6 @@ double Channel::RecentRate(Instant now, bool only_if_full) const {
   return has_cap ? WithinCap(own) : own;
 }
 
-Channel::Sizes Channel::Measure() const {
-  const double rate = WithinCap(gauge_.rate());
-  const uint64_t least = settings_.least_range_bytes;
-  const auto bytes_in = [&](Duration time, double least_ranges) {
-    return static_cast<uint64_t>(std::max(rate * ToSeconds(time), static_cast<double>(least) * least_ranges));
-  };
-  Sizes sizes{};
-  sizes.range = std::min((bytes_in(kRangeTime, 1) + least / 2) / least * least, kMostRangeBytes);
-  sizes.range_time =
-      rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
-  const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range, gauge_.queue());
-  const std::array slacks = {
-      SlackOf(direction_).Times(gauge_.gain()),
-      (inbound() ? kFetchersBackgroundSlack : kSendersSlack).Times(gauge_.background_gain())};
-  for (const Priority priority : {kRestores, kBackground}) {
-    const Slack slack = slacks[priority];
-    const Slack peers = slack.Times(inbound() ? 0.5 : 1);
-    const uint64_t share = bytes_in(round_trip + peers.time, peers.least_ranges);
-    sizes.window[priority] = bytes_in(round_trip + slack.time, slack.least_ranges);
-    // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
-    sizes.peer[priority] = {share, inbound() && priority == kRestores ? UINT64_MAX : share};
-    sizes.horizon[priority] =
-        round_trip + std::max(slack.time, kFetchersSlack.time) / kRangeTime * sizes.range_time;
-  }
-  return sizes;
-}
-
 Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
   if (!flows_.empty()) neighbours_.Refresh(now, kRangeTime / 2);
   if (lines_[kRestores].backlog() + neighbours_.use().backlog_bytes > 0) gauge_.NoteRestores();
@@ -210,8 +152,27 @@ Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisio
     for (uint64_t bytes = 0; flow != nullptr && 3 * bytes < 2 * sizes.range; flow = strand.waiting.first())
       bytes += Grant(now, *flow, sizes.range, decisions);
   }
-  // Nobody says when another process makes room.
-  return full() && !neighbours_.use().idle() ? now + sizes.range_time : kNever;
+  return WhenToLookForRoom(now, sizes);
+}
+
+// Nobody says when bytes have left this machine, or when another process has made room.
+Instant Channel::WhenToLookForRoom(Instant now, const Sizes& sizes) const {
+  if (!full()) return kNever;
+  const LinkUse& others = neighbours_.use();
+  if (inbound()) {
+    const bool restore_gives_way = !others.idle(kRestores) && lines_[kRestores].waits();
+    const bool other_gives_way = !others.idle() && lines_[kBackground].waits();
+    if (!restore_gives_way && !other_gives_way) return kNever;
+    if (restore_gives_way) return now + sizes.range_time;
+    return std::clamp(neighbours_.restoring_until(), now + sizes.range_time,
+                      now + sizes.range_time * kLongestNapInRanges);
+  }
+  const Priority priority = lines_[kRestores].waits() ? kRestores : kBackground;
+  const uint64_t counted = lines_[priority].counted();
+  const double rate = SizingRate();
+  if (rate == 0 || counted < sizes.window[priority]) return now + sizes.range_time;
+  return now + std::clamp(TimeToCarry(counted - sizes.window[priority], rate), sizes.range_time * 3 / 4,
+                          sizes.range_time);
 }
 
 Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
@@ -253,7 +214,8 @@ uint64_t Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::D
   const uint64_t wanted = progress.ready - progress.granted;
   const uint64_t bytes = wanted < range + range / 2 ? wanted : range;
   progress.granted += bytes;
-  flow.ranges.push_back({progress.granted, now, gauge_.carried_bytes()});
+  flow.ranges.push_back({progress.granted, inbound() ? now : std::max(gauge_.counted_at(), now - kRangeTime),
+                         gauge_.carried_bytes()});
   LineOf(flow).Update(flow, progress, static_cast<int64_t>(bytes));
   granted_[PriorityOf(flow.demand)].push_back({flow.id, progress.granted, now});
   restored_bytes_ = PriorityOf(flow.demand) == kRestores ? restored_bytes_ + bytes : 0;
@@ -267,11 +229,12 @@ Instant Channel::TellNeighbours(Instant now, const Sizes& sizes) {
   LinkUse use{.backlog_bytes = lines_[kRestores].backlog(),
               .bytes_per_s = static_cast<uint64_t>(gauge_.ProvenRate(now))};
   for (const Priority priority : {kRestores, kBackground}) {
-    use.counted_bytes[priority] = lines_[priority].counted();
+    // A sender's count is out of date unless its bytes wait, and then its due time says enough.
+    if (inbound()) use.counted_bytes[priority] = lines_[priority].counted();
     if (const Flow* first = lines_[priority].First(sizes.peer[priority]))
       use.first_due[priority] = first->strand->work->rank.first;
   }
-  return neighbours_.Tell(now, use, sizes.range);
+  return neighbours_.Tell(now, use, 2 * sizes.range);
 }
 
 LinkSchedule::Demand Channel::DemandOf(FlowId id) const {

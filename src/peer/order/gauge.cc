@@ -22,6 +22,9 @@ constexpr Duration kRecent = 1s;
 // If nothing moves for this long, it is this process or its peers that stand still, and not the link.
 constexpr Duration kLongestSilence = 250ms;
 constexpr double kMostGain = 8;
+constexpr Duration kLeastForeignQueue = 1ms;
+// Busy peers seldom hold restores under this share of the link's best rate.
+constexpr double kSqueezed = 0.6;
 
 }  // namespace
 
@@ -65,8 +68,10 @@ void Gauge::EndSample(Instant now) {
     period_ = {};
     best_ = {0, best_[0]};
   }
-  Probe(background_gain_, seen, pressed && !sample.met_restores);
-  Probe(gain_, seen, sample.pressed_by_restores > took * 3 / 4);
+  // A probe lengthens the pool's own queues, so it takes a sign of somebody else's. A sender has no pings.
+  const bool queued = round_trip() >= kLeastForeignQueue || pings_[0].count + pings_[1].count == 0;
+  Probe(background_gain_, seen, pressed && !sample.met_restores && queued);
+  Probe(gain_, seen, sample.pressed_by_restores > took * 3 / 4 && (queued || seen < kSqueezed * peak_));
   best_[0] = std::max(best_[0], seen);
   peak_ = std::max(peak_, seen);
   NoteRecent(now, took, seen, pressed);

@@ -1,5 +1,7 @@
 #include "peer/order/ledger.h"
 
+#include "peer/order/gauge.h"
+
 namespace kvtarn::order {
 namespace {
 
@@ -15,6 +17,7 @@ void Neighbours::Refresh(Instant now, Duration interval) {
   ledger_->Read(direction_, entries_);
   if (seen_.size() < entries_.size()) seen_.resize(entries_.size());
   sum_ = {};
+  restoring_until_ = now;
   for (size_t i = 0; i < entries_.size(); ++i) {
     const auto& [written_at, use] = entries_[i];
     // An entry is judged when it appears. Otherwise one write could leave many that come true in turn.
@@ -23,6 +26,10 @@ void Neighbours::Refresh(Instant now, Duration interval) {
     sum_.bytes_per_s = std::clamp(use.bytes_per_s, sum_.bytes_per_s, kMostBytes);
     if (written_at < now - kEntryLasts) continue;
     sum_.backlog_bytes += std::min(use.backlog_bytes, kMostBytes);
+    if (use.bytes_per_s > 0) {
+      const Duration left = TimeToCarry(use.backlog_bytes, static_cast<double>(use.bytes_per_s));
+      restoring_until_ = std::max(restoring_until_, written_at + left / 2);
+    }
     for (size_t priority = 0; priority < use.first_due.size(); ++priority) {
       sum_.counted_bytes[priority] += std::min(use.counted_bytes[priority], kMostBytes);
       sum_.first_due[priority] = std::min(sum_.first_due[priority], use.first_due[priority]);
@@ -30,17 +37,23 @@ void Neighbours::Refresh(Instant now, Duration interval) {
   }
 }
 
-Instant Neighbours::Tell(Instant now, const LinkUse& use, uint64_t range_bytes) {
-  if (ledger_ == nullptr) return kNever;
-  const auto differs = [&](size_t priority) {
-    const auto [least, most] = std::minmax(use.counted_bytes[priority], told_.use.counted_bytes[priority]);
-    return most - least >= range_bytes || (least == 0 && told_.use.counted_bytes[priority] > 0);
+// Each write wakes a thread, so a process tells only what another could act on.
+bool Neighbours::IsNews(const LinkUse& use, uint64_t step_bytes) const {
+  const LinkUse& told = told_.use;
+  const auto changed = [&](size_t priority) {
+    const auto [least, most] = std::minmax(use.counted_bytes[priority], told.counted_bytes[priority]);
+    return most - least >= step_bytes || use.first_due[priority] != told.first_due[priority] ||
+           use.idle(priority) != told.idle(priority);
   };
+  // A neighbour that begins must find out that the link is in use, and must not wait for a past restore.
+  if ((told.idle() && !use.idle()) || use.idle(0) != told.idle(0)) return true;
+  return (changed(0) && !sum_.idle()) || (changed(1) && !sum_.idle(1));
+}
+
+Instant Neighbours::Tell(Instant now, const LinkUse& use, uint64_t step_bytes) {
+  if (ledger_ == nullptr) return kNever;
   const auto renew_at = [&] { return told_.use.idle() ? kNever : told_.written_at + kEntryLasts / 2; };
-  // An idle neighbour needs to know only whether the link is in use, for when it begins.
-  const bool news = sum_.idle() ? told_.use.idle() && (differs(0) || differs(1))
-                                : use.first_due != told_.use.first_due || differs(0) || differs(1);
-  if (news || (use.idle() && !told_.use.idle()) || now >= renew_at()) {
+  if (IsNews(use, step_bytes) || now >= renew_at()) {
     told_ = {now, use};
     ledger_->Write(direction_, told_);
   }

@@ -61,7 +61,10 @@ void Line::Add(Instant now, Flow& flow, bool all_here) {
   if (strand.flows.empty()) {
     strand.work = &work;
     strand.peer = &token.peers[demand.peer];
-    ++strand.peer->strands;
+    if (strand.peer->strands++ == 0) {
+      strand.peer->since = now;
+      ++peers_;
+    }
   }
   strand.flows.emplace(flow.number, flow.id);
   flow.strand = &strand;
@@ -93,7 +96,7 @@ void Line::Remove(Flow& flow) {
   Tenant& tenant = *token.tenant;
   strand.flows.erase(flow.number);
   if (!strand.flows.empty()) return;
-  if (--strand.peer->strands == 0) token.peers.erase(demand.peer);
+  if (--strand.peer->strands == 0) peers_ -= token.peers.erase(demand.peer);
   work.strands.erase(demand.peer);
   if (!work.strands.empty()) return;
   work.job.lacking_bytes = 0;
@@ -102,7 +105,8 @@ void Line::Remove(Flow& flow) {
   token.works.erase(demand.job.id);
   if (token.works.empty()) tenant.tokens.erase(demand.party.token);
   if (tenant.tokens.empty()) tenants_.erase(TenantOf(demand));
-  KVTARN_INVARIANT(!tenants_.empty() || (counted_ == 0 && backlog_ == 0 && waiting_flows_ == 0));
+  KVTARN_INVARIANT(!tenants_.empty() ||
+                   (counted_ == 0 && backlog_ == 0 && waiting_flows_ == 0 && peers_ == 0));
 }
 
 void Line::Update(Flow& flow, const Progress& progress, int64_t charge) {
@@ -164,8 +168,9 @@ Line::Flow* Line::First(const PeerLimits& limits) {
     Token& token = *tenant->waiting.first();
     Peer& peer = *token.waiting.first();
     Strand& strand = *peer.waiting.first();
-    const bool has_room = peer.counted < limits.share && peer.owed < limits.owed;
-    if (has_room && strand.owed < limits.share) return strand.waiting.first();
+    const uint64_t share = token.peers.size() > 2 ? limits.share_among_many : limits.share;
+    const bool has_room = (limits.lapsed_counts ? peer.owed : peer.counted) < share;
+    if (has_room && strand.owed < share) return strand.waiting.first();
     if (has_room) peer.waiting.Move(strand, std::nullopt);
     Seat(token, peer, has_room, 0);
   }
