@@ -38,7 +38,8 @@ A load of 1 is 120,000 reads and 15,000 Puts a second. Each figure is one run. N
 **The rate is met for long prompts of small keys, and the p99 is not.** Short prompts and short runs collapse at that load. A stand-in's process was saturated in all three such runs, so they
 do not show the servers' own limit. Joint lookups were not measured apart from runs.
 
-A server's whole memory was 68 bytes a key at 10 M keys with prompts of 256, and 76 with prompts of 32. The index alone is 52 and 63 (calculated). **A run with 300 M keys had not ended after 170 s,** and gave no figure.
+A server's whole memory was 68 bytes a key at 10 M keys with prompts of 256, and 76 with prompts of 32. One server with 50 nodes took 82 at 4 M keys and 63.6 at 24 M, in prompts of 256, which is 60 for each further key.
+The index alone should be 52 (calculated), and the difference was not traced. **A run with 300 M keys had not ended after 170 s,** and gave no figure.
 
 ## Where the time goes
 
