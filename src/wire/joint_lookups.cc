@@ -8,8 +8,8 @@ namespace {
 // All that a client says in a lookup, and that the others in it share.
 auto Terms(const wire::Lookup& lookup, uint32_t shard_count) {
   return std::tuple(ShardOf(FromWire(lookup.key()), shard_count), lookup.key().name_space(), lookup.term_us(),
-                    lookup.will_read(), lookup.failed_relay(), lookup.waiting(),
-                    std::string_view(lookup.local_node()));
+                    lookup.will_read(), lookup.failed_relay(), lookup.waiting(), lookup.without_relays(),
+                    lookup.machine(), std::string_view(lookup.local_node()));
 }
 
 }  // namespace

@@ -10,12 +10,15 @@ constexpr int kWindowsPerSample = 12;
 constexpr uint64_t kRangesPerSample = 32;
 // A shaped link lets fewer ranges than this through at any speed.
 constexpr uint64_t kRangesBeyondABurst = 4;
+constexpr Duration kShortestBurst = 2ms;
 // A rate is forgotten after the link has been pressed for one or two periods without reaching it.
 constexpr Duration kPeriod = 2s;
 // So is a round trip, after one or two of these. Each begins with an idle link.
 constexpr Duration kPingPeriod = 5s;
 constexpr Duration kBelievedPerPing = 250us;
 constexpr Duration kProofLasts = 10s;
+// A sample is recent for this long, or on a slow link for as long as two more would take.
+constexpr Duration kRecent = 1s;
 // If nothing moves for this long, it is this process or its peers that stand still, and not the link.
 constexpr Duration kLongestSilence = 250ms;
 constexpr double kMostGain = 8;
@@ -39,10 +42,20 @@ void Gauge::Carried(Instant now, uint64_t bytes) {
     EndSample(now);
 }
 
+// A pause says nothing of the link, which may have been idle or serving another process. But a shaped link
+// saves up for a burst meanwhile, so that much of it counts.
+void Gauge::EndPause(Instant now) {
+  const Duration pause = now - std::max(carried_at_, std::exchange(pause_ended_at_, now));
+  if (best() == 0) return;
+  const Duration burst =
+      std::max(kShortestBurst, TimeToCarry(kRangesBeyondABurst * least_range_bytes_, best()));
+  sample_.paused += pause - std::min(pause, burst);
+}
+
 void Gauge::EndSample(Instant now) {
   const Sample sample = std::exchange(sample_, {.began_at = now});
   const Duration took = now - sample.began_at;
-  const double seen = static_cast<double>(sample.bytes) / ToSeconds(took);
+  const double seen = static_cast<double>(sample.bytes) / ToSeconds(took - sample.paused);
   const bool pressed = sample.pressed > took * 3 / 4;
   if (pressed) {
     proven_until_ = now + kProofLasts;
@@ -56,6 +69,20 @@ void Gauge::EndSample(Instant now) {
   Probe(gain_, seen, sample.pressed_by_restores > took * 3 / 4);
   best_[0] = std::max(best_[0], seen);
   peak_ = std::max(peak_, seen);
+  NoteRecent(now, took, seen, pressed);
+}
+
+void Gauge::NoteRecent(Instant now, Duration took, double seen, bool pressed) {
+  if (now - recent_[0].began_at >= kRecent / 2) recent_ = {Stretch{now}, recent_[0], recent_[1]};
+  recent_[0].best = std::max(recent_[0].best, seen);
+  recent_[0].counts_until = now + std::max(kRecent, 2 * took);
+  if (pressed) recently_pressed_until_ = recent_[0].counts_until;
+}
+
+double Gauge::RecentRate(Instant now) const {
+  double rate = 0;
+  for (const Stretch& stretch : recent_) rate = std::max(rate, now < stretch.counts_until ? stretch.best : 0);
+  return rate;
 }
 
 // Behind somebody else's queue, a link gives as much more as the window is wider. Nothing else tells that
@@ -84,6 +111,7 @@ void Gauge::RangeEnded(Duration took, uint64_t bytes) {
 void Gauge::NoteRoundTrip(Duration took) {
   pings_[0].least = std::min(pings_[0].least, took);
   ++pings_[0].count;
+  latest_ping_ = took;
 }
 
 bool Gauge::NoteIdle(Instant now) {

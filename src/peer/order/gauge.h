@@ -25,6 +25,8 @@ class Gauge {
   enum class Pressure : uint8_t { kNone, kBackground, kRestores };
   void SetPressed(Instant now, Pressure pressure);
   void Carried(Instant now, uint64_t bytes);
+  // Bytes are granted, and none were under way.
+  void EndPause(Instant now);
   // A range is through, `took` after its grant. Meanwhile the link has carried `bytes`.
   void RangeEnded(Duration took, uint64_t bytes);
   void NoteRoundTrip(Duration took);
@@ -33,12 +35,18 @@ class Gauge {
 
   uint64_t carried_bytes() const { return carried_bytes_; }
   Duration round_trip() const;
+  // How much longer than that the latest ping took.
+  Duration queue() const { return latest_ping_ - round_trip(); }
   // To size the window by. It may be a guess, or zero.
   double rate() const { return glimpse_ > 2 * best() ? glimpse_ : best(); }
   // To tell others. It is zero until more than a burst has crossed the link.
   double known_rate() const { return long_glimpse_ > 2 * best() ? long_glimpse_ : best(); }
   // Zero unless the link has lately been measured while bytes waited for it.
   double ProvenRate(Instant now) const;
+  // The best of only the last second or so, in which a link that has slowed shows at once.
+  double RecentRate(Instant now) const;
+  // Whether bytes waited for the link in that time, so that it could have carried no more.
+  bool WasRecentlyPressed(Instant now) const { return now < recently_pressed_until_; }
   // What the link may well carry for a peer that had no part in the recent measurements.
   double peak_rate() const { return peak_; }
   // How many times the slack restores need at present, to hold their own against other traffic.
@@ -54,9 +62,17 @@ class Gauge {
   struct Sample {
     Instant began_at;
     uint64_t bytes = 0;
+    Duration paused{};
     Duration pressed{};
     Duration pressed_by_restores{};
     bool met_restores = false;
+  };
+
+  // The samples of a short stretch of time.
+  struct Stretch {
+    Instant began_at;
+    Instant counts_until = {};
+    double best = 0;
   };
 
   struct Pings {
@@ -66,12 +82,14 @@ class Gauge {
 
   double best() const { return std::max(best_[0], best_[1]); }
   void EndSample(Instant now);
+  void NoteRecent(Instant now, Duration took, double seen, bool pressed);
   void Probe(double& gain, double seen, bool pressed);
 
   const Duration slack_;
   const uint64_t least_range_bytes_;
   uint64_t carried_bytes_ = 0;
   Instant carried_at_;
+  Instant pause_ended_at_;
   Pressure pressure_ = Pressure::kNone;
   Instant pressed_noted_at_;
   Sample sample_;
@@ -79,6 +97,8 @@ class Gauge {
   double peak_ = 125e6;           // The best ever. A link that has shown no more is taken for 1 Gbit/s.
   Duration period_{};
   Instant proven_until_ = Instant::min();
+  std::array<Stretch, 3> recent_{};  // The latest first.
+  Instant recently_pressed_until_ = Instant::min();
   double glimpse_ = 0;  // By single ranges, which is quick and rough.
 
   double long_glimpse_ = 0;
@@ -87,6 +107,7 @@ class Gauge {
   uint64_t pressed_samples_ = 0;
   std::array<Pings, 2> pings_;  // Of this period and the last.
   Instant pings_began_at_;
+  Duration latest_ping_{};
 };
 
 }  // namespace kvtarn::order

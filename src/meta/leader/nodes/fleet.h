@@ -91,6 +91,7 @@ struct alignas(64) Node {
   wire::NodeStats stats;
   bool said_it_restarts = false;  // In its last heartbeat. The wait for it may have ended since.
   uint64_t host = 0;              // The Message.sender_host of its heartbeats.
+  uint64_t machine = 0;           // As in its heartbeats.
 };
 
 class Fleet {
@@ -106,8 +107,9 @@ class Fleet {
   // The node that arrived last with this address.
   std::optional<NodeId> FindAt(const std::string& address) const;
   // As of the last tick, the node on the machine that a message came from. There is none if several nodes
-  // have that address, since it may then be a gateway's.
-  std::optional<NodeId> FindOn(uint64_t sender_host) const;
+  // have that address, since it may then be a gateway's. If no node has it, as for a sender in a pod, it is
+  // the only one with the sender's wire::Heartbeat.machine.
+  std::optional<NodeId> FindOn(uint64_t sender_host, uint64_t machine) const;
   // Finds a node that a session names. One that this server has not heard is absent from now.
   NodeId Expect(const std::string& name);
 

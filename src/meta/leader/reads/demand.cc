@@ -26,8 +26,12 @@ Duration TimeToSend(const Fleet& fleet, const Node& node, const Object& object) 
 
 }  // namespace
 
-bool Demand::Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
-                   std::optional<NodeId> readers_node) {
+uint64_t CrowdBytesPerSecond(const Fleet& fleet) {
+  return std::max(fleet.usual_link_bytes_per_s(), kSlowestBytesPerSecond) / 2;
+}
+
+Demand::Need Demand::Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
+                           std::optional<NodeId> readers_node) {
   // Several readers on one server swamp their own link, whatever the replicas could do.
   const bool same_server = readers_node && readers_node == last_readers_node &&
                            shared_state.now - last_read_at < kTolerableWait &&
@@ -47,7 +51,8 @@ bool Demand::Count(SharedState& shared_state, const Sessions& sessions, const Re
     uneven |= shared_state.server.holder_loads.Add(shared_state.now, sessions.NodeIdOf(replica.slot), bytes,
                                                    shared_state.fleet.heard());
   }
-  return same_server || (swamped && uneven);
+  if (swamped && uneven) return Need::kCrowd;
+  return same_server ? Need::kServer : Need::kNone;
 }
 
 bool Demand::IsSpent(Instant now) const {
