@@ -17,7 +17,7 @@ namespace kvtarn {
 namespace {
 
 // Threads that are the limit soon get company. Any more would only take turns, each with a cold cache.
-constexpr double kThreadsForEachBusyOne = 1.25;
+constexpr double kThreadsForEachBusyOne = 1.5;
 // Twice as many moved 7% more, for 16% more CPU a byte (journal/fast-links.md).
 constexpr int kMostThreadsByDefault = 16;
 // More than a link lets through in a burst, and little of a restore on a fast one.
