@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "bench/rate/rate.h"
 
 #include <thread>
@@ -28,6 +29,7 @@ std::vector<Way> PayloadWays(const RateOptions& options, uint32_t count, uint32_
 double GbitPerS(double bytes, double seconds) { return Ratio(bytes * 8 / kGB, seconds); }
 
 absl::StatusOr<Report> MeasureStreams(const RateOptions& options, const Fleet& fleet) {
+  if (!KNOB(ST, 0)) return Report{{"gbit_per_s", 0.0}, {"cpu_s_per_gb", 0.0}};
   const auto streams = Streams::Start(fleet, PayloadWays(options, kFloorStreams, 0, options.nodes));
   KVTARN_TRY(streams.status());
   std::this_thread::sleep_for(options.length / 3);
@@ -66,6 +68,10 @@ Report Summarize(const RateOptions& options, const Link& link, const CallerTally
 
 absl::StatusOr<Report> MeasureRate(const RateOptions& options, const Fleet& fleet, const StoreOpener& open,
                                    const std::vector<Server>& servers) {
+  std::vector<Way> back = PayloadWays(options, options.round_trip > 0s ? options.nodes : 0, 0, options.nodes);
+  for (Way& way : back) std::swap(way.from, way.to);
+  auto delay = Delay(fleet, KNOB(LATE, 0) ? std::vector<Way>() : back, options.round_trip);
+  KVTARN_TRY(delay.status());
   const Tape tape(kTapeBytes, options.chunk_bytes);
   const Shared<Rounds> rounds;
   rounds->Expect(options.clients);
@@ -75,10 +81,7 @@ absl::StatusOr<Report> MeasureRate(const RateOptions& options, const Fleet& flee
   });
   KVTARN_TRY(callers.AwaitReady(5min));
 
-  std::vector<Way> back = PayloadWays(options, options.round_trip > 0s ? options.nodes : 0, 0, options.nodes);
-  for (Way& way : back) std::swap(way.from, way.to);
-  const auto delay = Delay(fleet, back, options.round_trip);
-  KVTARN_TRY(delay.status());
+  if (KNOB(LATE, 0)) delay = Delay(fleet, back, options.round_trip);
   absl::StatusOr<std::unique_ptr<Streams>> foreign = nullptr;
   if (options.foreign_streams > 0)
     foreign = Streams::Start(fleet, PayloadWays(options, options.foreign_streams, options.nodes + 1, 2));

@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "client/publish_call.h"
 
 #include <numeric>
@@ -10,7 +11,7 @@ namespace {
 constexpr size_t kMostOpenPuts = 1'024;
 // It keeps on offer what it writes in this time, which covers a write's two round trips and the nodes' lines.
 // With much more, replicas would hold space long before the rest of their object had any.
-constexpr Duration kOfferedAhead = 16ms;
+const Duration kOfferedAhead = KNOBMS(OA, 16);
 // Small replicas for one node share a transfer, up to these bounds.
 constexpr uint64_t kMostSharedBytes = 1 << 20;
 constexpr size_t kMostSharedParts = 128;
@@ -130,7 +131,7 @@ void PublishCall::Watch(Instant now) {
 
 void PublishCall::MakeOffers(Instant now) {
   const double pace = static_cast<double>(written_bytes_) / ToSeconds(now - job_.began_at + 1us);
-  const auto enough_bytes = static_cast<uint64_t>(pace * ToSeconds(kOfferedAhead));
+  const auto enough_bytes = std::max(KNOBI(OB, 0) << 20, static_cast<uint64_t>(pace * ToSeconds(kOfferedAhead)));
   if (!backlog_.IsLow(enough_bytes)) return;
   Draft draft;
   for (auto it = offering_.begin(); it != offering_.end() && backlog_.HasRoom(enough_bytes);

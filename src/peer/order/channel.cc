@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "peer/order/channel.h"
 
 #include "base/check.h"
@@ -18,11 +19,11 @@ struct Slack {
 
 // The fetcher's is in the network, and covers peers that answer late, as they do behind Puts. The sender's is
 // on this machine, and covers only its own late wake-ups.
-constexpr Slack kFetchersSlack{6ms, 6};
-constexpr Slack kSendersSlack{2ms, 2};
-constexpr Slack kFetchersBackgroundSlack{4ms, 2};
+const Slack kFetchersSlack{KNOBMS(FS, 6), 6};
+const Slack kSendersSlack{KNOBMS(SS, 2), 2};
+const Slack kFetchersBackgroundSlack{KNOBMS(BS, 4), 2};
 constexpr Duration kRangeTime = 1ms;
-constexpr uint64_t kMostRangeBytes = 4 << 20;
+const uint64_t kMostRangeBytes = KNOBI(RG, 4) << 20;
 // On the slowest links, timers go by this and not by a range's time.
 constexpr Duration kLongestRangeTime = 50ms;
 // A range leaves the window when it has taken so many times as long as a full window does.
