@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "client/publish_call.h"
 
 #include <numeric>
@@ -10,7 +11,7 @@ namespace {
 constexpr size_t kMostOpenPuts = 1'024;
 // It keeps on offer what it writes in this time, which covers a write's two round trips and the nodes' lines.
 // With much more, replicas would hold space long before the rest of their object had any.
-constexpr Duration kOfferedAhead = 16ms;
+const Duration kOfferedAhead = KNOBMS(OA, 16);
 // Small replicas for one node share a transfer, up to these bounds.
 constexpr uint64_t kMostSharedBytes = 1 << 20;
 constexpr size_t kMostSharedParts = 128;
@@ -70,7 +71,7 @@ Instant PublishCall::Advance(Instant now) {
     std::vector<PutResult> results;
     results.reserve(puts_.size());
     for (const Put& put : puts_) results.push_back(*put.result());
-    backlog_.Bequeath(written_bytes_, EnoughBytes(now));
+    if (KNOB(BEQ, 1)) backlog_.Bequeath(written_bytes_, EnoughBytes(now));
     End();
     done_(std::move(results));
   }

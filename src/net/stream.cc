@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "net/stream.h"
 
 #include <netinet/tcp.h>
@@ -26,6 +27,8 @@ void SetOption(int fd, int level, int option, int value) {
 // A peer that has vanished is noticed within seconds if we are sending, and within a minute if not.
 void TuneAny(int fd) {
   SetOption(fd, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (KNOB(NS, 0)) SetOption(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, KNOBI(NS, 0) << 10);
+  if (KNOB(RB, 0)) SetOption(fd, SOL_SOCKET, SO_RCVBUF, KNOBI(RB, 0) << 10);
   SetOption(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, 5000);
   SetOption(fd, SOL_SOCKET, SO_KEEPALIVE, 1);
   SetOption(fd, IPPROTO_TCP, TCP_KEEPIDLE, 30);

@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "net/tls.h"
 
 #include <absl/strings/str_cat.h>
@@ -18,8 +19,8 @@ namespace kvtarn::net {
 namespace {
 
 // A record holds 16 KiB, and a system call for each would cost more than the cipher.
-constexpr size_t kSendBytes = 256 << 10;
-constexpr size_t kReceiveBytes = 64 << 10;
+const size_t kSendBytes = KNOBI(TS, 256) << 10;
+const size_t kReceiveBytes = KNOBI(TR, 64) << 10;
 
 // A KeyUpdate is 27 bytes that cost the receiver tens of microseconds, and OpenSSL takes any number of them
 // within one read. An honest peer needs one for every hundred gigabytes, so it may send one for each of
@@ -87,7 +88,7 @@ absl::StatusOr<TlsContext> LoadTls(const std::string& dir, TlsSide side) {
   // The caller picks among these, and others that OpenSSL knows cost the server far more.
   KVTARN_CHECK(WithMemory([&] { return SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1; }));
   SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  if (KNOB(REL, 1)) SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context, 1);
   SSL_CTX_set_default_read_buffer_len(context, kReceiveBytes);
   SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });  // Never prompts.

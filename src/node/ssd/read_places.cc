@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "node/ssd/read_places.h"
 
 #include <algorithm>
@@ -39,7 +40,7 @@ std::optional<ReadPlaces::Turn> ReadPlaces::Next(Instant now, Need least) {
     if (need < least || LineFor(need).queues.empty()) continue;
     Turn turn{.name = Rotate(LineFor(need))};
     Read& read = reads_.at(turn.name);
-    if (taken_ == kPlaces) {
+    if (taken_ == KNOBI(PL, 64)) {
       turn.robbed = FindVictim(now, read.party, need);
       if (!turn.robbed || KVTARN_MUTANT("ssd_places_kept")) continue;
       Want(*turn.robbed, std::nullopt);

@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "node/ssd/ssd_reads.h"
 
 #include <absl/container/inlined_vector.h>
@@ -121,7 +122,7 @@ class SsdReads::Read final : public Source {
                 .hold = std::make_unique<BufferHold>(reads_, job_, buffer),
                 .stored_sum = replica().payload_sum,
                 .lendable = true,
-                .scarce = reads_.held_ > kMostHeldAtLeisure};
+                .scarce = reads_.held_ > KNOBI(HL, 24)};
     if (next_ + length == std::min(end_, OffsetOf(1))) {
       stretches_.erase(stretches_.begin());
       reads_.places_.Release(name_, 1);
@@ -201,8 +202,9 @@ std::unique_ptr<Source> SsdReads::Open(Instant now, Pin pin, uint64_t offset, ui
 }
 
 void SsdReads::Fetch() {
-  while (at_disk_ < kMostAtDisk) {
-    const auto least = at_disk_ < kMostAtDisk / 2 ? ReadPlaces::Need::kOpened : ReadPlaces::Need::kPulled;
+  const size_t ahead = at_disk_ + KNOBI(BATCH, 1) <= KNOBI(AD, 16) ? KNOBI(AD, 16) : 0;
+  while (at_disk_ < KNOBI(AD, 16) + 16) {
+    const auto least = at_disk_ < ahead ? ReadPlaces::Need::kOpened : ReadPlaces::Need::kPulled;
     const std::optional<ReadPlaces::Turn> turn = places_.Next(now_, least);
     if (!turn) return;
     if (turn->robbed) reads_.at(*turn->robbed)->Shorten();

@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "peer/flows/peers.h"
 
 #include "peer/limits.h"
@@ -5,10 +6,10 @@
 namespace kvtarn::flows {
 namespace {
 
-constexpr size_t kMostConnectionsToAPeer = 4;
+const size_t kMostConnectionsToAPeer = KNOBI(CN, 4);
 // A connection is full with so many of the least ranges, which make 2 MiB. A socket's buffer holds little
 // more, and some clouds cap each connection's rate.
-constexpr uint64_t kRangesOfAFullConnection = 32;
+const uint64_t kRangesOfAFullConnection = KNOBI(FULL, 2) * 16;
 // A read's pulls would wait behind a write's payload, so a read shuns those bytes so many times as much.
 constexpr uint64_t kWeightOfWrites = 8;
 

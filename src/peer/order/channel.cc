@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "peer/order/channel.h"
 
 #include "base/check.h"
@@ -42,7 +43,7 @@ Slack SlackOf(Direction direction) {
 // A range goes over one connection, which on a fast link is much slower than the link: it has one core at
 // each end and one socket's buffer, and some clouds cap it. The slack allows for only so much of that.
 Duration LagOf(uint64_t range_bytes) {
-  constexpr double kConnectionsBytesPerSecond = 5e9 / 8;
+  const double kConnectionsBytesPerSecond = KNOB(CR, 5) * 1e9 / 8;
   constexpr Duration kWithinSlack = 2ms;
   return std::max(TimeToCarry(range_bytes, kConnectionsBytesPerSecond), kWithinSlack) - kWithinSlack;
 }
@@ -194,7 +195,7 @@ Instant Channel::GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisio
   if (full() && empty && neighbours_.use().idle() && gauge_.NoteIdle(now)) ping_at_ = now;
   while (Flow* flow = Next(now, sizes)) {
     if (paced_until_ > now) return paced_until_;
-    if (lines_[kRestores].owed() + lines_[kBackground].owed() == 0) gauge_.EndPause(now);
+    if (lines_[kRestores].owed() + lines_[kBackground].owed() == 0 && KNOB(PAUSE, 1)) gauge_.EndPause(now);
     // A range spans small flows, so that they share frames.
     const Line::Strand& strand = *flow->strand;
     for (uint64_t bytes = 0; flow != nullptr && 3 * bytes < 2 * sizes.range; flow = strand.waiting.first())

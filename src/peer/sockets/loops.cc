@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "peer/sockets/loops.h"
 
 #include <absl/cleanup/cleanup.h>
@@ -17,13 +18,13 @@ namespace kvtarn {
 namespace {
 
 // Threads that are the limit soon get company. Any more would only take turns, each with a cold cache.
-constexpr double kThreadsForEachBusyOne = 1.5;
+const double kThreadsForEachBusyOne = KNOB(TF, 1.5);
 // More than a link lets through in a burst, and little of a restore on a fast one.
 constexpr uint64_t kSampleBytes = 8 << 20;
 // Behind a slow link bytes come a packet at a time, so a reader sleeps for as much as comes in this long. A
 // fixed amount would look like a stall to whoever watches a very slow transfer.
 constexpr Duration kNap = 2ms;
-constexpr int kMostThreadsThatNap = 2;
+const int kMostThreadsThatNap = KNOB(LW, 0) ? 99 : 2;
 
 constexpr uint64_t kAlarmTag = UINT64_MAX;
 constexpr uint64_t kStopTag = UINT64_MAX - 1;
@@ -41,7 +42,7 @@ int Control(const net::Fd& epoll, int operation, const net::Fd& watched, uint64_
 }  // namespace
 
 Loops::Loops(int most_threads, Handlers handlers)
-    : most_threads_(most_threads > 0 ? most_threads : net::UsableCores()),
+    : most_threads_(most_threads > 0 ? most_threads : std::min<int>(KNOB(MT, 16), net::UsableCores())),
       handlers_(std::move(handlers)),
       epoll_(OrThrow(epoll_create1(EPOLL_CLOEXEC))),
       alarm_(OrThrow(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC))),
@@ -99,7 +100,7 @@ void Loops::CountMoved(Instant now, uint64_t bytes, Duration busy) {
   const double busy_threads =
       static_cast<double>(ToMicros(std::exchange(sample_busy_, {}))) / static_cast<double>(took_us);
   const int wanted = std::max(1 + static_cast<int>(busy_threads * kThreadsForEachBusyOne), in_use_ - 1);
-  wake_bytes_ = wanted <= kMostThreadsThatNap ? bytes_per_s / (1s / kNap) : 0;
+  wake_bytes_ = wanted <= kMostThreadsThatNap ? std::min<uint64_t>(KNOBI(LW, 99999) << 10, bytes_per_s / (1s / kNap)) : 0;
   Use(std::min(wanted, most_threads_));
 }
 
