@@ -61,6 +61,17 @@ Three alternate runs of 0.6 s, all shown, against dc91797. The host took cores a
 The aims were 0.7 of the streams for a restore and 0.4 for a publish, at 1.3 and 2.1 times their CPU. Only the restore's rate on 32 cores comes close.
 At 2 ms the cores are mostly idle, so the windows are the limit there: slacks of 8 ms took a restore from 71 to 90, and a publish from 47 to 52.
 
+The whole path, on 32 cores: `./dev measure fast,small --seed 2 --seconds=1`, three alternate runs, in Gbit/s. [fast-links.md](fast-links.md) starts from these.
+
+| | dc91797 | bc46533 | Share of the undelayed streams | CPU s/GB |
+|---|---|---|---|---|
+| Restore | 123, 140, 143 | 138, 245, 228 | 0.40 to 0.63 | 0.58 to 0.70, which is worse |
+| Publish | 33, 39, 40 | 57, 105, 94 | 0.12 to 0.27 | 1.62 to 1.33 |
+| Restore at 2 ms | 20, 45, 41 | 80, 88, 88 | 0.24 | |
+| Publish at 2 ms | 7.2, 7.2, 7.7 | 49, 50, 51 | 0.14 | |
+| Small chunks: restore | 47, 50, 50 | 56, 58, 58 | | |
+| Publish | 2.6, 4.0, 3.8 | 22, 21, 22 | | |
+
 ## TLS
 
 The cipher was 44% of an encrypted restore. Debian 12 has no OpenSSL newer than 3.0. Seconds for each GB of 16 KiB records, on a busy machine, the median of three:

@@ -58,3 +58,23 @@ three requests again and again without it, and the wait is what counts.
 
 Two rules took the old client's few streams for granted. More than four waiting Puts were a queue of writers, so one large publish now made the node drop what it could not demote
 at once: a restore found 54 of 128 chunks. More than 32 waiting reads were a queue of restores. Both now count jobs. A Put also waits for space for as long as the line moves.
+
+## Fewer wake-ups, and buffers that stay
+
+Behind 2.5 Gbit/s a node woke about 21,000 times for each GB, and a third of that was for its drive. In a fast restore, buffers beyond the 96 were made and dropped all the time, which split their huge pages:
+`vmsplice` and `madvise` took 5% of the CPU. Three changes followed.
+
+- A payload is written by the thread that stages it, 2 MiB at a time, and not handed to the ring and back for each 512 KiB.
+- A receipt for a drive's buffer waits for the next frame, unless more than 24 buffers are out.
+- Extra buffers are freed only after a second without need of them.
+
+| CPU s/GB | bc46533 | Receipts at once | All three |
+|---|--:|--:|--:|
+| The narrow run for 16 s, two side by side on 16 cores each, seed 1 | 4.62 | 4.39 | 4.21, 4.18, 4.15 |
+| Its nodes' part | 2.44 | 2.23 | 2.13, 2.11, 2.10 |
+| `kvtarn bench rate` from tmpfs on four busy cores, alternately | 0.58, 0.73, 0.76 | | 0.55, 0.64, 0.71 |
+
+The narrow run's mean wait did not move. Its aim of 2.3 is far off: no function has 3% of it, and one loop for each process (4.21) saved nothing. From tmpfs on 12 cores, a restore took 1.06.
+
+From the virtual disk one run gave 3.73 GB/s at 0.44 s/GB. That was 0.83 of the disk, but only because the disk was slower that time. Asking for 32 stretches ahead gave 3.80 with 128 places,
+and 3.92 when asked eight at a time, at shares of 0.77 and 0.74 (3e829d79). Neither was kept. The size of a request is not the cause after all: the kernel already merges adjacent stretches.

@@ -6,13 +6,16 @@
 
 **Cause.** A loop stays at a connection for 8 MiB of work, and counted each frame as 64 KiB, however many entries it had. Loops also take turns by connection, and not by tenant.
 
-**Fix, in part.** Each byte of a narrow token's header counts as 512. The two waits became 98 and 195 ms. **That is still open,** since the aim is three times the normal wait. It needs a share of the loops' time for each tenant.
+**A first fix** counted each byte of a narrow token's header as 512 of a visit. The two waits became 98 and 195 ms, since 64 connections still got 64 turns.
 
-Two other floods pass that aim too, and have no test yet.
+**Fix.** Each narrow token has a budget for headers on each node (`peer/sockets/request_budgets.h`), and its connections are not read while it is in debt. In three runs of 500 restores beside 64 such connections,
+the p99 went from 26, 24 and 21 ms to 25, 27 and 21. The budget is in bytes and not in measured time, which would charge a token for a thread that was preempted.
+
+Two other floods passed the aim of three times the normal wait. They have no test, and were not tried again.
 
 - 400 reads of an SSD that each pull one byte, and are then replaced, took a restore from that drive from 31 to 127 ms. We guess that it lost its read-ahead.
 - Lookups on 64 connections that claim to be under way took a restore's p99 from 22 to 191 ms. The same flood without the claim gave 25 ms.
 
 **Test.** `tests/bugs/frame_flood.py`.
 
-**Cost.** A narrow token's connection gives up its loop after a header of 16 KiB. What that costs an honest client was not measured.
+**Cost.** By calculation, a narrow token gets about 15,000 tiny reads a second from one node, even an idle one. Reads and writes of 256 KiB pay for themselves.
