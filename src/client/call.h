@@ -16,7 +16,7 @@ struct Settings {
   int replicas = 0;
   std::string local_node;
   Timing timing;
-  // A run is evicted and relayed whole, and a longer one is no faster (journal/runs-of-bytes.md).
+  // A run is evicted and relayed whole, so its size is bounded (journal/runs-of-bytes.md).
   uint64_t most_run_bytes = 8 << 20;
 };
 
