@@ -28,12 +28,12 @@ Mooncake published at 32. Each chunk had its own ticket, flows and record, and w
 | The same, published one to four at a time | 66, 73, 69 | | 1.64 |
 
 **The aim was 0.7 of the large chunks' rate, and this is 0.47 and 0.44.** A small restore takes only 5% more CPU for each byte than a large one, and on five cores
-the shares are 0.75 and 0.63 at worst of two. So what is left is probably serial. It has not been profiled on 32 cores. There are two suspects:
+the shares were 0.75 to 0.83 and 0.52 to 0.72, in three runs. So what is left is probably serial. It has not been profiled on 32 cores. There are two suspects:
 
 - A restore of 2,000 keys of 125 bytes took 13 ms on five busy cores, mostly on the client's one thread of logic, with the pending requests' two B-trees on top.
 - The small prompt has 0.46 GB and the large one 1.07, so a call's start and end weigh more.
 
-An agent's publishes each wait for their round trips. On five cores they came to 1.1 and 2.1 Gbit/s, and Mooncake's to 1.1 and 2.4. One or two chunks are too small for pieces.
+An agent's publishes each wait for their round trips. On five cores they came to 2.1, 1.1 and 1.0 Gbit/s, and Mooncake's to 2.4, 1.1 and 1.3. One or two chunks are too small for pieces.
 With `--least-piece=64KiB` a short run stored 1.27 bytes a byte, on small nodes; what that costs the metadata servers was not measured.
 
 ## What each change gained
