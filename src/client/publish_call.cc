@@ -33,6 +33,7 @@ PublishCall::PublishCall(Context& context, PromptMemory& prompts, Instant now, I
   keys_.reserve(request.keys.size());
   for (uint32_t i = 0; i < request.keys.size(); ++i)
     keys_.push_back({request.keys[i], std::move(request.buffers[i]), request.position.depth + i});
+  backlog_.FitToLink(context.mover.inbound().bytes_per_s);
   for (Put::Keys& run : FormRuns()) Add(std::move(run), nullptr);
 }
 
@@ -103,6 +104,7 @@ Instant PublishCall::Advance(Instant now) {
     std::vector<PutResult> results;
     results.reserve(keys_.size());
     for (const PutKey& key : keys_) results.push_back(*key.result);
+    backlog_.Bequeath(written_bytes_, EnoughBytes(now));
     End();
     done_(std::move(results));
   }
@@ -169,9 +171,13 @@ void PublishCall::Watch(Instant now) {
   }
 }
 
-void PublishCall::MakeOffers(Instant now) {
+uint64_t PublishCall::EnoughBytes(Instant now) const {
   const double pace = static_cast<double>(written_bytes_) / ToSeconds(now - job_.began_at + 1us);
-  const auto enough_bytes = static_cast<uint64_t>(pace * ToSeconds(kOfferedAhead));
+  return static_cast<uint64_t>(pace * ToSeconds(kOfferedAhead));
+}
+
+void PublishCall::MakeOffers(Instant now) {
+  const uint64_t enough_bytes = EnoughBytes(now);
   if (!backlog_.IsLow(enough_bytes)) return;
   Draft draft;
   for (auto it = offering_.begin(); it != offering_.end() && backlog_.HasRoom(enough_bytes);

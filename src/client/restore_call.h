@@ -16,6 +16,14 @@ struct RestoreRequest {
   bool optional = false;  // The caller can compute the chunks, so it would rather stop short than wait long.
   std::function<void(size_t count)> on_ready;  // May be null.
   Duration wait = {};                          // For chunks that are being written.
+  std::vector<ObjectId> objects = {};          // If given, no other object of each key is read.
+
+  void ReadInto(std::span<const Buffer> memory) {
+    for (const Buffer& buffer : memory) {
+      buffers.emplace_back([buffer](size_t) { return buffer; });
+      buffer_bytes += SizeOf(buffer);
+    }
+  }
 };
 
 class RestoreCall final : public Call {
@@ -39,16 +47,18 @@ class RestoreCall final : public Call {
   void Found(size_t chunk, const wire::LookupAnswer& hit, Instant lease_until);
   void FailFrom(size_t first, StopReason why);
   void Settle();
-  void RenewLeases(Instant now);
+  void LookUpMore(Instant now);
   Duration LeaseTerm(Instant now) const;
   void LookUp(Instant now, size_t chunk, Duration term);
   bool WaitsForWriter(Instant now, size_t chunk, const Answer& answer, bool own_put);
+  bool IsAnotherObject(size_t chunk, const Answer& answer) const;
   void Report(Instant now);
 
   const Instant started_at_;
   const Instant wait_until_;
   const uint64_t buffer_bytes_;
   const bool past_gaps_;
+  const std::vector<ObjectId> objects_;
   std::function<void(ReadResult)> done_;
   std::function<void(size_t count)> on_ready_;
 
@@ -65,6 +75,7 @@ class RestoreCall final : public Call {
   size_t settled_ = 0;   // The chunks before this one have their outcome.
   size_t readable_ = 0;  // The chunks before this one cannot turn out to lie behind a miss.
   size_t failed_from_;   // The chunks from this one on have their outcome too.
+  size_t next_lookup_;   // The first chunk that the present pass of lookups has yet to reach.
   Instant renew_at_ = Instant::min();
 };
 

@@ -6,6 +6,7 @@ depends on an engine, so that it can be tested and timed without one.
 """
 
 import collections
+import itertools
 import threading
 import time
 from dataclasses import dataclass, field
@@ -171,7 +172,10 @@ class Loader(_Thread[Load, LoadResult]):
         free, batch = self._ring.free, max(1, self._ring.slots // 4)
         for load in sorted(self._loads, key=self._rank):
             while load.asked < len(load.chunks) and load.asked - load.placed <= batch:
-                chunks = load.chunks[load.asked : load.asked + batch]
+                shared, alike = next(
+                    itertools.groupby(load.chunks[load.asked : load.asked + batch], self._ring.is_shared)
+                )
+                chunks = list(alike)
                 if len(free) < len(chunks):
                     return
                 keys, buffers, waiting = [], [], collections.deque()
@@ -180,11 +184,16 @@ class Loader(_Thread[Load, LoadResult]):
                     keys += self._ring.keys(chunk)
                     buffers += self._ring.objects(chunk, slot)
                     waiting.append((slot, len(keys)))
-                self._reads.append(_Read(load, self._cache.load(keys, buffers), waiting))
+                transfer = self._cache.load(keys, buffers, wait=self._wait_s(load), shared=shared)
+                self._reads.append(_Read(load, transfer, waiting))
                 load.asked += len(chunks)
                 load.advanced = self._clock
             if load.asked < len(load.chunks) and self._clock - load.advanced < self.STALL_S:
                 return
+
+    def _wait_s(self, load: Load) -> float:
+        """One object of a chunk stood for the rest in its lookup, and those may still be on their way."""
+        return self._patience_s if load.recompute_s is None else min(load.recompute_s, self.LAG_S / 2)
 
     def _place_next(self, load: Load) -> bool:
         read = next((read for read in self._reads if read.load is load), None)

@@ -32,9 +32,12 @@ class BlockGroup:
     share objects.
     """
 
-    def __init__(self, layers: Sequence[torch.Tensor], tags: Sequence[bytes]) -> None:
+    def __init__(
+        self, layers: Sequence[torch.Tensor], tags: Sequence[bytes], *, is_shared: bool = False
+    ) -> None:
         """Each layer is [block, kernel's block, head, ...]. Its heads are cut into one shard for each tag."""
         self.tags = tags
+        self.is_shared = is_shared  # Other workers hold these very shards.
         pages = [layer.view(torch.uint8).unflatten(2, (len(tags), -1)).movedim(2, 1) for layer in layers]
         pages.sort(key=lambda page: page.shape)
         word = next(word for word in _WORDS if all(_is_aligned(page, word.itemsize) for page in pages))
@@ -122,6 +125,9 @@ class Ring:
             return contextlib.nullcontext()
         torch.cuda.set_device(self._stream.device)
         return torch.cuda.stream(self._stream)
+
+    def is_shared(self, chunk: Chunk) -> bool:
+        return self._groups[chunk.group].is_shared
 
     def size_of(self, chunk: Chunk) -> int:
         return self._groups[chunk.group].block_bytes * chunk.stored_blocks

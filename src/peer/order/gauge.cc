@@ -10,6 +10,7 @@ constexpr int kWindowsPerSample = 12;
 constexpr uint64_t kRangesPerSample = 32;
 // A shaped link lets fewer ranges than this through at any speed.
 constexpr uint64_t kRangesBeyondABurst = 4;
+constexpr Duration kShortestBurst = 2ms;
 // A rate is forgotten after the link has been pressed for one or two periods without reaching it.
 constexpr Duration kPeriod = 2s;
 // So is a round trip, after one or two of these. Each begins with an idle link.
@@ -21,6 +22,9 @@ constexpr Duration kRecent = 1s;
 // If nothing moves for this long, it is this process or its peers that stand still, and not the link.
 constexpr Duration kLongestSilence = 250ms;
 constexpr double kMostGain = 8;
+constexpr Duration kLeastForeignQueue = 1ms;
+// Busy peers seldom hold restores under this share of the link's best rate.
+constexpr double kSqueezed = 0.6;
 
 }  // namespace
 
@@ -41,10 +45,20 @@ void Gauge::Carried(Instant now, uint64_t bytes) {
     EndSample(now);
 }
 
+// A pause says nothing of the link, which may have been idle or serving another process. But a shaped link
+// saves up for a burst meanwhile, so that much of it counts.
+void Gauge::EndPause(Instant now) {
+  const Duration pause = now - std::max(carried_at_, std::exchange(pause_ended_at_, now));
+  if (best() == 0) return;
+  const Duration burst =
+      std::max(kShortestBurst, TimeToCarry(kRangesBeyondABurst * least_range_bytes_, best()));
+  sample_.paused += pause - std::min(pause, burst);
+}
+
 void Gauge::EndSample(Instant now) {
   const Sample sample = std::exchange(sample_, {.began_at = now});
   const Duration took = now - sample.began_at;
-  const double seen = static_cast<double>(sample.bytes) / ToSeconds(took);
+  const double seen = static_cast<double>(sample.bytes) / ToSeconds(took - sample.paused);
   const bool pressed = sample.pressed > took * 3 / 4;
   if (pressed) {
     proven_until_ = now + kProofLasts;
@@ -54,8 +68,10 @@ void Gauge::EndSample(Instant now) {
     period_ = {};
     best_ = {0, best_[0]};
   }
-  Probe(background_gain_, seen, pressed && !sample.met_restores);
-  Probe(gain_, seen, sample.pressed_by_restores > took * 3 / 4);
+  // A probe lengthens the pool's own queues, so it takes a sign of somebody else's. A sender has no pings.
+  const bool queued = round_trip() >= kLeastForeignQueue || pings_[0].count + pings_[1].count == 0;
+  Probe(background_gain_, seen, pressed && !sample.met_restores && queued);
+  Probe(gain_, seen, sample.pressed_by_restores > took * 3 / 4 && (queued || seen < kSqueezed * peak_));
   best_[0] = std::max(best_[0], seen);
   peak_ = std::max(peak_, seen);
   NoteRecent(now, took, seen, pressed);
@@ -100,6 +116,7 @@ void Gauge::RangeEnded(Duration took, uint64_t bytes) {
 void Gauge::NoteRoundTrip(Duration took) {
   pings_[0].least = std::min(pings_[0].least, took);
   ++pings_[0].count;
+  latest_ping_ = took;
 }
 
 bool Gauge::NoteIdle(Instant now) {

@@ -25,6 +25,8 @@ class Gauge {
   enum class Pressure : uint8_t { kNone, kBackground, kRestores };
   void SetPressed(Instant now, Pressure pressure);
   void Carried(Instant now, uint64_t bytes);
+  // Bytes are granted, and none were under way.
+  void EndPause(Instant now);
   // A range is through, `took` after its grant. Meanwhile the link has carried `bytes`.
   void RangeEnded(Duration took, uint64_t bytes);
   void NoteRoundTrip(Duration took);
@@ -32,7 +34,12 @@ class Gauge {
   bool NoteIdle(Instant now);
 
   uint64_t carried_bytes() const { return carried_bytes_; }
+  // When that count was last known to be whole. A sender learns late what has left.
+  Instant counted_at() const { return std::max(carried_at_, pause_ended_at_); }
   Duration round_trip() const;
+  // How much longer than that the latest ping took.
+  Duration queue() const { return latest_ping_ - round_trip(); }
+  bool sampled() const { return best() > 0; }
   // To size the window by. It may be a guess, or zero.
   double rate() const { return glimpse_ > 2 * best() ? glimpse_ : best(); }
   // To tell others. It is zero until more than a burst has crossed the link.
@@ -44,7 +51,7 @@ class Gauge {
   // Whether bytes waited for the link in that time, so that it could have carried no more.
   bool WasRecentlyPressed(Instant now) const { return now < recently_pressed_until_; }
   // What the link may well carry for a peer that had no part in the recent measurements.
-  double peak_rate() const { return peak_; }
+  double peak_rate() const { return std::max(peak_, 125e6); }
   // How many times the slack restores need at present, to hold their own against other traffic.
   double gain() const { return gain_; }
   // The same for the rest. They probe only while the server has no restore to delay.
@@ -58,6 +65,7 @@ class Gauge {
   struct Sample {
     Instant began_at;
     uint64_t bytes = 0;
+    Duration paused{};
     Duration pressed{};
     Duration pressed_by_restores{};
     bool met_restores = false;
@@ -84,11 +92,12 @@ class Gauge {
   const uint64_t least_range_bytes_;
   uint64_t carried_bytes_ = 0;
   Instant carried_at_;
+  Instant pause_ended_at_;
   Pressure pressure_ = Pressure::kNone;
   Instant pressed_noted_at_;
   Sample sample_;
   std::array<double, 2> best_{};  // Of this period and the last.
-  double peak_ = 125e6;           // The best ever. A link that has shown no more is taken for 1 Gbit/s.
+  double peak_ = 0;               // The best ever. A link that has shown no more is taken for 1 Gbit/s.
   Duration period_{};
   Instant proven_until_ = Instant::min();
   std::array<Stretch, 3> recent_{};  // The latest first.
@@ -101,6 +110,7 @@ class Gauge {
   uint64_t pressed_samples_ = 0;
   std::array<Pings, 2> pings_;  // Of this period and the last.
   Instant pings_began_at_;
+  Duration latest_ping_{};
 };
 
 }  // namespace kvtarn::order

@@ -16,7 +16,8 @@ enum class Direction { kInbound, kOutbound };
 // One process's use of one direction. The arrays are by priority: restores, and then the rest.
 struct LinkUse {
   bool operator==(const LinkUse&) const = default;
-  bool idle() const { return counted_bytes == LinkUse{}.counted_bytes && first_due == LinkUse{}.first_due; }
+  bool idle(size_t priority) const { return counted_bytes[priority] == 0 && first_due[priority] == kNever; }
+  bool idle() const { return idle(0) && idle(1); }
 
   std::array<uint64_t, 2> counted_bytes{};
   std::array<Instant, 2> first_due{kNever, kNever};  // Of the jobs that wait for room in the window.
@@ -53,12 +54,14 @@ class Neighbours {
 
   // Reads the ledger, unless it has within `interval`.
   void Refresh(Instant now, Duration interval);
-  // Writes this process's use, if it is news: counts are compared in units of `range_bytes`. Returns when to
+  // Writes this process's use, if it is news: a count must have changed by `step_bytes`. Returns when to
   // call again at the latest.
-  Instant Tell(Instant now, const LinkUse& use, uint64_t range_bytes);
+  Instant Tell(Instant now, const LinkUse& use, uint64_t step_bytes);
 
   // All the others' together.
   const LinkUse& use() const { return sum_; }
+  // Their restores will hardly end before then.
+  Instant restoring_until() const { return restoring_until_; }
 
  private:
   struct Seen {
@@ -66,12 +69,15 @@ class Neighbours {
     bool believed = false;
   };
 
+  bool IsNews(const LinkUse& use, uint64_t step_bytes) const;
+
   LinkLedger* const ledger_;
   const Direction direction_;
   std::vector<LedgerEntry> entries_;
   std::vector<Seen> seen_;
   Instant read_at_ = Instant::min();
   LinkUse sum_;
+  Instant restoring_until_;
   LedgerEntry told_;
 };
 

@@ -82,6 +82,7 @@ class Line {
   struct Peer {
     using Key = std::tuple<Rank, uint64_t, uint64_t>;
 
+    Instant since;  // When it last joined the line.
     size_t strands = 0;
     uint64_t owed = 0;
     uint64_t counted = 0;
@@ -105,10 +106,11 @@ class Line {
     FairShares<Token> waiting;
   };
 
-  // A peer that has reached either is passed over.
+  // A peer is passed over once it has its share of the window. So is a job to which it owes that much.
   struct PeerLimits {
-    uint64_t share;  // In the window; and owed to one job, in the window or not.
-    uint64_t owed;
+    uint64_t share;
+    uint64_t share_among_many;  // If its token has more than two peers.
+    bool lapsed_counts;         // Against the peer, and not only against the job.
   };
 
   // The flow has its id and demand, and must stay where it is until it is removed.
@@ -123,6 +125,9 @@ class Line {
   uint64_t BytesAhead(const Work& work) const;
 
   uint64_t counted() const { return counted_; }
+  uint64_t owed() const { return owed_; }
+  // Those that have flows here. One that has several tokens counts for each.
+  size_t peers() const { return peers_; }
   uint64_t backlog() const { return backlog_; }
   // Whether bytes are ready and not granted.
   bool waits() const { return waiting_flows_ > 0; }
@@ -137,8 +142,10 @@ class Line {
   FairShares<Tenant> waiting_;
   uint64_t last_number_ = 0;
   uint64_t counted_ = 0;
+  uint64_t owed_ = 0;
   uint64_t backlog_ = 0;
   size_t waiting_flows_ = 0;
+  size_t peers_ = 0;
 };
 
 }  // namespace kvtarn::order

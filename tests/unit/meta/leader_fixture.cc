@@ -16,7 +16,7 @@ LeaderTest::LeaderTest(uint32_t default_replicas, Archive* archive)
 
 std::unique_ptr<Shards> LeaderTest::NewServer() {
   return std::make_unique<Shards>(1, default_replicas_, timing_, random_, static_cast<ShardLog&>(*this),
-                                  outbox_);
+                                  outbox_, /*lanes=*/2, OneAfterAnother(outbox_));
 }
 
 void LeaderTest::Append(ShardId shard, std::string_view entries) {
@@ -115,6 +115,7 @@ void LeaderTest::Settle() {
   for (bool quiet = false; !quiet;) {
     wake_ = leader_->Poll(now_);
     if (rounds_finish_) leader_->RoundDone(now_, kShard, Round{++rounds_done_});
+    wake_ = leader_->Poll(now_);
     const Outbox::Batches batches = outbox_.Take();
     quiet = batches.empty();
     for (const auto& [peer, message] : batches) {
@@ -228,6 +229,7 @@ wire::ClaimAnswer LeaderTest::Claim(uint64_t key, uint64_t writer, uint32_t repl
   claim.set_size_bytes(object_bytes_);
   claim.set_replicas(replicas);
   claim.set_group(group_);
+  message.set_sender_host(writers_host_);
   claim.mutable_avoid_nodes()->Assign(avoided_.begin(), avoided_.end());
   claim.set_renewal(renewal);
   return *Send("writer-" + std::to_string(writer), message).claim_answers().rbegin();

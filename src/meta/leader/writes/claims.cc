@@ -32,7 +32,7 @@ Claims::~Claims() {
   for (const auto& [key, claim] : claims_) CountOnNodes(claim, -1);
 }
 
-void Claims::Claim(const Address& from, const wire::Claim& request) {
+void Claims::Claim(const Address& from, const wire::Claim& request, uint64_t sender_host) {
   const Key key = FromWire(request.key());
   Caller caller{from, request.tag()};
   const auto live = claims_.find(key);
@@ -54,6 +54,7 @@ void Claims::Claim(const Address& from, const wire::Claim& request) {
        .wanted = std::move(wanted),
        .replicas = request.replicas() == 0 ? leadership_.shared_state().default_replicas : request.replicas(),
        .group = GroupId{request.group()},
+       .own_node = leadership_.fleet().FindOn(sender_host),
        .avoid_nodes = NodesAt(leadership_.fleet(), request.avoid_nodes()),
        .unreachable_nodes = NodesAt(leadership_.fleet(), request.unreachable_nodes()),
        .in_doubt = request.has_in_doubt() ? std::optional(FromWire(request.in_doubt())) : std::nullopt,
@@ -277,9 +278,9 @@ bool Claims::EraseWaiter(const Attempt& attempt) {
 void Claims::CountOnNodes(const LiveClaim& claim, int sign) {
   const uint64_t bytes = claim.ticket.object.piece_bytes();
   for (const Ticket::Target& target : claim.ticket.targets) {
-    uint64_t& claimed = leadership_.fleet()[target.node].claimed_bytes;
+    Relaxed<uint64_t>& claimed = leadership_.fleet()[target.node].claimed_bytes;
     // A node that has been forgotten meanwhile has lost its count.
-    claimed = sign > 0 ? claimed + bytes : claimed - std::min(claimed, bytes);
+    sign > 0 ? claimed += bytes : claimed.Reduce(bytes);
   }
   if (Quota* quota = leadership_.namespaces().QuotaOf(claim.ticket.object.key.name_space)) {
     for (const std::string& node : claim.spread_on)

@@ -6,11 +6,10 @@
 // hashing ranks those by capacity. The group is the first few that can be used just now, so a node that comes
 // or goes changes one member.
 //
-// Within a group nodes take turns, so that each gets bytes in proportion to its capacity, corrected by how
-// long its replicas last beside the others', and by how much room it has left. Turns, unlike dice, stripe
-// each prompt evenly and keep every node's replicas the same age; an object lasts only as long as it does on
-// the node that evicts soonest. The correction is bounded, so an empty node fills at a few times its share
-// and is not flooded, and all the leaders, which act on the same stale figures, do not herd.
+// Within a group nodes take turns, so that each gets bytes in proportion to its capacity. Turns, unlike dice,
+// stripe each prompt evenly. An object lasts only as long as it does on the node that evicts soonest, so the
+// shares are corrected to keep the nodes even (journal/even-fill.md). The correction is bounded, so an empty
+// node fills at a few times its share and is not flooded.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -25,6 +24,7 @@
 #include "base/parity.h"
 #include "base/random.h"
 #include "meta/leader/nodes/fleet.h"
+#include "net/brief_mutex.h"
 
 namespace kvtarn::meta {
 
@@ -39,7 +39,8 @@ class Placement {
   // How many nodes make a group, for objects of so many replicas in a pool of so many nodes.
   static size_t WidthFor(size_t replicas, size_t nodes);
 
-  // After each of the node's heartbeats; and when it has gone.
+  // After each of the node's heartbeats; and when it has gone. The rest may be called by several lanes at
+  // once.
   void Hear(NodeId node);
   void Forget(NodeId node);
 
@@ -49,8 +50,10 @@ class Placement {
   };
   // Nodes that `suits` accepts for a new object: for so many whole `copies` or, if that is zero, for as many
   // pieces as its size and the pool allow. Nothing if more than one replica is wanted and the object could
-  // not outlive the loss of any one rack.
-  std::optional<Layout> Place(GroupId group, uint32_t size_bytes, uint32_t copies, Filter suits);
+  // not outlive the loss of any one rack. The `writers_node` takes a piece if it can, which then crosses no
+  // link.
+  std::optional<Layout> Place(GroupId group, uint32_t size_bytes, uint32_t copies, Filter suits,
+                              std::optional<NodeId> writers_node = {});
 
   // One more node for an object, other than its `holders` and, if there is one, in a rack that none of them
   // is in. Any node with room comes before a full one of the group.
@@ -62,9 +65,7 @@ class Placement {
   std::vector<NodeId> OthersFirst(const Object& object) const;
 
   // A node without a label is a rack of its own.
-  bool ShareRack(NodeId one, NodeId other) const {
-    return MemberOf(one).rack == MemberOf(other).rack || one == other;
-  }
+  bool ShareRack(NodeId one, NodeId other) const { return RackOf(one) == RackOf(other) || one == other; }
 
   // The simulator's objects are tiny.
   void set_least_piece_bytes(uint32_t bytes) { least_piece_bytes_ = bytes; }
@@ -75,37 +76,51 @@ class Placement {
     uint64_t name = 0;  // A hash. Zero unless it is on the ring.
     uint64_t rack = 0;  // Likewise.
     double capacity = 0;
-    double age = 0;        // At which it evicts, in seconds. Infinite while it has room.
-    double eagerness = 1;  // For more turns, because it is not quite full.
-    double due = 0;        // When its next turn is, in bytes for each unit of weight.
+    double age = 0;  // At which it evicts, in seconds. Infinite while it has room.
   };
   // A group's candidates, the best first.
   struct Ranking {
     GroupId group{};
     uint64_t fleet_version = 0;
-    std::vector<NodeId> nodes;
+    absl::InlinedVector<NodeId, 32> nodes;
     double capacity = 0;
     double median_age = 0;
     double mean_age = 0;  // Of those that are full, or zero.
   };
+  using Shares = absl::InlinedVector<double, 12>;
 
-  Member MemberOf(NodeId node) const {
-    return Raw(node) < members_.size() ? members_[Raw(node)] : Member{.rack = Raw(node)};
+  uint64_t RackOf(NodeId node) const {
+    return Raw(node) < members_.size() ? members_[Raw(node)].rack : Raw(node);
   }
+  Ranking RecentRanking(GroupId group);
   void Rank(GroupId group, size_t candidates, Ranking& ranking) const;
   // Calls `attempt` with ever more nodes to choose from, until it succeeds.
-  bool Widen(GroupId group, Filter suits, absl::FunctionRef<bool(const Ranking&, Filter)> attempt);
+  bool Widen(GroupId group, bool lone_copy, Filter suits,
+             absl::FunctionRef<bool(const Ranking&, Filter)> attempt);
   NodeList Gather(const Ranking& ranking, size_t width, size_t racks, Filter accepts) const;
   NodeList AnyWithRoom(GroupId group, Filter accepts) const;
   size_t CountRacks(std::span<const NodeId> nodes) const;
   bool IsApart(NodeId node, std::span<const NodeId> others) const;
-  NodeList TakeTurns(const Ranking& ranking, const NodeList& group, size_t count, uint32_t size_bytes);
+  // False if the node is too far ahead of its share already.
+  bool TakeOutOfTurn(NodeId node, uint32_t size_bytes);
+  double FillOf(NodeId node) const;
+  // How many times its share each node of the group is to get.
+  Shares ByFill(const NodeList& group) const;
+  Shares ByAge(const Ranking& ranking, const NodeList& group) const;
+  // Adds to `chosen` until that has `count` nodes.
+  void TakeTurns(const Ranking& ranking, const NodeList& group, const Shares& shares, size_t count,
+                 uint32_t size_bytes, NodeList& chosen);
 
   const Fleet& fleet_;
-  Random& random_;
   uint32_t least_piece_bytes_ = kLeastPieceBytes;
   std::vector<Member> members_;  // By node.
   absl::btree_set<std::pair<uint64_t, NodeId>> ring_;
+  absl::btree_set<NodeId> with_room_;  // Those on the ring that do not evict.
+
+  BriefMutex mutex_;  // For the rest.
+  Random& random_;
+  std::vector<double> due_;         // By node: when its next turn is, in bytes for each unit of weight.
+  std::vector<double> owed_bytes_;  // By node: taken out of turn. It sits out as many.
   std::array<Ranking, 64> recent_;  // A prompt's chunks come together.
 };
 

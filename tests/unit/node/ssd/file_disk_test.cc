@@ -160,7 +160,9 @@ TEST(Committer, AFailedFlushTakesEveryPayloadThatHadBeenBegun) {
   const auto buffers = std::make_shared<Staging>(1);
   const auto commit = [&](uint64_t id, uint64_t failed_flushes) {
     const Stored stored = MakeStored(id, 0, 1);
-    EXPECT_TRUE(WritePayload(*segments, *buffers, stored.entry, {stored.payload}).ok());
+    EXPECT_TRUE(WritePayload(*segments, {buffers->Take()->data(), Staging::kBufferBytes}, stored.entry,
+                             {stored.payload})
+                    .ok());
     const auto result = std::make_shared<std::promise<bool>>();
     committer.Add(stored.entry, failed_flushes,
                   [result](const absl::Status& s) { result->set_value(s.ok()); });
@@ -273,7 +275,11 @@ TEST(Staging, MakesAsManyBuffersAsAreHeldAndKeepsTheMemoryOfOnlyItsOwnNumber) {
   }
   held.clear();
   EXPECT_EQ(used.size(), 10);
-  EXPECT_EQ(std::ranges::count(used, std::byte{1}, [](const std::byte* first) { return *first; }), 4);
+  // The first Trim finds that they were needed.
+  for (const int kept : {10, 4}) {
+    staging->Trim();
+    EXPECT_EQ(std::ranges::count(used, std::byte{1}, [](const std::byte* first) { return *first; }), kept);
+  }
 }
 
 TEST(Staging, ABufferIsFoundByItsLabelUntilItIsReusedOldFailedOrForgotten) {
