@@ -36,6 +36,15 @@ If you read only three, read the first of each of the first three tables.
 | File | The question |
 |---|---|
 | [one-window](one-window.md) | Whose bytes cross a server's link next, and how many? |
+| [even-fill](even-fill.md) | Where did a busy pool's hits go? |
+| [short-queues](short-queues.md) | What kept the mean wait above a perfect link's? |
+| [fast-links](fast-links.md) | What kept fast links from filling? |
+| [runs-in-the-index](runs-in-the-index.md), [runs-of-bytes](runs-of-bytes.md) | How do many keys share one record and one stripe, and keep their own promises? |
+| [records-on-loan](records-on-loan.md) | How does a node list 30 TB of small chunks? |
+| [lanes](lanes.md) | How does a metadata server decide on several threads? |
+| [relays-as-sources](relays-as-sources.md) | What made a crowd's last reader late, and a half-broken node costly? |
+| [shared-buffers](shared-buffers.md) | How does state that ranks share cross the link once? |
+| [idle-fleets](idle-fleets.md) | What do 1,800 nodes cost when they do nothing, and when they roll? |
 | [pulled-flows](pulled-flows.md) | How does one protocol move restores, Puts, relays and repairs? |
 | [loops](loops.md) | Which threads move the bytes, and how near is that to the hardware's limit? |
 | [calls-hand-over-jobs](calls-hand-over-jobs.md) | What is left for a call to decide, and how does the simulator run the rest? |
@@ -45,7 +54,7 @@ If you read only three, read the first of each of the first three tables.
 | [grouped-keys](grouped-keys.md) | How does a prompt come to cost few frames? |
 | [whole-lookups](whole-lookups.md) | Why did an overloaded server finish no long lookup? |
 | [repair-pace](repair-pace.md) | What limits the repair of a rack? |
-| [engines-answers](engines-answers.md), [lookups](engines-lookups.md), [named-weights](engines-named-weights.md) | How does a fleet of vLLM servers come to compute little more than one sticky server? |
+| [engines-answers](engines-answers.md), [lookups](engines-lookups.md), [named-weights](engines-named-weights.md), [late-and-warm](engines-late-and-warm.md) | How does a fleet of vLLM servers come to compute little more than one sticky server? |
 | [one-order](one-order.md) | How did transfers share a link by turns, until release 0.4? |
 | [moving-bytes](moving-bytes.md) | What does a byte cost on ordinary sockets, and what halved it? |
 | [right-of-way](right-of-way.md) | What else was running when the slowest restores were slow, and how is it kept out of their way? |
@@ -95,6 +104,7 @@ If you read only three, read the first of each of the first three tables.
 | [media-names](media-names.md) | Which images may share state? |
 | [engines-first-token](engines-first-token.md) | How does state get from the pool into a GPU's blocks without holding the engine up, and when is it better recomputed? |
 | [watching-a-pool](watching-a-pool.md) | How are metrics served without disturbing the pool? |
+| [sizing-model](sizing-model.md) | How near a real pool does `kvtarn plan` come? |
 | [packaging](packaging.md) | How does one wheel fit every engine's Python, and keep out of the way of its libraries? |
 | [upgrades](upgrades.md) | How do two releases share a pool, and how are 1,800 nodes restarted within an hour? |
 | [names](names.md) | Which words and folders did a newcomer stumble on, and what are they called now? |

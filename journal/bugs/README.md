@@ -137,9 +137,11 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Metadata servers that fell behind did not recover](metadata-overload.md)
 - [A quick restart of all the metadata servers forgot that a rack was restarting](metas-forget-restart.md)
 - [A node with a metadata server's name could not restart while another such server was down](namesake-node-meta-down.md)
+- [Nodes filled up with pieces that waited for each other's memory](nodes-wait-for-each-others-memory.md)
 - [An array of Python objects was taken for plain memory](object-array-buffer.md)
 - [vLLM's own flags for LMCache silently took the guard away](offloading-flags-drop-guard.md)
 - [A drive that hung on one key held up the Removes of others](one-key-holds-batch.md)
+- [Under overload, one node began restores that another turned away](one-node-begins-what-another-refuses.md)
 - [A server of one rank shared nothing with one of two](one-rank-to-two.md)
 - [The node that had the name of a pool's only metadata server could not be rolled](only-meta-shares-name.md)
 - [A node's overhead at times passes its bound (open)](overhead-at-its-limit.md)
@@ -216,6 +218,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Damage on one node's SSD evicted whole objects](rot-evicts-object.md)
 - [Keys that shared a hash froze every node](same-hash-freezes-nodes.md)
 - [One digest in many namespaces stalled the metadata servers](same-hash-stalls-metadata.md)
+- [The simulator freed a drive's lent buffer with its node](sim-frees-lent-buffer.md)
 - [An engine in its caller's process could not sleep after a save](sleep-after-save.md)
 - [A drain or a repair evicted from an idle pool whose drives lagged](slow-flush-drain-evicts.md)
 - [On a slow link, one read could get a twentieth of an even share, and time out](slow-link-starves.md)
