@@ -53,15 +53,21 @@ Reads from a socket now also end at blocks. That was not timed by itself.
 
 ## Where it stands
 
-| | Gbit/s | Share of the undelayed streams | CPU over the streams' |
-|---|--:|--:|--:|
-| Restore | 216 | 0.71 of that run's, and 0.67 of their median | 1.2 |
-| At 2 ms | 180 | 0.56 | |
-| Publish | 124 | 0.38 | 2.5 |
-| At 2 ms | 66 | 0.21 | |
-| Eight processes: restore; publish | 182; 110 | 0.55; 0.34 | 1.3; 2.9 |
-| 12 cores: restore; publish | 153; 80 | 0.57; 0.30 | 1.6; 2.9 |
-| A narrow token's restore | 138 | 0.64 of the pool token's | 2.8 |
+Three alternate runs, all shown. The new build also has runs of keys. The streams carried 320 to 374 at 0.48 s/GB, and on 12 cores 258 to 322 at 0.33.
+
+| | bc46533 | Now | Share of the undelayed streams | Median CPU s/GB |
+|---|---|---|--:|---|
+| Restore | 231, 230, 227 | 226, 226, 208 | 0.64 | 0.72 to 0.62 |
+| At 2 ms | | 156, 189, 163 | 0.47 | 0.66 |
+| Publish | 96, 98, 96 | 122, 119, 124 | 0.35 | 1.26 to 1.31, which is worse |
+| At 2 ms | 53, 55, 51 | 65, 67, 67 | 0.19 | 1.00 to 1.00 |
+| From Python: restore | | 207, 201, 204 | 0.59 | 0.57 |
+| Publish | | 111, 116, 118 | 0.34 | 1.27 |
+| Eight processes restore | | 220, 206, 221 | 0.62 | 0.66 |
+| Flows capped at 5 Gbit/s | | 126, 126, 130 | | 1.11 |
+| A narrow token | | 141, 144, 136 | 0.62 of the pool token's | 1.40 |
+| 12 cores: restore | 168, 169, 176 | 159, 182, 172 | 0.60 | 0.50 to 0.50 |
+| Publish | | 85, 98, 85 | 0.31 | 1.00 |
 
 On four cores of a busy machine, three alternate runs with 32 chunks gave:
 
@@ -70,7 +76,7 @@ On four cores of a busy machine, three alternate runs with 32 chunks gave:
 | Restore | 85, 71, 71 | 61, 70, 64 | 80, 75, 79 |
 | Publish | 42, 31, 34 | 43, 34, 34 | 42, 36, 34 |
 
-Those had 1.25 loops for each busy one. With 1.5, four more restores gave 61, 63, 72 and 61 before, and 62, 66, 71 and 64 now. So where cores are the limit, little has changed, and Python costs nothing.
+Those had 1.25 loops for each busy one. With 1.5, four more restores gave 61, 63, 72 and 61 before, and 62, 66, 71 and 64 now. So where cores are the limit, little has changed.
 
 ## What is left
 
