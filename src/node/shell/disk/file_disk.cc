@@ -11,8 +11,8 @@ namespace {
 
 // Half of the least that the segments leave for the catalogue.
 constexpr uint64_t kLeastRoomBytes = 8 << 20;
-// 64 MiB of buffers in all. Those that serve clients hold a 40 MB chunk, for its next reader.
-constexpr size_t kServingBuffers = 96;
+// 56 MiB of buffers in all. Those that serve clients hold a 40 MB chunk, for its next reader.
+constexpr size_t kServingBuffers = 80;
 constexpr int kThreads = 4;
 
 // The notebook is in two entries, far apart so that no bad page takes both.
