@@ -29,4 +29,4 @@ What is left to try is the same, with the shorter limit only while the node has 
 
 **Test.** `tests/bugs/surge_wasted.py`, also with `16 1`, and the goodput check of `test_three_times_the_capacity_wastes_little_of_it[restores]`.
 
-**Since then,** [one window in bytes](../one-window.md) has replaced turns, and the script passes. The cluster test [still fails at times](../one-window.md#what-is-open). Its tests are the `link_*` and `put_*` scripts of `tests/bugs`, `surge_wasted.py` and `heavy_tenants_refuse_light.py`.
+**Since then,** [one window in bytes](../one-window.md) has replaced turns, and the script passes. The cluster test then failed at times [for another reason](one-node-begins-what-another-refuses.md). Its tests are the `link_*` and `put_*` scripts of `tests/bugs`, `surge_wasted.py` and `heavy_tenants_refuse_light.py`.
