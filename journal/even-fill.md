@@ -63,3 +63,8 @@ Counting only a node's younger bytes as its fill gained nothing, and ageing tail
   Letting a publish pass once a reader has missed it gave 3.4, and steering by each node's unwritten bytes 3.1, which was too little for new messages.
 
 Commit `38d4f84d` has the switches, the nodes' log and both models, in `trial/`.
+
+## What is open
+
+The final code has had one run: `narrow` at half scale, seed 2, on seven cores that were 75% busy. **It was not valid:** 5.3 and 5.5 points under the ideal, with 6.5 lost to Puts under way.
+It refused 3.1% of its Puts, and its mean was 1.27. We do not know how much of that is the cores', the seed's, or the code's. No quiet run has been made of it, nor any of `wide` with 64 servers.
