@@ -68,3 +68,6 @@ Commit `38d4f84d` has the switches, the nodes' log and both models, in `trial/`.
 
 The final code has had one run: `narrow` at half scale, seed 2, on seven cores that were 75% busy. **It was not valid:** 5.3 and 5.5 points under the ideal, with 6.5 lost to Puts under way.
 It refused 3.1% of its Puts, and its mean was 1.27. We do not know how much of that is the cores', the seed's, or the code's. No quiet run has been made of it, nor any of `wide` with 64 servers.
+
+**The smaller headroom was taken out again.** Promotions still reckoned with an eighth of the memory, so a node with little SSD promoted nothing, and three tests failed. It changed only nodes whose SSD is
+under seven times their memory. The runs above that have it have not been repeated.

@@ -6,9 +6,6 @@ namespace kvtarn::node {
 namespace {
 
 constexpr size_t kMostDemotions = 256;
-// A node with little SSD keeps no more than one part in so many of all its space free for demotions.
-constexpr uint64_t kFreeShare = 64;
-constexpr uint64_t kAlwaysAffordableBytes = 1 << 20;
 
 }  // namespace
 
@@ -16,9 +13,7 @@ uint64_t Headroom::WantedBytes() const {
   if (drainer_.draining()) return 0;
   const uint64_t capacity = memory_.capacity_bytes();
   const uint64_t usual = std::max(capacity / 256, std::min<uint64_t>(capacity / 64, 4 << 20));
-  const uint64_t affordable =
-      std::max((capacity + ssd_.CapacityBytes()) / kFreeShare, kAlwaysAffordableBytes);
-  const uint64_t for_demotions = ssd_.usable() ? std::min(DemotionHeadroom(capacity), affordable) : 0;
+  const uint64_t for_demotions = ssd_.usable() ? DemotionHeadroom(capacity) : 0;
   return std::max(usual, for_demotions - std::min(for_demotions, ssd_.borrowed_bytes()));
 }
 

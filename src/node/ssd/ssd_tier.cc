@@ -134,12 +134,6 @@ bool SsdTier::Busy(int times) const {
          memory_evictor_.demotions() >= times * kMostPromptDemotions || std::ranges::any_of(drives_, slow);
 }
 
-uint64_t SsdTier::CapacityBytes() const {
-  uint64_t bytes = 0;
-  for (const Drive& drive : drives_) bytes += table_.CapacityOf(drive.id);
-  return bytes;
-}
-
 uint64_t SsdTier::DemotionWindow() const {
   return std::min(table_.memory().capacity_bytes() / 4, kMostDemotionBytes);
 }

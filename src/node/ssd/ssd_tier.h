@@ -60,8 +60,6 @@ class SsdTier {
   std::unique_ptr<Reservation> Reserve(Instant now, ReplicaId id, const Replica& source);
   // How much may be on its way to the disk at once. It stays pinned even if the disk hangs.
   uint64_t DemotionWindow() const;
-  // Of all its drives.
-  uint64_t CapacityBytes() const;
   // How much of the memory's headroom need not be restored yet (promoter.h).
   uint64_t borrowed_bytes() const { return promoter_.borrowed_bytes(); }
   // How much may be demoted before a writer needs its space. Unless new replicas are coming in, that is only
