@@ -631,6 +631,17 @@ def test_pages_are_grouped_alike_wherever_a_batch_begins(extra: dict) -> None:
     assert contents(target, range(30)) == contents(source, range(10, 40))
 
 
+def test_grouped_pages_load_without_a_lookup(extra: dict) -> None:
+    """SGLang asks nothing about the pages before an earlier hit, when they have since left its own cache."""
+    passing = {"hicache_storage_backend_extra_config": '{"hicache_storage_pass_prefix_keys": true}'}
+    source, target = (host_pool(device_pool("mha"), "page_first") for _ in range(2))
+    pages = [f"page {n}" for n in range(40)]
+    assert all(backend(source, extra, passing).batch_set_v1(pages, slots(range(40))))
+    before = HiCacheStorageExtraInfo(prefix_keys=pages[:3])
+    assert all(backend(target, extra, passing).batch_get_v1(pages[3:], slots(range(37)), before))
+    assert contents(target, range(37)) == contents(source, range(3, 40))
+
+
 def test_the_pool_sends_latent_attention_once_for_all_ranks(extra: dict, shared_pool: Pool) -> None:
     hosts = [host_pool(device_pool("mla"), "page_first") for _ in range(4)]
     ranks = [backend(host, extra, tp_rank=rank, tp_size=4) for rank, host in enumerate(hosts)]
