@@ -9,7 +9,7 @@ import subprocess
 import sys
 import time
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import kvtarn
@@ -21,9 +21,9 @@ WHOLE_FROM_BUFFERS = (COUNT, COUNT * SIZE)
 
 
 class Rank:
-    def __init__(self, pool: Pool, name: str, shared_bytes: int) -> None:
+    def __init__(self, pool: Pool, name: str, shared_bytes: int, wrapper: Sequence[str] = ()) -> None:
         here = Path(__file__).parent
-        command = [sys.executable, here / "rank.py", pool.address, name, COUNT, SIZE, shared_bytes]
+        command = [*wrapper, sys.executable, here / "rank.py", pool.address, name, COUNT, SIZE, shared_bytes]
         variables = os.environ | {"PYTHONPATH": f"{here.parent}:{os.environ.get('PYTHONPATH', '')}"}
         self.process = subprocess.Popen(
             list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=variables, bufsize=0
@@ -205,6 +205,23 @@ def test_a_shared_restore_can_wait_for_a_put(valved: tuple[Pool, Valve], name: s
 def test_buffers_of_an_absurd_size_are_refused(shared_pool: Pool, name: str, size: int) -> None:
     with pytest.raises(ValueError, match="shared_bytes"):
         shared_pool.client(share_with=name, shared_bytes=size)
+
+
+def test_a_client_that_is_short_of_memory_restores_without_buffers(
+    shared_pool: Pool, name: str, tmp_path: Path
+) -> None:
+    assert (writer := shared_pool.client()).clear()
+    save(writer, "chunk", 1, SIZE)
+
+    def restore_with(available_mib: int) -> list[int]:
+        (tmp_path / "meminfo").write_text(f"MemTotal: 9999999 kB\nMemAvailable: {available_mib * 1024} kB\n")
+        pretend = ["unshare", "--mount", "--map-root-user", "sh", "-c"]
+        pretend += ['mount --bind "$0" /proc/meminfo && exec "$@"', str(tmp_path / "meminfo")]
+        rank = Rank(shared_pool, name, 16 * MIB, pretend)
+        return list(map(int, rank.process.communicate(b"\n")[0].split()))
+
+    assert restore_with(available_mib=31) == [1, 0]
+    wait_until(lambda: restore_with(available_mib=32) == [1, SIZE], "it shares where there is room")
 
 
 def own_keepers() -> set[bytes]:

@@ -1,13 +1,23 @@
 #include "client/sharing/shared_memory.h"
 
+#include <absl/strings/str_cat.h>
 #include <linux/mman.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/memory_limits.h"
+#include "base/units.h"
+
 namespace kvtarn::client::sharing {
 
 absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::Create(uint64_t size_bytes) {
+  for (const MemoryLimit& limit : MemoryLimits()) {
+    if (size_bytes <= limit.available_bytes / 2) continue;
+    return absl::ResourceExhaustedError(
+        absl::StrCat("buffers of ", FormatSize(size_bytes), " would take over half of the ",
+                     FormatSize(limit.available_bytes), " that ", limit.owner, " has available"));
+  }
   net::Fd file(memfd_create("kvtarn-shared-buffers", MFD_CLOEXEC));
   if (file.get() < 0 || ftruncate(file.get(), size_bytes) != 0) return absl::ErrnoToStatus(errno, "memfd");
   return Map(std::move(file), size_bytes, PROT_READ | PROT_WRITE);

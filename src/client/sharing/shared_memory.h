@@ -14,7 +14,7 @@ class SharedMemory {
  public:
   static constexpr uint64_t kHugePageBytes = 2 << 20;
 
-  // For the keeper. It takes no pages until they are written.
+  // For the keeper. It takes no pages until they are written, and at most half of the available memory.
   static absl::StatusOr<std::unique_ptr<SharedMemory>> Create(uint64_t size_bytes);
   // For a rank, which may only read it.
   static absl::StatusOr<std::unique_ptr<SharedMemory>> Open(net::Fd file);

@@ -1,96 +1,26 @@
 #include "node/shell/memory/host_memory.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
-#include <absl/strings/str_split.h>
 
-#include <fstream>
-#include <optional>
-#include <vector>
-
+#include "base/memory_limits.h"
 #include "base/units.h"
 
 namespace kvtarn::node {
-namespace {
 
-namespace fs = std::filesystem;
-
-struct Limit {
-  std::string owner;  // As in "this machine has".
-  uint64_t total_bytes;
-  uint64_t available_bytes;  // With the page cache that the kernel would drop.
-};
-
-// The names of a cgroup's files and counters, in the two versions of that interface.
-struct CgroupFiles {
-  const char* mount;
-  const char* limit;
-  const char* usage;
-  const char* active_cache;
-  const char* inactive_cache;
-};
-constexpr CgroupFiles kVersion1{"sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes",
-                                "total_active_file", "total_inactive_file"};
-constexpr CgroupFiles kVersion2{"sys/fs/cgroup", "memory.max", "memory.current", "active_file",
-                                "inactive_file"};
-
-// The number that follows `label` in the file or, with no label, that begins it.
-std::optional<uint64_t> NumberIn(const fs::path& path, const std::string& label = "") {
-  std::ifstream file(path);
-  for (std::string word; word != label && file >> word;) {
-  }
-  uint64_t number;
-  return file >> number ? std::optional(number) : std::nullopt;
-}
-
-// A group's ancestors limit it too. In a container the mount may begin part of the way down the path, and
-// then the container's own group is the top one.
-void AddCgroups(const fs::path& root, const CgroupFiles& files, fs::path group, std::vector<Limit>& limits) {
-  for (;; group = group.parent_path()) {
-    const fs::path folder = root / files.mount / group.relative_path();
-    if (const std::optional<uint64_t> total = NumberIn(folder / files.limit)) {
-      const uint64_t used = NumberIn(folder / files.usage).value_or(0);
-      const uint64_t cache = NumberIn(folder / "memory.stat", files.active_cache).value_or(0) +
-                             NumberIn(folder / "memory.stat", files.inactive_cache).value_or(0);
-      const uint64_t taken = std::min(*total, used - std::min(used, cache));
-      limits.push_back(
-          {absl::StrFormat("its cgroup (%s)", (folder / files.limit).string()), *total, *total - taken});
-    }
-    if (!group.has_relative_path()) return;
-  }
-}
-
-std::vector<Limit> Limits(const fs::path& root) {
-  std::vector<Limit> limits;
-  if (const std::optional<uint64_t> total = NumberIn(root / "proc/meminfo", "MemTotal:")) {
-    const uint64_t available = NumberIn(root / "proc/meminfo", "MemAvailable:").value_or(*total);
-    limits.push_back({"this machine", *total * 1024, available * 1024});
-  }
-  std::ifstream groups(root / "proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
-    if (fields.size() != 3 || !(fields[1].empty() || fields[1] == "memory")) continue;
-    AddCgroups(root, fields[1].empty() ? kVersion2 : kVersion1, fields[2], limits);
-  }
-  return limits;
-}
-
-}  // namespace
-
-absl::Status CheckMemoryFits(uint64_t memory_bytes, uint64_t held_bytes, const fs::path& root) {
+absl::Status CheckMemoryFits(uint64_t memory_bytes, uint64_t held_bytes, const std::filesystem::path& root) {
   // The least that a node needs beside its donation, for its tables, buffers and sockets.
   const uint64_t own_bytes = memory_bytes / 100 + (64 << 20);
   const std::string asked =
       absl::StrFormat("--memory asks for %s, and the node needs %s more for itself, but ",
                       FormatSize(memory_bytes), FormatSize(own_bytes));
-  const std::vector<Limit> limits = Limits(root);
-  for (const Limit& limit : limits) {
+  const std::vector<MemoryLimit> limits = MemoryLimits(root);
+  for (const MemoryLimit& limit : limits) {
     if (memory_bytes + own_bytes <= limit.total_bytes) continue;
     return absl::InvalidArgumentError(
         absl::StrCat(asked, limit.owner, " has only ", FormatSize(limit.total_bytes)));
   }
-  for (const Limit& limit : limits) {
+  for (const MemoryLimit& limit : limits) {
     if (memory_bytes + own_bytes <= limit.available_bytes + held_bytes) continue;
     return absl::ResourceExhaustedError(
         absl::StrCat(asked, limit.owner, " has only ", FormatSize(limit.available_bytes + held_bytes),
