@@ -46,8 +46,12 @@ void LookupCall::Ask(Instant now, const std::vector<HashedKey>& keys) {
       lookup.set_term_us(ToMicros(timing().lookup_lease));
       if (open_ < outcomes_.size()) batch.set_lookups_under_way(true);
     };
-    tags_.push_back(context_.pending_requests.Ask(
-        now, key, write, [this, i, key](Instant, Answer answer) { Hear(i, key, answer); }));
+    // A lookup can reach the leader before the claim of a Put that this client began earlier.
+    const auto listen = [this, i, key, own_put = context_.open_puts.contains(key)](Instant, Answer answer) {
+      Hear(i, key, answer);
+      if (own_put && outcomes_[i] == StopReason::kMiss) being_written_[i] = true;
+    };
+    tags_.push_back(context_.pending_requests.Ask(now, key, write, listen));
   }
 }
 
