@@ -17,7 +17,7 @@ struct Settings {
   std::string local_node;
   uint64_t machine = 0;  // As in wire::Lookup.
   Timing timing;
-  // A run is evicted and relayed whole, and a longer one is no faster (journal/runs-of-bytes.md).
+  // A run is evicted and relayed whole, so its size is bounded (journal/runs-of-bytes.md).
   uint64_t most_run_bytes = 8 << 20;
 };
 

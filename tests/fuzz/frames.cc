@@ -29,7 +29,7 @@ void ForEachFrame(std::string_view input, Use use) {
 void Fuzz(std::string_view input) {
   const Rights reader({Scope::Level::kRead, {"chat/*"}}, "chat/model", "secret");
   const Rights writer({Scope::Level::kWrite, {"chat/*"}}, "chat/model", "secret");
-  ForEachFrame<wire::Message>(input, [&](wire::Message& batch) {
+  ForEachFrame<wire::Message>(input, [&](wire::Message& batch, std::string_view frame) {
     if (reader.Screen(batch, frame)) {
       KVTARN_CHECK(batch.claims().empty() && batch.publishes().empty() && batch.removes().empty() &&
                    batch.clears().empty() && !batch.has_heartbeat() && !batch.has_replication());

@@ -41,12 +41,35 @@ std::unique_ptr<Reservation> ReservationQueue::Begin(Instant now, ReplicaId id, 
   return reservation;
 }
 
+void ReservationQueue::JoinPublish(Reservation& reservation, const Reservation::Publish& publish) {
+  reservation.publish_ = publish;
+  if (line_.contains(reservation.place_in_line_)) PassLaterPublishes(reservation);
+}
+
+// It trades places only with its own token's Puts, so a false start gains nothing.
+void ReservationQueue::PassLaterPublishes(Reservation& reservation) {
+  if (KVTARN_MUTANT("space_goes_by_arrival")) return;
+  auto own = line_.find(reservation.place_in_line_);
+  const auto first = line_.lower_bound({Urgency::kPut, 0});
+  for (auto ahead = own; ahead != first;) {
+    Reservation& other = *(--ahead)->second;
+    if (other.publish_.token != reservation.publish_.token) continue;
+    if (other.publish_.id == reservation.publish_.id ||
+        other.publish_.began_at <= reservation.publish_.began_at)
+      return;
+    std::swap(other.place_in_line_, reservation.place_in_line_);
+    std::swap(ahead->second, own->second);
+    own = ahead;
+  }
+}
+
 void ReservationQueue::Decide(Replica& replica, bool admitted) {
   const auto found = reservations_.find(replica.id);
   if (found == reservations_.end() || !found->second->held_back_) return;
   if (!admitted || line_.size() >= kLongestLine) return Cancel(replica);
   found->second->held_back_ = false;
   JoinLine(*found->second);
+  PassLaterPublishes(*found->second);
 }
 
 void ReservationQueue::Grant(Instant now) {
@@ -90,7 +113,7 @@ bool ReservationQueue::IsCrowded(size_t lone_puts) const {
   bool several_jobs = false;
   const auto first = line_.lower_bound({Urgency::kPut, 0});
   for (auto it = first; it != line_.end() && it->first.first == Urgency::kPut; ++it) {
-    several_jobs |= it->second->job_ != first->second->job_;
+    several_jobs |= it->second->publish_.id != first->second->publish_.id;
     if (++puts > lone_puts && several_jobs) return true;
   }
   return false;

@@ -34,9 +34,12 @@ class Gauge {
   bool NoteIdle(Instant now);
 
   uint64_t carried_bytes() const { return carried_bytes_; }
+  // When that count was last known to be whole. A sender learns late what has left.
+  Instant counted_at() const { return std::max(carried_at_, pause_ended_at_); }
   Duration round_trip() const;
   // How much longer than that the latest ping took.
   Duration queue() const { return latest_ping_ - round_trip(); }
+  bool sampled() const { return best() > 0; }
   // To size the window by. It may be a guess, or zero.
   double rate() const { return glimpse_ > 2 * best() ? glimpse_ : best(); }
   // To tell others. It is zero until more than a burst has crossed the link.
@@ -48,7 +51,7 @@ class Gauge {
   // Whether bytes waited for the link in that time, so that it could have carried no more.
   bool WasRecentlyPressed(Instant now) const { return now < recently_pressed_until_; }
   // What the link may well carry for a peer that had no part in the recent measurements.
-  double peak_rate() const { return peak_; }
+  double peak_rate() const { return std::max(peak_, 125e6); }
   // How many times the slack restores need at present, to hold their own against other traffic.
   double gain() const { return gain_; }
   // The same for the rest. They probe only while the server has no restore to delay.
@@ -94,7 +97,7 @@ class Gauge {
   Instant pressed_noted_at_;
   Sample sample_;
   std::array<double, 2> best_{};  // Of this period and the last.
-  double peak_ = 125e6;           // The best ever. A link that has shown no more is taken for 1 Gbit/s.
+  double peak_ = 0;               // The best ever. A link that has shown no more is taken for 1 Gbit/s.
   Duration period_{};
   Instant proven_until_ = Instant::min();
   std::array<Stretch, 3> recent_{};  // The latest first.
