@@ -200,7 +200,11 @@ bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
     if (others.first_due[kRestores] != kNever) return false;
     if (inbound()) counted += lines_[kRestores].counted() + others.counted_bytes[kRestores];
   }
-  return counted < sizes.window[priority];
+  // One range fills a sender's window, so one token's slow reader would hold the others to its pace.
+  const Line::Strand& strand = *flow.strand;
+  const bool may_pass =
+      !inbound() && strand.peer->counted == 0 && lines_[priority].backlog() > strand.work->token->backlog;
+  return counted < sizes.window[priority] + (may_pass ? sizes.range : 0);
 }
 
 bool Channel::IsStarved(Instant now, const Flow& flow) const {

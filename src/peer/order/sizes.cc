@@ -43,8 +43,10 @@ Channel::Sizes Channel::Measure() const {
   };
   Sizes sizes{};
   sizes.range = std::min((bytes_in(0s, 1) + least - 1) / least * least, kMostRangeBytes);
+  // One quick range shows that the rate is only a slow peer's pace, whose ranges must then lapse.
+  const double hoped = WithinCap(gauge_.rate());
   sizes.range_time =
-      rate == 0 ? kRangeTime : std::clamp(TimeToCarry(least, rate), kRangeTime, kLongestRangeTime);
+      hoped == 0 ? kRangeTime : std::clamp(TimeToCarry(least, hoped), kRangeTime, kLongestRangeTime);
   const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range, gauge_.queue());
   for (const Priority priority : {kRestores, kBackground}) {
     const double slack = SlackInRanges(priority);

@@ -38,10 +38,9 @@ class Fetcher : public testing::Test {
   LinkSchedule& process_;
 };
 
-// Its bytes are through as they leave, with no round trip.
 class Sender : public Fetcher {
  protected:
-  Sender() : Fetcher(MakeSender, 0s) {}
+  Sender() : Fetcher(MakeSender) {}
 };
 
 TEST(Window, AColdProcessFillsAnyLinkInItsFirstRestoreAndKeepsItsQueueShort) {
@@ -72,7 +71,13 @@ TEST(Window, MeasuresALinkThatIsIdleBetweenShortRestores) {
   EXPECT_NEAR(static_cast<double>(process.link().bytes_per_s), 24e9, 1e9);
 }
 
-TEST_F(Sender, FillsItsLinkWithLittleMoreThanARangeQueued) {
+// Its bytes are through as they leave, with no round trip.
+class PromptSender : public Fetcher {
+ protected:
+  PromptSender() : Fetcher(MakeSender, 0s) {}
+};
+
+TEST_F(PromptSender, FillsItsLinkWithLittleMoreThanARangeQueued) {
   const auto job = Start(Restore(1000 * kMB));
   Duration queued{};
   for (int i = 0; i < 1000; ++i) {
@@ -81,6 +86,13 @@ TEST_F(Sender, FillsItsLinkWithLittleMoreThanARangeQueued) {
   }
   EXPECT_LT(queued / 1000, 2500us);
   EXPECT_LT(link_.Finish(job), 1.01);
+}
+
+TEST_F(Sender, OneTokensSlowReaderDoesNotFillTheWindow) {
+  link_.stalled_peers = {9};
+  Start(Restore(100 * kMB, {1, 1}, 9), 1);
+  link_.Run(1ms);
+  EXPECT_LT(link_.Finish(Start(Restore(10 * kMB, {2, 2}), 1)), 0.012);
 }
 
 TEST_F(Fetcher, DoesNotProbeALinkThatNobodyElseUses) {
