@@ -281,7 +281,8 @@ void StorageNode::Disconnected(Instant, const Address& peer) {
 Instant StorageNode::Poll(Instant now) {
   if (taking_up()) TakeUpKept(now);
   TendNotebooks(now);
-  table_.SettleLoan();
+  // Until a kept replica is taken up, its memory looks free, and a loan would wipe it.
+  if (!taking_up()) table_.SettleLoan();
   reservation_queue_.Grant(now);
   if (now >= next_tick_) {
     next_tick_ = now + config_.timing.resend / 2;

@@ -177,3 +177,22 @@ def test_a_member_that_is_damaged_on_one_drive_is_still_read(
     pool.wait_healthy()
     pool.kill("store-c")
     assert not any(absent(client, chunks) for chunks in prompts)
+
+
+def test_a_warm_restart_keeps_so_many_runs_that_their_lists_borrow_memory(
+    make_pool: Callable[..., Pool],
+) -> None:
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="128MiB")
+    client = pool.client()
+    keys = [
+        group + b"/%d" % member
+        for run in range(12_000)  # The node takes up 8,192 before it first settles its loan.
+        for group in kvtarn.group_keys([str(run)])
+        for member in range(16)
+    ]
+    calls = [keys[first : first + 4096] for first in range(0, len(keys), 4096)]
+    for call in calls:
+        assert {each.value for each in client.publish(call, [bytes(256)] * len(call))} == {"stored"}
+    pool.restart("store-a")
+    pool.wait_healthy()
+    assert sum(client.lookup(call) for call in calls) == len(keys)
