@@ -16,12 +16,12 @@ constexpr uint64_t kSlowestBytesPerSecond = 1'250'000;
 constexpr uint64_t kLoopbackBytesPerSecond = 1'250'000'000;
 
 // A link has other work, so one prompt may take half of it.
-Duration TimeToSend(const Fleet& fleet, const Node& node, const Object& object) {
+Duration TimeToSend(const Fleet& fleet, const Node& node, uint32_t bytes) {
   uint64_t speed = node.link_bytes_per_s > 0 ? node.link_bytes_per_s : fleet.usual_link_bytes_per_s();
   if (speed == 0) speed = kSlowestBytesPerSecond;
   if (node.address.starts_with("127.") && node.stats.link_bytes_per_s() == 0)
     speed = std::max(speed, kLoopbackBytesPerSecond);
-  return Duration(static_cast<int64_t>(2e9 * object.piece_bytes() / static_cast<double>(speed)));
+  return Duration(static_cast<int64_t>(2e9 * bytes / static_cast<double>(speed)));
 }
 
 }  // namespace
@@ -31,20 +31,20 @@ uint64_t CrowdBytesPerSecond(const Fleet& fleet) {
 }
 
 Demand::Need Demand::Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
-                           std::optional<NodeId> readers_node) {
+                           uint32_t piece_bytes, std::optional<NodeId> readers_node) {
   // Several readers on one server swamp their own link, whatever the replicas could do.
   const bool same_server = readers_node && readers_node == last_readers_node &&
                            shared_state.now - last_read_at < kTolerableWait &&
-                           record.object.size_bytes >= kLeastRelayedBytes;
+                           uint64_t{piece_bytes} * record.object.data_pieces >= kLeastRelayedBytes;
   last_readers_node = readers_node;
   last_read_at = shared_state.now;
-  const bool replicas_swamped = SwampsReplicas(shared_state, sessions, record);
+  const bool replicas_swamped = SwampsReplicas(shared_state, sessions, record, piece_bytes);
   const std::lock_guard lock(shared_state.server.demand_mutex);
-  const bool swamped = SwampsGroup(shared_state, sessions, record) || replicas_swamped;
+  const bool swamped = SwampsGroup(shared_state, sessions, record, piece_bytes) || replicas_swamped;
 
   // Whole copies share their readers, and each data piece has them all.
   const Object& read = record.object;
-  const uint64_t bytes = read.piece_bytes() / (read.has_parity() ? 1 : record.replicas.size());
+  const uint64_t bytes = piece_bytes / (read.has_parity() ? 1 : record.replicas.size());
   bool uneven = false;
   for (const Replica& replica : record.replicas) {
     if (read.has_parity() && read.IsParity(replica.id)) continue;
@@ -59,7 +59,8 @@ bool Demand::IsSpent(Instant now) const {
   return now >= std::max({busy_until, group_busy_until, last_read_at + kTolerableWait});
 }
 
-bool Demand::SwampsReplicas(SharedState& shared_state, const Sessions& sessions, const Record& record) {
+bool Demand::SwampsReplicas(SharedState& shared_state, const Sessions& sessions, const Record& record,
+                            uint32_t piece_bytes) {
   const Instant now = shared_state.now;
   const auto visible = [&](const Replica& replica) { return sessions.IsVisible(replica.slot); };
   // A holder that is slow has its own remedy, so the fastest counts.
@@ -67,7 +68,7 @@ bool Demand::SwampsReplicas(SharedState& shared_state, const Sessions& sessions,
   for (const Replica& replica : record.replicas) {
     if (visible(replica))
       transfer =
-          std::min(transfer, TimeToSend(shared_state.fleet, sessions.NodeOf(replica.slot), record.object));
+          std::min(transfer, TimeToSend(shared_state.fleet, sessions.NodeOf(replica.slot), piece_bytes));
   }
   const Duration share = record.object.has_parity() ? transfer : transfer / CountPieces(record, visible);
   // One reader for each whole copy is never too many, however slow the links, and nor are two for pieces.
@@ -78,7 +79,8 @@ bool Demand::SwampsReplicas(SharedState& shared_state, const Sessions& sessions,
   return wait > tolerable;
 }
 
-bool Demand::SwampsGroup(SharedState& shared_state, const Sessions& sessions, const Record& record) {
+bool Demand::SwampsGroup(SharedState& shared_state, const Sessions& sessions, const Record& record,
+                         uint32_t piece_bytes) {
   const Object& read = record.object;
   const size_t width = Placement::WidthFor(read.wanted_replicas, shared_state.fleet.heard());
   if (shared_state.fleet.heard() <= width) return false;  // There is nowhere to spread to.
@@ -88,7 +90,7 @@ bool Demand::SwampsGroup(SharedState& shared_state, const Sessions& sessions, co
       {read.key.name_space, read.group}, [&](const PromptId&, Instant busy) { return busy <= now; });
   const Node& node = sessions.NodeOf(record.replicas.front().slot);
   // This server sees only its own shards' share of the prompt's chunks.
-  const Duration share = TimeToSend(shared_state.fleet, node, read) * read.data_pieces *
+  const Duration share = TimeToSend(shared_state.fleet, node, piece_bytes) * read.data_pieces *
                          shared_state.shard_count / shared_state.shards_led / width;
   const Duration wait = std::max(until, now) - now;
   until = now + std::min(wait + share, kTolerableWait + kMemory);

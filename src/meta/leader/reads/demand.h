@@ -17,8 +17,8 @@ struct Demand {
   // Whose link a copy would spare.
   enum class Need { kNone, kServer, kCrowd };
 
-  // Counts a reader that is about to read.
-  Need Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
+  // Counts a reader that is about to read so many bytes of each piece.
+  Need Count(SharedState& shared_state, const Sessions& sessions, const Record& record, uint32_t piece_bytes,
              std::optional<NodeId> readers_node);
   // Whether the next reader would be treated just as the first was.
   bool IsSpent(Instant now) const;
@@ -34,8 +34,10 @@ struct Demand {
   Instant last_read_at = {};
 
  private:
-  bool SwampsReplicas(SharedState& shared_state, const Sessions& sessions, const Record& record);
-  bool SwampsGroup(SharedState& shared_state, const Sessions& sessions, const Record& record);
+  bool SwampsReplicas(SharedState& shared_state, const Sessions& sessions, const Record& record,
+                      uint32_t piece_bytes);
+  bool SwampsGroup(SharedState& shared_state, const Sessions& sessions, const Record& record,
+                   uint32_t piece_bytes);
 };
 
 }  // namespace kvtarn::meta

@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "meta/leader/wire_records.h"
 #include "peer/lateness.h"
+#include "wire/joint_lookups.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -51,7 +52,10 @@ FanOut::HotObject* FanOut::CountReader(const Record& record, const wire::Lookup&
   Demand& demand = found != hot_.end() ? found->second.demand : demands_.Of(object.key, spent);
   if (demand.object != object.id) demand = {.object = object.id};
   if (!object.has_parity()) Alternate(demand, record, answer);
-  const Demand::Need need = demand.Count(leadership_.shared_state(), sessions_, record, readers_node);
+  // A reader takes no more of a run than it has asked for.
+  const auto keys = static_cast<uint32_t>(std::min<size_t>(object.key_count(), KeysIn(request)));
+  const Demand::Need need =
+      demand.Count(leadership_.shared_state(), sessions_, record, keys * object.stride(), readers_node);
   if (!leadership_.shared_state().fan_out) return nullptr;
 
   if (need != Demand::Need::kCrowd) {
