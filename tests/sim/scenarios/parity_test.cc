@@ -116,8 +116,11 @@ TEST_F(Parity, RepairIsOvertakenByAnEvictionAndANewPut) {
   Boot({.nodes = 12, .racks = 0, .replicas = 0});
   const Item item = Saved();
   ASSERT_NO_FATAL_FAILURE(OvertakeRepair(item));
+  // The reader comes before the drain. The next scenario has the other order.
+  Hold([](const Packet& packet) { return !packet.message->copy_orders().empty(); });
   RunFor(10ms);
   EXPECT_EQ(Get(item), StopReason::kNone);
+  StopHolding();
   EXPECT_TRUE(Reached("copy_of_unpublished_object"));
 }
 
