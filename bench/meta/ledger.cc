@@ -196,6 +196,7 @@ std::string Ledger::ListOf(ObjectNumber object, bool with_checksums) const {
 void Ledger::Describe(ObjectNumber object, wire::Object* out) const {
   Object whole = ShapeOf(object);
   whole.key = KeyOf(object);
+  whole.generation = Generation{rows_[object].generation};
   whole.epoch = Epoch{rows_[object].epoch};
   whole.id = ObjectId{rows_[object].id};
   whole.group = GroupId{rows_[object].group};

@@ -74,6 +74,7 @@ class Ledger {
   struct Row {
     uint64_t id;
     uint64_t epoch;
+    uint64_t generation;
     uint32_t group;
     KeySpan keys;
     std::atomic<uint16_t> flags;

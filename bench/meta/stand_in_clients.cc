@@ -573,6 +573,7 @@ class StandInClients : public Actor {
     const uint32_t replicas = ledger_.ShapeOf(item.object).wanted_replicas;
     if (answer.object().wanted_replicas() != replicas) return StartOver(batch, item, std::nullopt);
     row.epoch = answer.object().epoch();
+    row.generation = answer.object().generation();
     row.group = answer.object().group();
     row.id = answer.object().id();
     for (uint32_t i = 0; i < replicas; ++i) {

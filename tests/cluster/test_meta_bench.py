@@ -32,6 +32,11 @@ def test_tenants_at_their_limits_lose_nothing_else(tmp_path):
     assert report["objects"] < 0.6 * 20000
 
 
+def test_tenants_within_their_limits_have_their_puts_stored(tmp_path: Path) -> None:
+    flags = ["--objects=20000", "--puts=500", "--chunk-ms=1", "--tenants=4", "--quota=3"]
+    assert bench_meta(tmp_path, *SMALL, *flags)["puts_per_s"] > 0
+
+
 def test_removes_a_drain_and_a_repair_are_carried_through(tmp_path):
     faults = ["removes", "drain", "node"]
     flags = [f"--fault={fault}" for fault in faults]
