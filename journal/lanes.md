@@ -33,16 +33,25 @@ even load for an uneven one, and would stripe the prompt less evenly. That is re
 suggests about one millisecond, and the cause has not been found. The stand-ins are not it, since more of them made it worse. With 300 nodes at a twentieth of the rates, p99 was 2.6 ms on five shared cores.
 
 **Lanes gain nothing without spare cores.** With three servers and the stand-ins on five busy cores, loading 2 million objects took 10.6 s, against 7.7 at bc46533. With every tenant under a quota there, lookup p99 was
-15 and 27 ms, against 16 and 15. Those builds also differ by runs of keys. Decisions under a quota take one lock, and what lanes gain for them on a large machine has not been measured.
+15 and 27 ms, against 16 and 15. Those builds also differ by runs of keys, and [neither stored a Put](bugs/stand-in-forgets-generation.md). Decisions under a quota take one lock, and what lanes gain for them on a large machine has not been measured.
 
 ## An idle server
 
 The socket threads used to spin while events were under a millisecond apart, and 1,800 nodes' heartbeats always are. Without that, an idle server took 0.49 of a core on shared cores, about half of it for going to sleep and waking.
 With heartbeats that wait up to 2 ms for a turn it took 0.28, on the quiet machine. So the second step has not been measured by itself.
 
+## Under ThreadSanitizer
+
+At 8c574480 it made no report. Only `meta`, `net`, `wire` and `base` were instrumented, and only in the metadata servers. Four cores would give two lanes, and a small pool's turns are too short to be shared.
+So that build had four lanes, shared every turn, and took no stint back. **An ordinary run of a small pool under the sanitizer says little about lanes.**
+
+- The fault pools `memory`, with `--quota 100MiB`, and `racks` passed, for 40 s each with seed 50. Both had Removes, Clears, kills, cuts and a rebuild.
+- All 21 tests of `test_fan_out.py`, `test_tenants.py` and `test_noisy_tenants.py` passed.
+- `bench meta` ran with 48 nodes, runs of keys, 500 Removes, a rack's repair and a kill. Calls timed out during the faults, on those four cores, but nothing was lost or wrong.
+
 ## Mistakes
 
 - A lane's thread first waited with `sched_yield`. Beside other work that gives the core away for a whole time slice, so it now only spins. Its gain was not measured by itself.
 - Lanes first copied only a message that was on no arena. The simulator's are on one, and are freed at once. The fix for that then [missed a copy that the server makes itself](bugs/lane-reads-freed-frame.md).
 - The fleet takes a turn's heartbeats before any item is decided. So a lane must review the nodes that have arrived first, or it counts a restarted node as a holder. That is the mutant `tasks_before_arrivals`.
-- Two runs at 30 million objects were given 150 s (a rack) and 230 s (four kills and a ramp). Neither had ended, and so neither gave a figure. They had the bug above, and it is not known whether that or the limit was the cause.
+- Two runs at 30 million objects were given 150 s (a rack) and 230 s (four kills and a ramp). Neither had ended, and so neither gave a figure. They had the bug above, but the limits alone were too short: [loading takes 75 s, and each kill a minute more](../docs/results/metadata.md#three-servers-with-30-million-objects).

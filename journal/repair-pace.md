@@ -28,4 +28,4 @@ An overwhelmed server keeps to the old 256 repairs at a time. On five shared cor
 **A list of records for each node was not built.** It would add at least 20 bytes to each object. Walking a server's 10 million records twice takes about a second, by calculation, of the minute that is allowed.
 
 **In a rebuild** the server's own thread had as much work as its two lanes together: sending, receiving, copying and checking the log, and parsing pages. Four of each five entries repeated a whole record to add one replica, so those now
-take 38 bytes and not about 130. That was not measured by itself. With it, 3 million objects loaded in 11.6 s with one lane and 9.6 s with four, of which 3.8 s is what 1,800 nearly empty nodes take. That suggests about a minute for 30 million.
+take 38 bytes and not about 130. That was not measured by itself. With it, 3 million objects loaded in 11.6 s with one lane and 9.6 s with four, of which 3.8 s is what 1,800 nearly empty nodes take. That suggested about a minute for 30 million, and it took 73 and 77 s: no better than with one thread.
