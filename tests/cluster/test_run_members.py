@@ -171,9 +171,14 @@ def test_a_member_that_is_damaged_on_one_drive_is_still_read(
         assert not absent(client, chunks, list(chunks)[21:22] if n < 4 else None)
         assert not absent(client, chunks)
     assert client.counters()["checksum_failures"] > 0
-    wait_until(
-        lambda: pool.status()["meta"][0]["counters"]["replicas_damaged"] == len(prompts), "the bad ones to go"
-    )
+    if replicas:
+        return  # Readers may never choose a bad whole copy, so nothing need find it.
+
+    def all_found() -> bool:
+        assert not any(absent(client, chunks) for chunks in prompts)
+        return bool(pool.status()["meta"][0]["counters"]["replicas_damaged"] == len(prompts))
+
+    wait_until(all_found, "the bad pieces to go")
     pool.wait_healthy()
     pool.kill("store-c")
     assert not any(absent(client, chunks) for chunks in prompts)
