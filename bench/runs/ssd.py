@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness import KIB, MIB, Pool, payload, run, wait_until
+from kvtarn import Client
 
 TOKEN = "the-pool-token-of-these-runs"
 DISK_QUEUES = ((4, 4 * MIB), (16, 2 * MIB), (32, 512 * KIB))  # Depth and size. The best of them counts.
@@ -98,6 +99,39 @@ def restore_rounds(pool: Pool, token: str, chunk: int) -> Iterator[dict[str, flo
         rates = {"gb_per_s": 1 / wall, "disk_gb_per_s": disk, "share": 1 / wall / disk}
         yield rates | {"cpu_s_per_gb": cpu, "node_cpu_s_per_gb": node_cpu}
     assert pool.total("memory_reads") == 0
+
+
+def prefetch(_: argparse.Namespace) -> None:
+    """restores of 256 MiB in a pool whose memory is full: from memory, from SSD, and after each hint"""
+    with started(meta=1, nodes=5, memory="256MiB", ssd="2GiB") as pool:
+        client = pool.client(threads=0)
+        chunks = [payload(os.urandom(8).hex(), 4 * MIB) for _ in range(64)]
+        ways = ["memory", "ssd", "prefetched", "read_ahead"] * 5
+        prompts = [[f"{prompt}-{i}" for i in range(len(chunks))] for prompt in range(len(ways) + 4)]
+        for keys in prompts:  # The last four only push the others out of memory.
+            assert all(result.cached for result in client.publish(keys, chunks))
+        for way, keys in zip(ways, prompts, strict=False):
+            report(what="prefetch", way=way, **restore_after_hint(client, way, keys, chunks))
+
+
+def restore_after_hint(client: Client, way: str, keys: list[str], chunks: list[bytes]) -> dict[str, float]:
+    buffers = [bytearray(b"x") * len(chunk) for chunk in chunks]
+    if way == "memory":
+        keys = [f"fresh-{key}" for key in keys]
+        client.publish(keys, chunks)
+    time.sleep(1)  # For the demotions to end.
+    hinted = time.perf_counter()
+    if way == "prefetched":
+        client.prefetch(keys)
+        wait_until(lambda: client.probe(keys).in_memory == len(keys), "the prefetch")
+    else:
+        client.start_lookup(keys, read_ahead=way == "read_ahead").result()
+        time.sleep(0.03)  # An engine restores in its next step.
+    began = time.perf_counter()
+    result = client.restore(keys, buffers)
+    ended = time.perf_counter()
+    assert result.count == len(keys) and buffers == chunks, result
+    return {"notice_ms": round(1e3 * (began - hinted)), "wait_ms": round(1e3 * (ended - began), 1)}
 
 
 def capped(_) -> None:
@@ -214,7 +248,7 @@ def admission(args) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(prog="./dev measure ssd", description=__doc__)
     commands = parser.add_subparsers(required=True)
-    for measure in (rate, capped, share, restart, hits, admission):
+    for measure in (rate, prefetch, capped, share, restart, hits, admission):
         command = commands.add_parser(measure.__name__, help=measure.__doc__)
         command.set_defaults(measure=measure)
         if measure is rate:

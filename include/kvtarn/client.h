@@ -64,6 +64,8 @@ struct ReadResult {
   // whether it missed while a Put of it was under way.
   std::vector<uint64_t> versions = {};
   std::vector<bool> being_written = {};
+  // Lookup and Probe only: how many of the first `count` keys need no disk.
+  size_t in_memory = 0;
 };
 
 // The pool refused this client's credential, or could not prove itself. Trying again will not help until
@@ -131,6 +133,10 @@ struct CallOptions {
   // Restore only: goes through the shared buffers, if the client has them and `past_gaps` is off. Turn it off
   // for keys that no other process restores.
   bool shared = true;
+  // Lookup only: also prefetches, on nodes whose drives have writes and time to spare. Off, since it gains
+  // nothing if the restore follows at once. Turn it on where requests queue between the two, so that the
+  // restore needs no disk. See journal/retention.md.
+  bool read_ahead = false;
 };
 
 // Names an asynchronous call, to cancel it.
@@ -156,6 +162,12 @@ class Client {
   // Which keys are cached. They are leased for 2 s, so a Restore in that time, from any process, finds them.
   ReadResult Lookup(std::span<const std::string> keys, const CallOptions& options = {});
 
+  // Which keys are cached, for a router. It takes no lease, and does not count as a use.
+  ReadResult Probe(std::span<const std::string> keys, const CallOptions& options = {});
+
+  // Begins to bring the cached prefix of `keys` from SSD into the nodes' memory, and returns at once.
+  void Prefetch(std::span<const std::string> keys, const CallOptions& options = {});
+
   // Fills the buffers of the longest cached prefix of `keys`. No two may overlap.
   ReadResult Restore(std::span<const std::string> keys, std::span<const Buffer> buffers,
                      const CallOptions& options = {});
@@ -176,6 +188,8 @@ class Client {
   // They report a rejection as an unavailable pool; ThrowIfRejected tells the two apart.
   CallId LookupAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
                      const CallOptions& options = {});
+  CallId ProbeAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
+                    const CallOptions& options = {});
   CallId RestoreAsync(std::span<const std::string> keys, std::span<const Buffer> buffers,
                       std::function<void(ReadResult)> done, const CallOptions& options = {});
   CallId PublishAsync(std::span<const std::string> keys, std::span<const ConstBuffer> buffers,

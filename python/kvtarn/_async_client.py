@@ -35,6 +35,14 @@ class AsyncClient:
         """See Client.lookup."""
         return (await self._run(self.blocking._lookup(keys, timeout))).count
 
+    async def probe(self, keys: Iterable[Key], *, timeout: float | None = None) -> ReadResult:
+        """See Client.probe."""
+        return await self._run(self.blocking._probe(keys, timeout))
+
+    def prefetch(self, keys: Iterable[Key]) -> None:
+        """See Client.prefetch. It never waits, so it is no coroutine."""
+        self.blocking.prefetch(keys)
+
     async def restore(
         self,
         keys: Iterable[Key],

@@ -91,6 +91,17 @@ class Client:
         """How many leading keys are cached. They are leased for 2 s, for any process to restore."""
         return run(self._lookup(keys, timeout)).count
 
+    def probe(self, keys: Iterable[Key], *, timeout: float | None = None) -> ReadResult:
+        """For routers: `count` leading keys are cached, and `in_memory` of those need no disk.
+
+        It takes no lease, and does not count as a use.
+        """
+        return run(self._probe(keys, timeout))
+
+    def prefetch(self, keys: Iterable[Key]) -> None:
+        """Begins to bring the cached prefix of `keys` from SSD into memory, and returns at once."""
+        self._connection.prefetch(keys)
+
     def restore(
         self,
         keys: Iterable[Key],
@@ -151,10 +162,26 @@ class Client:
         return start(self._get(key, timeout), completions)
 
     def start_lookup(
+        self,
+        keys: Iterable[Key],
+        *,
+        read_ahead: bool = False,
+        timeout: float | None = None,
+        completions: Completions | None = None,
+    ) -> Call[ReadResult]:
+        """lookup(), without waiting, and with an answer for each key.
+
+        With `read_ahead` it also prefetches, on nodes whose drives have writes and time to spare. That is
+        off, since it gains nothing if the restore follows at once. Turn it on where requests queue between
+        the two, so that the restore needs no disk. See journal/retention.md.
+        """
+        return start(self._lookup(keys, timeout, read_ahead=read_ahead), completions)
+
+    def start_probe(
         self, keys: Iterable[Key], *, timeout: float | None = None, completions: Completions | None = None
     ) -> Call[ReadResult]:
-        """lookup(), without waiting, and with an answer for each key."""
-        return start(self._lookup(keys, timeout), completions)
+        """probe(), without waiting."""
+        return start(self._probe(keys, timeout), completions)
 
     def start_restore(
         self,
@@ -217,8 +244,13 @@ class Client:
     def _get(self, key: Key, timeout: float | None) -> Request[bytes | None]:
         return Request(lambda call: self._connection.get(call, key, timeout), _native.Call.wait_for_object)
 
-    def _lookup(self, keys: Iterable[Key], timeout: float | None) -> Request[ReadResult]:
-        return Request(lambda call: self._connection.lookup(call, keys, timeout), _read_result)
+    def _lookup(
+        self, keys: Iterable[Key], timeout: float | None, *, read_ahead: bool = False
+    ) -> Request[ReadResult]:
+        return Request(lambda call: self._connection.lookup(call, keys, read_ahead, timeout), _read_result)
+
+    def _probe(self, keys: Iterable[Key], timeout: float | None) -> Request[ReadResult]:
+        return Request(lambda call: self._connection.probe(call, keys, timeout), _read_result)
 
     def _restore(
         self,

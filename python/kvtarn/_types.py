@@ -44,3 +44,5 @@ class ReadResult:
     """The answer for each key. A buffer that is not marked here may hold anything."""
     being_written: list[bool] = field(default_factory=list, repr=False, compare=False)
     """After a lookup, for each key: whether it missed while a put of it was under way."""
+    in_memory: int = field(default=0, repr=False, compare=False)
+    """After a lookup or a probe: how many of the first `count` keys need no disk."""

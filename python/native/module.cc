@@ -30,10 +30,23 @@ auto OnRead(const Call& call) {
   };
 }
 
-void StartLookup(Connection& connection, Call& call, PyObject* keys, Seconds timeout) {
+void StartLookup(Connection& connection, Call& call, PyObject* keys, bool read_ahead, Seconds timeout) {
   const auto names = ToKeys(keys);
   const auto client = connection.client();
-  call.Started(client, client->LookupAsync(names, OnRead(call), ToOptions(timeout)));
+  CallOptions options = ToOptions(timeout);
+  options.read_ahead = read_ahead;
+  call.Started(client, client->LookupAsync(names, OnRead(call), options));
+}
+
+void StartProbe(Connection& connection, Call& call, PyObject* keys, Seconds timeout) {
+  const auto names = ToKeys(keys);
+  const auto client = connection.client();
+  call.Started(client, client->ProbeAsync(names, OnRead(call), ToOptions(timeout)));
+}
+
+void Prefetch(Connection& connection, PyObject* keys) {
+  const auto names = ToKeys(keys);
+  connection.client()->Prefetch(names);
 }
 
 void StartRestore(Connection& connection, Call& call, PyObject* keys, PyObject* buffers, bool past_gaps,
@@ -94,7 +107,7 @@ Object WaitForRead(Call& call) {
   const ReadResult& read = call.Wait().read;
   const bool stopped = read.stopped_by != StopReason::kNone;
   return MakeTuple(read.count, stopped ? ToPython(ToString(read.stopped_by)) : None(), read.found,
-                   read.being_written);
+                   read.being_written, read.in_memory);
 }
 
 std::vector<std::string_view> WaitForPuts(Call& call) {
@@ -180,9 +193,17 @@ Object MakeModule() {
       {},
   };
   static PyMethodDef connection[] = {
-      Method<StartLookup>("lookup"), Method<StartRestore>("restore"), Method<StartPublish>("publish"),
-      Method<StartGet>("get"),       Method<StartRemove>("remove"),   Method<StartClear>("clear"),
-      Method<Counters>("counters"),  Method<Close>("close"),          {},
+      Method<StartLookup>("lookup"),
+      Method<StartProbe>("probe"),
+      Method<Prefetch>("prefetch"),
+      Method<StartRestore>("restore"),
+      Method<StartPublish>("publish"),
+      Method<StartGet>("get"),
+      Method<StartRemove>("remove"),
+      Method<StartClear>("clear"),
+      Method<Counters>("counters"),
+      Method<Close>("close"),
+      {},
   };
   static PyMethodDef functions[] = {Method<Grouped>("group_keys"), {}};
   static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvtarn._native", nullptr, /*m_size=*/-1,

@@ -144,6 +144,14 @@ class Client::Impl {
     return thread.Start(TimeoutOf(options), std::move(begin));
   }
 
+  CallId Lookup(std::span<const std::string> keys, client::LookupTerms terms,
+                std::function<void(ReadResult)> done, const CallOptions& options) {
+    return Start(options, [hashed = Hash(keys, keys.size()), terms, done = Callback(std::move(done))](
+                              ClientActor& logic, CallStart start) mutable {
+      logic.Lookup(start, hashed, std::move(done), terms);
+    });
+  }
+
   CallId Restore(client::RestoreRequest request, std::function<void(ReadResult)> done,
                  const CallOptions& options) {
     return Start(options, [request = std::move(request), done = Callback(std::move(done))](
@@ -201,10 +209,20 @@ Client::~Client() {
 
 CallId Client::LookupAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
                            const CallOptions& options) {
-  return impl_->Start(options, [hashed = impl_->Hash(keys, keys.size()), done = Callback(std::move(done))](
-                                   ClientActor& logic, CallStart start) mutable {
-    logic.Lookup(start, hashed, std::move(done));
-  });
+  client::LookupTerms terms;
+  if (options.read_ahead) terms.advice = wire::Lookup::READ_AHEAD;
+  return impl_->Lookup(keys, terms, std::move(done), options);
+}
+
+CallId Client::ProbeAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
+                          const CallOptions& options) {
+  return impl_->Lookup(keys, {.intent = wire::Lookup::PROBE}, std::move(done), options);
+}
+
+void Client::Prefetch(std::span<const std::string> keys, const CallOptions& options) {
+  impl_->Lookup(
+      keys, {.intent = wire::Lookup::PROBE, .advice = wire::Lookup::PREFETCH}, [](const ReadResult&) {},
+      options);
 }
 
 CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const Buffer> buffers,
@@ -282,6 +300,10 @@ CallId Client::ClearAsync(std::function<void(bool)> done, const CallOptions& opt
 
 ReadResult Client::Lookup(std::span<const std::string> keys, const CallOptions& options) {
   return impl_->Await<ReadResult>([&](auto done) { LookupAsync(keys, done, options); });
+}
+
+ReadResult Client::Probe(std::span<const std::string> keys, const CallOptions& options) {
+  return impl_->Await<ReadResult>([&](auto done) { ProbeAsync(keys, done, options); });
 }
 
 ReadResult Client::Restore(std::span<const std::string> keys, std::span<const Buffer> buffers,

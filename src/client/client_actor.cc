@@ -1,7 +1,6 @@
 #include "client/client_actor.h"
 
 #include "client/command_call.h"
-#include "client/lookup_call.h"
 #include "wire/convert.h"
 
 namespace kvtarn::client {
@@ -43,7 +42,7 @@ ClientActor::ClientActor(const Settings& settings, Random& random, Mover& mover,
 }
 
 void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
-                         std::function<void(ReadResult)> done) {
+                         std::function<void(ReadResult)> done, LookupTerms terms) {
   if (!HasRoomFor(keys.size())) {
     ++context_.counters.lookups;
     ReadResult result = Overloaded(keys.size());
@@ -51,9 +50,10 @@ void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
     result.being_written.resize(keys.size());
     return TurnAway(start.id, std::bind_front(done, result));
   }
+  if (terms.intent == wire::Lookup::LEASE) done = Remembering(keys, std::move(done));
   Add(start.id, keys.size(),
-      std::make_unique<LookupCall>(context_, lookup_line_, start.now, start.deadline, keys,
-                                   Remembering(keys, std::move(done))));
+      std::make_unique<LookupCall>(context_, lookup_line_, start.now, start.deadline, keys, terms,
+                                   std::move(done)));
 }
 
 void ClientActor::Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/call.h"
-#include "client/lookup_line.h"
+#include "client/lookup_call.h"
 #include "client/prober.h"
 #include "client/publish_call.h"
 #include "client/restore_call.h"
@@ -21,7 +21,8 @@ class ClientActor final : public Actor {
  public:
   ClientActor(const Settings& settings, Random& random, Mover& mover, Counters& counters);
 
-  void Lookup(CallStart start, const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done);
+  void Lookup(CallStart start, const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done,
+              LookupTerms terms = {});
   void Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done);
   void Publish(CallStart start, PublishRequest request, std::function<void(std::vector<PutResult>)> done);
   void Remove(CallStart start, const Key& key, std::function<void(bool)> done);

@@ -28,8 +28,10 @@ StopReason OutcomeOf(const Key& key, const Answer& answer) {
 }
 
 LookupCall::LookupCall(Context& context, LookupLine& line, Instant now, Instant deadline,
-                       const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done)
+                       const std::vector<HashedKey>& keys, LookupTerms terms,
+                       std::function<void(ReadResult)> done)
     : Call(context, deadline),
+      terms_(terms),
       line_(line),
       place_(line.Join(now, keys.size(), [this, keys](Instant then) { Ask(then, keys); })),
       outcomes_(keys.size()),
@@ -43,6 +45,7 @@ void LookupCall::Ask(Instant now, const std::vector<HashedKey>& keys) {
       wire::Lookup& lookup = *batch.add_lookups();
       lookup.set_tag(tag);
       ToWire(key, lookup.mutable_key());
+      lookup.set_intent(terms_.intent);
       lookup.set_term_us(ToMicros(timing().lookup_lease));
       if (open_ < outcomes_.size()) batch.set_lookups_under_way(true);
     };
@@ -52,8 +55,13 @@ void LookupCall::Ask(Instant now, const std::vector<HashedKey>& keys) {
 }
 
 void LookupCall::Hear(size_t index, const Key& key, const Answer& answer) {
-  Settle(index, OutcomeOf(key, answer));
   const auto* found = std::get_if<const wire::LookupAnswer*>(&answer);
+  if (found != nullptr && (*found)->on_ssd()) on_ssd_.emplace(index, key);
+  if (found != nullptr && (*found)->outcome() == wire::LookupAnswer::PRESENT) {
+    versions_[index] = (*found)->object_id();
+    return Settle(index, StopReason::kNone);
+  }
+  Settle(index, OutcomeOf(key, answer));
   if (outcomes_[index] == StopReason::kNone) versions_[index] = (*found)->object().id();
   if (outcomes_[index] == StopReason::kMiss) being_written_[index] = (*found)->being_written();
 }
@@ -62,6 +70,18 @@ void LookupCall::Settle(size_t index, StopReason outcome) {
   context_.pending_requests.Withdraw(tags_[index]);
   outcomes_[index] = outcome;
   if (--open_ == 0) Wake();
+}
+
+void LookupCall::Advise(size_t count) {
+  std::optional<uint64_t> advised;
+  for (const auto& [index, key] : on_ssd_) {
+    // One key speaks for its run.
+    if (!terms_.advice || index >= count || std::exchange(advised, versions_[index]) == versions_[index])
+      continue;
+    wire::Lookup& lookup = *context_.pending_requests.ToLeaderOf(key).add_lookups();
+    ToWire(key, lookup.mutable_key());
+    lookup.set_intent(*terms_.advice);
+  }
 }
 
 void LookupCall::Expire(StopReason why) {
@@ -77,6 +97,8 @@ Instant LookupCall::Advance(Instant /*now*/) {
   line_.Leave(place_);
   ++context_.counters.lookups;
   ReadResult result = Summarise(outcomes_);
+  result.in_memory = result.count - std::distance(on_ssd_.begin(), on_ssd_.lower_bound(result.count));
+  Advise(result.count);
   result.versions = std::move(versions_);
   result.being_written = std::move(being_written_);
   done_(std::move(result));

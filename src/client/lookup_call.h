@@ -1,4 +1,5 @@
-// Lookup: which keys are cached, with a lease long enough for another process to restore them.
+// Lookup: which keys are cached, with a lease long enough for another process to restore them. The calls
+// that take no lease ask in the same way.
 #pragma once
 
 #include "client/call.h"
@@ -12,10 +13,16 @@ ReadResult Summarise(const std::vector<StopReason>& outcomes);
 // kNone for a hit that names its object and somewhere to read it.
 StopReason OutcomeOf(const Key& key, const Answer& answer);
 
+struct LookupTerms {
+  wire::Lookup::Intent intent = wire::Lookup::LEASE;
+  // Sent at the end, for what the cached prefix has on SSD. The keys behind a gap would be read for nothing.
+  std::optional<wire::Lookup::Intent> advice = {};
+};
+
 class LookupCall final : public Call {
  public:
   LookupCall(Context& context, LookupLine& line, Instant now, Instant deadline,
-             const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done);
+             const std::vector<HashedKey>& keys, LookupTerms terms, std::function<void(ReadResult)> done);
 
  private:
   void Expire(StopReason why) override;
@@ -23,13 +30,16 @@ class LookupCall final : public Call {
   void Ask(Instant now, const std::vector<HashedKey>& keys);
   void Hear(size_t index, const Key& key, const Answer& answer);
   void Settle(size_t index, StopReason outcome);
+  void Advise(size_t count);
 
+  const LookupTerms terms_;
   LookupLine& line_;
   LookupLine::Place place_;
   std::vector<Tag> tags_;  // Empty until it has asked.
   std::vector<StopReason> outcomes_;
   std::vector<uint64_t> versions_ = std::vector<uint64_t>(outcomes_.size());
   std::vector<bool> being_written_ = std::vector<bool>(outcomes_.size());
+  absl::btree_map<size_t, Key> on_ssd_;  // By their places among the keys.
   size_t open_;
   std::function<void(ReadResult)> done_;
 };

@@ -180,6 +180,8 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
     EvictorOf(*replica).Kept(*replica, verdict, now);
     drainer_.Kept(*replica, verdict, now);
     ssd_.Kept(*replica, now);
+  } else if (verdict.outcome() == wire::Verdict::PREFETCH || verdict.outcome() == wire::Verdict::READ_AHEAD) {
+    if (replica != nullptr) ssd_.Prefetch(*replica, verdict.outcome() == wire::Verdict::READ_AHEAD, now);
   } else if (verdict.outcome() == wire::Verdict::RECHECK) {
     const bool checkable = replica != nullptr && replica->state >= ReplicaState::kSealed && !replica->damaged;
     if (!checkable) return ReportOn(key, id);
@@ -293,7 +295,8 @@ Instant StorageNode::Poll(Instant now) {
     examiner_.Tick(now);
   }
   // What is routine waits for the next heartbeat, if the node can afford that.
-  const bool routine_waits = now < next_heartbeat_ && Unhurried(now) && headroom_.IsAmple();
+  const bool routine_waits =
+      now < next_heartbeat_ && Unhurried(now) && headroom_.IsAmple() && !ssd_.prefetching(now);
   const bool may_evict = eviction_rule_.MayMakeRoom(now);
   const Instant ssd_due =
       ssd_.Poll(now, drainer_.draining(), routine_waits, reservation_queue_.NewReplicasWait(), may_evict);

@@ -90,12 +90,16 @@ Pieces ClientHost::Scatter(std::span<std::byte> memory) {
 
 // ---- Reads ----
 
-CallId ClientHost::Lookup(Items items, Duration timeout, std::function<void(ReadResult)> done) {
+CallId ClientHost::Lookup(Items items, Duration timeout, std::function<void(ReadResult)> done,
+                          client::LookupTerms terms) {
   return Begin(timeout, [=, this](client::CallStart start, Call& call) {
-    client_->Lookup(start, KeysOf(items), [=, this, &call](ReadResult result) {
-      CheckRead(items, call, result);
-      End(start.id, [done, result] { done(result); });
-    });
+    client_->Lookup(
+        start, KeysOf(items),
+        [=, this, &call](ReadResult result) {
+          CheckRead(items, call, result);
+          End(start.id, [done, result] { done(result); });
+        },
+        terms);
   });
 }
 

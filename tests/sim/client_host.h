@@ -20,7 +20,8 @@ class ClientHost final : public Process {
   ClientHost(Stage& stage, const Address& address);
 
   // `done` comes as an event of its own, or never if the process dies.
-  CallId Lookup(Items items, Duration timeout, std::function<void(ReadResult)> done);
+  CallId Lookup(Items items, Duration timeout, std::function<void(ReadResult)> done,
+                client::LookupTerms terms = {});
   // A size of zero stands for whatever size the object has.
   CallId Restore(Items items, Duration timeout, std::function<void(ReadResult)> done, bool past_gaps = false);
   CallId Publish(Items items, Duration timeout, std::function<void(std::vector<PutResult>)> done);

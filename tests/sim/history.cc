@@ -65,6 +65,7 @@ void History::Sent(const Packet& packet) {
     ForEachAnswer(joint, [&](const wire::LookupAnswer& answer) {
       const Request& request = requests_.at(answer.tag());
       if (answer.outcome() == wire::LookupAnswer::HIT) SawHit(request, answer, packet.to);
+      if (answer.outcome() == wire::LookupAnswer::PRESENT) Saw(request, &ledger_.object(answer.object_id()));
       if (answer.outcome() == wire::LookupAnswer::MISS) Saw(request, nullptr);
       rounds_.CheckAnswer(packet.from, request.key, request.arrived_at);
     });

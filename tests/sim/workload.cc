@@ -34,6 +34,7 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
   add(&Workload::Serve, 30, 1);
   add(&Workload::Get, 30, 0.7);
   add(&Workload::Lookup, 30, 0.7);
+  add(&Workload::Prefetch, 15, 0.4);
   add(&Workload::Publish, 20, 0.7);
   add(&Workload::Storm, 5, 0.5);
   add(&Workload::Remove, 6, 0.4);
@@ -117,6 +118,13 @@ void Workload::Get(ClientHost& client) {
 
 void Workload::Lookup(ClientHost& client) {
   MaybeCancel(client, client.Lookup(Prompt(), Timeout(), [](auto) {}));
+}
+
+void Workload::Prefetch(ClientHost& client) {
+  const auto terms = dice_.Chance(0.5) ? client::LookupTerms{wire::Lookup::PROBE, wire::Lookup::PREFETCH}
+                                       : client::LookupTerms{wire::Lookup::LEASE, wire::Lookup::READ_AHEAD};
+  MaybeCancel(client, client.Lookup(
+                          Prompt(), Timeout(), [](auto) {}, terms));
 }
 
 void Workload::Publish(ClientHost& client) {

@@ -27,6 +27,7 @@ class Workload {
   void Serve(ClientHost& client);
   void Get(ClientHost& client);
   void Lookup(ClientHost& client);
+  void Prefetch(ClientHost& client);
   void Publish(ClientHost& client);
   void Storm(ClientHost& client);
   void Remove(ClientHost& client);

@@ -17,6 +17,9 @@ namespace kvtarn::meta {
   X(lookup_misses_absent)     /* Every replica is on an absent node. */                           \
   X(lookup_misses_rebuilding) /* Not yet adopted. */                                              \
   X(lookup_misses_held)       /* Until `kvtarn release`. */                                       \
+  X(hints_probe)              /* Keys. */                                                         \
+  X(hints_prefetch)           /* Objects that were on SSD. */                                     \
+  X(hints_read_ahead)         /* Likewise. */                                                     \
   X(claims_granted)                                                                               \
   X(claims_exists)                                                                                \
   X(claims_waited)                                                                                \

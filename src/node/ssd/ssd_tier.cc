@@ -295,14 +295,27 @@ void SsdTier::ReadBegins(Replica& replica, Instant now) {
   // One read proves little, and promoting it would double the disk's work in the middle of a restore.
   if (!std::exchange(replica.was_read, true) || replica.tier != wire::SSD) return;
   const ExtentAllocator& memory = table_.memory();
-  // One that neither fits nor can borrow its space would be paid for by evictions.
-  const uint64_t bytes = replica.object.piece_bytes();
-  const bool fits = memory.free_bytes() >= bytes + DemotionHeadroom(memory.capacity_bytes());
-  if (IsFull(replica.drive) && !fits && bytes > MostBorrowed(memory.capacity_bytes())) return;
+  if (!MayPromote(replica)) return;
   if (memory.free_bytes() > memory.capacity_bytes() / 4 ||
       now - replica.last_used < memory_evictor_.Age(now)) {
     promoter_.Add(replica.id);
   }
+}
+
+bool SsdTier::MayPromote(const Replica& replica) const {
+  const ExtentAllocator& memory = table_.memory();
+  const uint64_t bytes = replica.object.piece_bytes();
+  const bool fits = memory.free_bytes() >= bytes + DemotionHeadroom(memory.capacity_bytes());
+  return !IsFull(replica.drive) || fits || bytes <= MostBorrowed(memory.capacity_bytes());
+}
+
+void SsdTier::Prefetch(const Replica& replica, bool only_if_cheap, Instant now) {
+  if (replica.tier != wire::SSD || replica.state != ReplicaState::kPublished || !MayPromote(replica)) return;
+  const bool cheap = admits_all_ && !store(replica.drive).read_queue().behind();
+  if (only_if_cheap && !cheap && !KVTARN_MUTANT("read_ahead_ignores_budget")) return;
+  KVTARN_REACHED("replica_prefetched");
+  promoter_.Add(replica.id);
+  prefetching_until_ = now + timing_.lookup_lease;
 }
 
 bool SsdTier::Sheds(const Replica& replica, const wire::Read& read, Party reader) {

@@ -83,6 +83,11 @@ class SsdTier {
   void Freeing(const Replica& replica);
   // For a client's read. Call before the use is recorded. Does not touch the outbox.
   void ReadBegins(Replica& replica, Instant now);
+  // Promotes a replica that is about to be read. With `only_if_cheap`, not unless every replica that it could
+  // push out of memory would be admitted, and no reader is being turned away.
+  void Prefetch(const Replica& replica, bool only_if_cheap, Instant now);
+  // Whether a reader may be waiting for promotions, which are then not routine.
+  bool prefetching(Instant now) const { return now < prefetching_until_; }
   // Whether to turn a client's read away (read_queue.h).
   bool Sheds(const Replica& replica, const wire::Read& read, Party reader);
 
@@ -119,6 +124,8 @@ class SsdTier {
   uint64_t RoomOn(DriveId drive) const { return table_.CapacityOf(drive) - table_.drive(drive).bytes; }
   // Whether what is in memory could make the drive evict.
   bool IsFull(DriveId drive) const;
+  // One that neither fits nor can borrow its space would be paid for by evictions.
+  bool MayPromote(const Replica& replica) const;
   // How much of the memory promotions may take just now.
   uint64_t RoomForPromotions() const;
   // Whether no replica would be turned away for want of budget, or of the disk's time.
@@ -148,6 +155,7 @@ class SsdTier {
   bool admits_all_ = true;       // As of the last Poll.
   uint64_t repaired_bytes_ = 0;  // That have entered memory, and for which nothing has been displaced yet.
   std::optional<Instant> last_repair_;  // When it arrived, unless a Put has since.
+  Instant prefetching_until_ = Instant::min();
   uint64_t bytes_written_ = 0;
   uint64_t demotions_skipped_ = 0;
 };

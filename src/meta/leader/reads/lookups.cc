@@ -14,6 +14,8 @@ struct Candidate {
   const Replica* replica;
   const Node* node;
   bool local;
+
+  bool on_ssd() const { return replica->tier == Tier::kSsd; }
 };
 
 using Candidates = absl::InlinedVector<Candidate, 10>;
@@ -84,6 +86,7 @@ class Answering {
                           : leadership_.fleet().Find(request.local_node())) {}
 
   void Answer(uint64_t tag, const Key& key) {
+    counters_.hints_probe += request_.intent() == wire::Lookup::PROBE;
     // Readers mostly ask for a run's members in order.
     if (!runs_.empty() && records_.IsMemberAt(runs_.back().next, key) &&
         Join(tag, runs_.back(), runs_.back().next))
@@ -99,7 +102,10 @@ class Answering {
     if (held || IsFragment(record)) return Miss(tag, key, held);
     const Candidates candidates = Ranked(leader_, record, readers_node_);
     if (MaySoonKnowBetter(leader_, record, candidates)) return SendAway(tag);
-    candidates.size() < record.object.data_pieces ? Unavailable(tag) : Hit(tag, *found, candidates);
+    if (candidates.size() < record.object.data_pieces) return Unavailable(tag);
+    if (leases()) return Hit(tag, *found, candidates);
+    const auto needed = std::span(candidates).first(record.object.data_pieces);
+    is_advice() ? PassOn(record, needed) : Present(tag, *found, needed);
   }
 
  private:
@@ -110,6 +116,11 @@ class Answering {
     bool on_ssd;
     wire::LookupAnswer* answer;
   };
+
+  bool leases() const { return request_.intent() == wire::Lookup::LEASE; }
+  bool is_advice() const {
+    return request_.intent() == wire::Lookup::PREFETCH || request_.intent() == wire::Lookup::READ_AHEAD;
+  }
 
   wire::LookupAnswer& Say(uint64_t tag, wire::LookupAnswer::Outcome outcome) {
     auto& answer = leadership_.Say<wire::LookupAnswer>(from_);
@@ -129,20 +140,23 @@ class Answering {
   }
 
   void Unavailable(uint64_t tag) {
+    if (is_advice()) return;
+    Say(tag, wire::LookupAnswer::UNAVAILABLE);
+    if (!leases()) return;
     KVTARN_REACHED("lookup_unavailable");
     ++(leadership_.rebuilding() ? counters_.lookup_misses_rebuilding : counters_.lookup_misses_absent);
     ++(leadership_.rebuilding() ? activity().misses_rebuilding : activity().misses_absent);
-    Say(tag, wire::LookupAnswer::UNAVAILABLE);
   }
 
   void Miss(uint64_t tag, const Key& key, bool held) {
+    if (is_advice()) return;
     if (leadership_.rebuilding()) return Unavailable(tag);
     const bool writing = !held && leader_.claims.Writing(key) != nullptr;
-    if (held) {
+    if (held && leases()) {
       KVTARN_REACHED("lookup_of_held_object");
       ++counters_.lookup_misses_held;
       ++activity().misses_held;
-    } else if (!request_.waiting()) {
+    } else if (leases() && !request_.waiting()) {
       ++(writing ? counters_.lookup_misses_writing : counters_.lookup_misses_unknown);
       ++(writing ? activity().misses_writing : activity().misses_unknown);
     }
@@ -160,13 +174,13 @@ class Answering {
   void Hit(uint64_t tag, const Removals::Found& found, const Candidates& candidates) {
     const auto& [record, home] = found;
     const auto needed = std::span(candidates).first(record.object.data_pieces);
-    const bool on_ssd =
-        std::ranges::any_of(needed, [](const Candidate& each) { return each.replica->tier == Tier::kSsd; });
+    const bool on_ssd = std::ranges::any_of(needed, &Candidate::on_ssd);
     CountHit(on_ssd);
     const Duration term = std::min(FromMicros(request_.term_us()), leadership_.timing().max_lease);
     leadership_.Commit(Lease{record.object.key,
                              leadership_.now() + (KVTARN_MUTANT("no_clock_margin") ? term : Guarded(term))});
     wire::LookupAnswer& answer = Say(tag, wire::LookupAnswer::HIT);
+    answer.set_on_ssd(on_ssd);
     ToWire(record.object, answer.mutable_object());
     AddLocations(candidates, leadership_.shared_state().spare_locations, answer);
     if (record.object.is_run()) {
@@ -183,12 +197,34 @@ class Answering {
     }
   }
 
+  void Present(uint64_t tag, const Removals::Found& found, std::span<const Candidate> needed) {
+    const auto& [record, home] = found;
+    wire::LookupAnswer& answer = Say(tag, wire::LookupAnswer::PRESENT);
+    answer.set_object_id(Raw(record.object.id));
+    answer.set_on_ssd(std::ranges::any_of(needed, &Candidate::on_ssd));
+    if (KVTARN_MUTANT("probe_counts_as_use")) leadership_.Commit(Lease{record.object.key, leadership_.now()});
+    if (record.object.is_run())
+      runs_.push_back({{home.position, home.place + 1}, OnlyMember(home.place), answer.on_ssd(), &answer});
+  }
+
+  // Only a node knows whether it has the room, and the writes to make more.
+  void PassOn(const Record& record, std::span<const Candidate> needed) {
+    if (leadership_.shared_state().overwhelmed() || std::ranges::none_of(needed, &Candidate::on_ssd)) return;
+    const bool asked = request_.intent() == wire::Lookup::PREFETCH;
+    ++(asked ? counters_.hints_prefetch : counters_.hints_read_ahead);
+    for (const Candidate& each : needed) {
+      if (!each.on_ssd() || !each.node->connected) continue;
+      leader_.sessions.TellVerdict(each.replica->slot, record.object.key, each.replica->id,
+                                   asked ? wire::Verdict::PREFETCH : wire::Verdict::READ_AHEAD);
+    }
+  }
+
   // A member that is asked for again is for another reader, who counts as demand and may be sent elsewhere.
   bool Join(uint64_t tag, Run& run, RecordTable::Home home) {
     if ((run.asked & OnlyMember(home.place)) != 0) return false;
     run.asked |= OnlyMember(home.place);
     run.next.place = home.place + 1;
-    CountHit(run.on_ssd);
+    if (leases()) CountHit(run.on_ssd);
     AddTo(*run.answer, {tag, home.place, records_.MemberAt(home).checksum});
     return true;
   }

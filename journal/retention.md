@@ -1,0 +1,24 @@
+# Hints from callers
+
+**Problem.** A router could not ask what is cached without leasing it, and the SSD's read began only with the restore.
+
+## Prefetch is a promotion
+
+| Design | |
+|---|---|
+| Read into the drive's buffers | It writes nothing, but they hold 64 MiB for a second. Not built. |
+| The client tells the nodes | A router would need a connection to every node. Not built. |
+| **The leader passes it on, and the node promotes** | It reuses the promoter's limits. In a full memory it costs one demotion for each promotion. |
+
+`./dev measure ssd prefetch` restores 256 MiB from five nodes, and the ways take turns. **These figures are rough.** They are of the `check` build, on five cores of a
+machine whose load average was about 70. Neither the drive nor the link was capped, so the aim of 1.1 times, with drives a quarter as fast as the link, is not yet shown.
+
+| | Wait in each round, ms |
+|---|---|
+| From memory | 80, 153, 80, 45 |
+| From SSD | 128, 152, 75, 124 |
+| After a prefetch has ended | 75, 73, 53 |
+| From SSD, 30 ms after a lookup that reads ahead | 144, 144, 132 |
+
+The guess was that every engine's lookup should read ahead. With 30 ms of notice no gain showed, probably because the demotions share the drive with the restore.
+So it is an option, and the adapters leave it off.
