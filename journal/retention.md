@@ -22,3 +22,17 @@ machine whose load average was about 70. Neither the drive nor the link was capp
 
 The guess was that every engine's lookup should read ahead. With 30 ms of notice no gain showed, probably because the demotions share the drive with the restore.
 So it is an option, and the adapters leave it off.
+
+## A wish lies in the shard's log
+
+Nothing let a caller save a prompt from traffic that nobody reads. These choices were reasoned, and not measured.
+
+| Design | |
+|---|---|
+| A long lease | A lease is a promise, so it could make a Put fail. It also stops demotion. |
+| A pin on each node | It could outlive a rebuild, but it changes what nodes store, and every repair must carry it. |
+| A time in each record | The 128 bytes of a record are full, and few objects are kept. |
+| **A table beside the records** | A lookup never reads it. A node learns of a wish when its proposal is declined. |
+
+A leader cannot know that a Put needs a kept object's space, so the node decides. It counts only the time in which wishes are what it hears.
+A plain limit on a writer's wait would evict kept objects in every failover.

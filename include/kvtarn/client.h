@@ -137,7 +137,11 @@ struct CallOptions {
   // nothing if the restore follows at once. Turn it on where requests queue between the two, so that the
   // restore needs no disk. See journal/retention.md.
   bool read_ahead = false;
+  // Publish only: if not zero, the call ends with a Keep of its keys for this long.
+  std::chrono::nanoseconds keep_for = {};
 };
+
+inline constexpr std::chrono::seconds kLongestKeep = std::chrono::hours(24);
 
 // Names an asynchronous call, to cancel it.
 enum class CallId : uint64_t {};
@@ -168,6 +172,12 @@ class Client {
   // Begins to bring the cached prefix of `keys` from SSD into the nodes' memory, and returns at once.
   void Prefetch(std::span<const std::string> keys, const CallOptions& options = {});
 
+  // Asks that those of `keys` that are cached be kept for at least `term`, up to kLongestKeep. Zero takes
+  // that back. It is a wish (docs/retention.md). The result marks the keys for which it was granted, and
+  // stops with kOverloaded if too much is kept already.
+  ReadResult Keep(std::span<const std::string> keys, std::chrono::nanoseconds term,
+                  const CallOptions& options = {});
+
   // Fills the buffers of the longest cached prefix of `keys`. No two may overlap.
   ReadResult Restore(std::span<const std::string> keys, std::span<const Buffer> buffers,
                      const CallOptions& options = {});
@@ -190,6 +200,8 @@ class Client {
                      const CallOptions& options = {});
   CallId ProbeAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
                     const CallOptions& options = {});
+  CallId KeepAsync(std::span<const std::string> keys, std::chrono::nanoseconds term,
+                   std::function<void(ReadResult)> done, const CallOptions& options = {});
   CallId RestoreAsync(std::span<const std::string> keys, std::span<const Buffer> buffers,
                       std::function<void(ReadResult)> done, const CallOptions& options = {});
   CallId PublishAsync(std::span<const std::string> keys, std::span<const ConstBuffer> buffers,

@@ -43,6 +43,10 @@ class AsyncClient:
         """See Client.prefetch. It never waits, so it is no coroutine."""
         self.blocking.prefetch(keys)
 
+    async def keep(self, keys: Iterable[Key], seconds: float, *, timeout: float | None = None) -> int:
+        """See Client.keep."""
+        return (await self._run(self.blocking._keep(keys, seconds, timeout))).count
+
     async def restore(
         self,
         keys: Iterable[Key],
@@ -66,10 +70,11 @@ class AsyncClient:
         buffers: Iterable[Buffer],
         prefix: Iterable[Key] = (),
         *,
+        keep_for: float = 0,
         timeout: float | None = None,
     ) -> list[PutResult]:
         """See Client.publish."""
-        return await self._run(self.blocking._publish(keys, buffers, prefix, timeout))
+        return await self._run(self.blocking._publish(keys, buffers, prefix, keep_for, timeout))
 
     async def remove(self, key: Key, *, timeout: float | None = None) -> bool:
         """See Client.remove."""

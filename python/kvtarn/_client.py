@@ -102,6 +102,13 @@ class Client:
         """Begins to bring the cached prefix of `keys` from SSD into memory, and returns at once."""
         self._connection.prefetch(keys)
 
+    def keep(self, keys: Iterable[Key], seconds: float, *, timeout: float | None = None) -> int:
+        """Asks that those of `keys` that are cached be kept at least so long, up to a day. 0 takes it back.
+
+        It is a wish, not a promise (docs/retention.md). Returns for how many leading keys it was granted.
+        """
+        return run(self._keep(keys, seconds, timeout)).count
+
     def restore(
         self,
         keys: Iterable[Key],
@@ -138,14 +145,17 @@ class Client:
         buffers: Iterable[Buffer],
         prefix: Iterable[Key] = (),
         *,
+        keep_for: float = 0,
         timeout: float | None = None,
     ) -> list[PutResult]:
         """Saves each buffer under its key. Give keys in prompt order, so that the tail is evicted first.
 
         `prefix` is the keys that come before these in the prompt, whether or not they are cached. With them
         the pool knows how deep each chunk lies, and keeps a prompt on few nodes.
+
+        With `keep_for`, the call ends with a keep() of its keys for so many seconds.
         """
-        return run(self._publish(keys, buffers, prefix, timeout))
+        return run(self._publish(keys, buffers, prefix, keep_for, timeout))
 
     def remove(self, key: Key, *, timeout: float | None = None) -> bool:
         """Whether the pool confirmed that the key is gone. A node that was absent may bring it back."""
@@ -183,6 +193,17 @@ class Client:
         """probe(), without waiting."""
         return start(self._probe(keys, timeout), completions)
 
+    def start_keep(
+        self,
+        keys: Iterable[Key],
+        seconds: float,
+        *,
+        timeout: float | None = None,
+        completions: Completions | None = None,
+    ) -> Call[ReadResult]:
+        """keep(), without waiting, and with an answer for each key."""
+        return start(self._keep(keys, seconds, timeout), completions)
+
     def start_restore(
         self,
         keys: Iterable[Key],
@@ -206,11 +227,12 @@ class Client:
         buffers: Iterable[Buffer],
         prefix: Iterable[Key] = (),
         *,
+        keep_for: float = 0,
         timeout: float | None = None,
         completions: Completions | None = None,
     ) -> Call[list[PutResult]]:
         """publish(), without waiting."""
-        return start(self._publish(keys, buffers, prefix, timeout), completions)
+        return start(self._publish(keys, buffers, prefix, keep_for, timeout), completions)
 
     def start_remove(
         self, key: Key, *, timeout: float | None = None, completions: Completions | None = None
@@ -252,6 +274,9 @@ class Client:
     def _probe(self, keys: Iterable[Key], timeout: float | None) -> Request[ReadResult]:
         return Request(lambda call: self._connection.probe(call, keys, timeout), _read_result)
 
+    def _keep(self, keys: Iterable[Key], seconds: float, timeout: float | None) -> Request[ReadResult]:
+        return Request(lambda call: self._connection.keep(call, keys, seconds, timeout), _read_result)
+
     def _restore(
         self,
         keys: Iterable[Key],
@@ -272,10 +297,16 @@ class Client:
         )
 
     def _publish(
-        self, keys: Iterable[Key], buffers: Iterable[Buffer], prefix: Iterable[Key], timeout: float | None
+        self,
+        keys: Iterable[Key],
+        buffers: Iterable[Buffer],
+        prefix: Iterable[Key],
+        keep_for: float,
+        timeout: float | None,
     ) -> Request[list[PutResult]]:
         return Request(
-            lambda call: self._connection.publish(call, keys, buffers, prefix, timeout), _put_results
+            lambda call: self._connection.publish(call, keys, buffers, prefix, keep_for, timeout),
+            _put_results,
         )
 
     def _remove(self, key: Key, timeout: float | None) -> Request[bool]:

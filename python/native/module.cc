@@ -19,6 +19,12 @@ std::chrono::nanoseconds ToDuration(double seconds) {
   return std::chrono::ceil<std::chrono::nanoseconds>(std::chrono::duration<double>(seconds));
 }
 
+std::chrono::nanoseconds ToKeep(double seconds) {
+  if (!(seconds >= 0 && seconds <= kLongestKeep.count()))
+    throw std::invalid_argument("the time to keep must be from 0 to 86400 seconds");
+  return seconds > 0 ? ToDuration(seconds) : std::chrono::nanoseconds::zero();
+}
+
 CallOptions ToOptions(Seconds timeout, bool past_gaps = false) {
   return {.timeout = timeout ? std::optional(ToDuration(*timeout)) : std::nullopt, .past_gaps = past_gaps};
 }
@@ -49,6 +55,12 @@ void Prefetch(Connection& connection, PyObject* keys) {
   connection.client()->Prefetch(names);
 }
 
+void StartKeep(Connection& connection, Call& call, PyObject* keys, double seconds, Seconds timeout) {
+  const auto names = ToKeys(keys);
+  const auto client = connection.client();
+  call.Started(client, client->KeepAsync(names, ToKeep(seconds), OnRead(call), ToOptions(timeout)));
+}
+
 void StartRestore(Connection& connection, Call& call, PyObject* keys, PyObject* buffers, bool past_gaps,
                   Seconds wait, bool shared, Seconds timeout) {
   const auto names = ToKeys(keys);
@@ -62,11 +74,12 @@ void StartRestore(Connection& connection, Call& call, PyObject* keys, PyObject* 
 }
 
 void StartPublish(Connection& connection, Call& call, PyObject* keys, PyObject* buffers, PyObject* prefix,
-                  Seconds timeout) {
+                  double keep_for, Seconds timeout) {
   const auto names = ToKeys(keys);
   const auto earlier = ToKeys(prefix);
   CallOptions options = ToOptions(timeout);
   options.prefix = earlier;
+  options.keep_for = ToKeep(keep_for);
   const auto pieces = call.memory().ForReading(buffers);
   const auto done = [outcome = call.outcome()](std::vector<PutResult> results) {
     outcome->puts = std::move(results);
@@ -193,17 +206,10 @@ Object MakeModule() {
       {},
   };
   static PyMethodDef connection[] = {
-      Method<StartLookup>("lookup"),
-      Method<StartProbe>("probe"),
-      Method<Prefetch>("prefetch"),
-      Method<StartRestore>("restore"),
-      Method<StartPublish>("publish"),
-      Method<StartGet>("get"),
-      Method<StartRemove>("remove"),
-      Method<StartClear>("clear"),
-      Method<Counters>("counters"),
-      Method<Close>("close"),
-      {},
+      Method<StartLookup>("lookup"), Method<StartProbe>("probe"),     Method<Prefetch>("prefetch"),
+      Method<StartKeep>("keep"),     Method<StartRestore>("restore"), Method<StartPublish>("publish"),
+      Method<StartGet>("get"),       Method<StartRemove>("remove"),   Method<StartClear>("clear"),
+      Method<Counters>("counters"),  Method<Close>("close"),          {},
   };
   static PyMethodDef functions[] = {Method<Grouped>("group_keys"), {}};
   static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvtarn._native", nullptr, /*m_size=*/-1,

@@ -82,6 +82,12 @@ bool Overlap(std::span<const Buffer> buffers) {
   return std::ranges::adjacent_find(ranges, runs_into) != ranges.end();
 }
 
+Duration CheckedKeep(std::chrono::nanoseconds term) {
+  Require(term >= 0s && term <= kLongestKeep, "the time to keep must be from 0 to ", kLongestKeep.count(),
+          " seconds");
+  return std::chrono::ceil<std::chrono::milliseconds>(term);
+}
+
 bool IsReadOnly(const net::Identity& identity) {
   const std::vector<std::string> tokens = identity.RecentTokens();
   const std::string scope = tokens.empty() ? "" : Credential::Parse(tokens.front()).scope;
@@ -225,6 +231,13 @@ void Client::Prefetch(std::span<const std::string> keys, const CallOptions& opti
       options);
 }
 
+CallId Client::KeepAsync(std::span<const std::string> keys, std::chrono::nanoseconds term,
+                         std::function<void(ReadResult)> done, const CallOptions& options) {
+  impl_->ThrowIfReadOnly();
+  return impl_->Lookup(keys, {.intent = wire::Lookup::KEEP, .keep_for = CheckedKeep(term)}, std::move(done),
+                       options);
+}
+
 CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const Buffer> buffers,
                             std::function<void(ReadResult)> done, const CallOptions& options) {
   client::RestoreRequest request{.keys = impl_->Hash(keys, buffers.size()),
@@ -271,6 +284,7 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
   }
   client::PublishRequest request{.keys = impl_->Hash(keys, buffers.size()),
                                  .buffers = {buffers.begin(), buffers.end()}};
+  request.keep_for = CheckedKeep(options.keep_for);
   request.position.depth = static_cast<uint32_t>(options.prefix.size());
   if (!options.prefix.empty()) request.position.parent = impl_->Hash(options.prefix.back()).key;
   if (!keys.empty()) request.position.proposal = static_cast<GroupId>(HashKey("", keys.back()).key.low | 1);
@@ -304,6 +318,11 @@ ReadResult Client::Lookup(std::span<const std::string> keys, const CallOptions& 
 
 ReadResult Client::Probe(std::span<const std::string> keys, const CallOptions& options) {
   return impl_->Await<ReadResult>([&](auto done) { ProbeAsync(keys, done, options); });
+}
+
+ReadResult Client::Keep(std::span<const std::string> keys, std::chrono::nanoseconds term,
+                        const CallOptions& options) {
+  return impl_->Await<ReadResult>([&](auto done) { KeepAsync(keys, term, done, options); });
 }
 
 ReadResult Client::Restore(std::span<const std::string> keys, std::span<const Buffer> buffers,

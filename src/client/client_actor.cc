@@ -76,9 +76,23 @@ void ClientActor::Publish(CallStart start, PublishRequest request,
     return TurnAway(start.id, std::bind_front(done, std::vector(keys, PutResult::kRefused)));
   }
   if (!request.position.parent) prompts_.Recall(request.keys, request.position);
+  Sequel sequel = request.keep_for > 0s ? KeepAfter(request, start.deadline, done) : nullptr;
   Add(start.id, keys,
       std::make_unique<PublishCall>(context_, prompts_, start.now, start.deadline, std::move(request),
                                     std::move(done)));
+  calls_.at(start.id).sequel = std::move(sequel);
+}
+
+// The wish is a request of its own, since it is also for the keys that exist already.
+ClientActor::Sequel ClientActor::KeepAfter(const PublishRequest& request, Instant deadline,
+                                           std::function<void(std::vector<PutResult>)>& done) {
+  const auto results = std::make_shared<std::vector<PutResult>>();
+  const auto note = [results](std::vector<PutResult> puts) { *results = std::move(puts); };
+  const auto report = [results, tell = std::exchange(done, note)](const ReadResult&) { tell(*results); };
+  const LookupTerms terms{.intent = wire::Lookup::KEEP, .keep_for = request.keep_for};
+  return [this, deadline, keys = request.keys, terms, report](Instant now) {
+    return std::make_unique<LookupCall>(context_, lookup_line_, now, deadline, keys, terms, report);
+  };
 }
 
 void ClientActor::Remove(CallStart start, const Key& key, std::function<void(bool)> done) {
@@ -131,11 +145,11 @@ void ClientActor::TurnAway(CallId id, std::function<void()> report) {
 }
 
 void ClientActor::Cancel(CallId id) {
-  if (const auto it = calls_.find(id); it != calls_.end()) it->second.call->GiveUp(StopReason::kTimeout);
+  if (const auto it = calls_.find(id); it != calls_.end()) it->second.GiveUp(StopReason::kTimeout);
 }
 
 void ClientActor::CancelAll(StopReason why) {
-  for (const auto& [id, open] : calls_) open.call->GiveUp(why);
+  for (auto& [id, open] : calls_) open.GiveUp(why);
 }
 
 void ClientActor::Close() {
@@ -157,7 +171,10 @@ Instant ClientActor::Poll(Instant now) {
   context_.woken = false;
   for (auto it = calls_.begin(); it != calls_.end();) {
     const Instant call_wake = it->second.call->Poll(now);
-    if (it->second.call->ended()) {
+    if (OpenCall& open = it->second; open.call->ended() && open.sequel) {
+      open.call = std::exchange(open.sequel, nullptr)(now);
+      if (open.given_up) open.call->GiveUp(StopReason::kTimeout);
+    } else if (open.call->ended()) {
       keys_ -= it->second.keys;
       it = calls_.erase(it);
     } else {

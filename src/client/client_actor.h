@@ -42,13 +42,26 @@ class ClientActor final : public Actor {
   Instant Poll(Instant now) override;
 
  private:
+  // Makes the call that takes another's place when that has ended.
+  using Sequel = std::function<std::unique_ptr<Call>(Instant now)>;
+
   struct OpenCall {
+    void GiveUp(StopReason why) {
+      given_up = true;
+      call->GiveUp(why);
+    }
+
     std::unique_ptr<Call> call;
     size_t keys;
+    Sequel sequel = {};
+    bool given_up = false;
   };
 
   std::function<void(ReadResult)> Remembering(const std::vector<HashedKey>& keys,
                                               std::function<void(ReadResult)> done);
+  // Takes over `done`, and leaves in its place what the publish is to call.
+  Sequel KeepAfter(const PublishRequest& request, Instant deadline,
+                   std::function<void(std::vector<PutResult>)>& done);
   bool HasRoomFor(size_t keys) const;
   void Add(CallId id, size_t keys, std::unique_ptr<Call> call);
   void TurnAway(CallId id, std::function<void()> report);

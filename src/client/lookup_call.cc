@@ -46,7 +46,8 @@ void LookupCall::Ask(Instant now, const std::vector<HashedKey>& keys) {
       lookup.set_tag(tag);
       ToWire(key, lookup.mutable_key());
       lookup.set_intent(terms_.intent);
-      lookup.set_term_us(ToMicros(timing().lookup_lease));
+      lookup.set_term_us(
+          ToMicros(terms_.intent == wire::Lookup::KEEP ? terms_.keep_for : timing().lookup_lease));
       if (open_ < outcomes_.size()) batch.set_lookups_under_way(true);
     };
     tags_.push_back(context_.pending_requests.Ask(
@@ -59,7 +60,7 @@ void LookupCall::Hear(size_t index, const Key& key, const Answer& answer) {
   if (found != nullptr && (*found)->on_ssd()) on_ssd_.emplace(index, key);
   if (found != nullptr && (*found)->outcome() == wire::LookupAnswer::PRESENT) {
     versions_[index] = (*found)->object_id();
-    return Settle(index, StopReason::kNone);
+    return Settle(index, (*found)->wish_declined() ? StopReason::kOverloaded : StopReason::kNone);
   }
   Settle(index, OutcomeOf(key, answer));
   if (outcomes_[index] == StopReason::kNone) versions_[index] = (*found)->object().id();

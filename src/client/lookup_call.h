@@ -17,6 +17,7 @@ struct LookupTerms {
   wire::Lookup::Intent intent = wire::Lookup::LEASE;
   // Sent at the end, for what the cached prefix has on SSD. The keys behind a gap would be read for nothing.
   std::optional<wire::Lookup::Intent> advice = {};
+  Duration keep_for = {};  // With KEEP.
 };
 
 class LookupCall final : public Call {

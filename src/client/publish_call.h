@@ -18,6 +18,7 @@ struct PublishRequest {
   std::vector<HashedKey> keys;
   std::vector<ConstPieces> buffers;
   PromptPosition position = {};
+  Duration keep_for = {};
 };
 
 class PublishCall final : public Call {

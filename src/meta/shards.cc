@@ -224,6 +224,7 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   server_->quotas.List("*", *status.mutable_quotas());
   status.set_default_replicas(server_->default_replicas);
   auto& gauges = *status.mutable_counters();
+  gauges["kept_bytes"] = server_->wished_space.total();
   for (Lane& lane : *lanes_) {
     lane.state().counters.Report(status);
     for (const auto& [replicas, when] : lane.state().unplaced) {

@@ -73,6 +73,7 @@ void AddLookups(const wire::MetaStatus& status, Counters& counters, Exposition& 
                 "From deciding a lookup until the backups have confirmed it, and it is answered.",
                 status.lookup_latency(), 25us, 10s);
   out.Counter("hints", "Requests about keys that take no lease.", "kind", counters.TakeAll("hints_"));
+  out.Gauge("kept_bytes", "The space of the objects that clients wish kept.", counters.Take("kept_bytes"));
   out.Gauge("bars", "Removed keys that are remembered.", counters.Take("bars"));
   out.Counter("refused_removes", "Removes that found no room for a bar.", counters.Take("removes_refused"));
   out.Gauge("leases", "Objects under a read lease.", counters.Take("live_leases"));

@@ -37,6 +37,11 @@ std::string ProofOf(const std::string& pool_token, const wire::SignedPlan& plan)
   return RepeatedMac(pool_token, {"plan", plan.plan()});
 }
 
+// What is kept takes space from others, as a Put does.
+Level LevelFor(const wire::Lookup& lookup) {
+  return lookup.intent() == wire::Lookup::KEEP ? Level::kWrite : Level::kRead;
+}
+
 // Whether `allowed` accepts the number of every field in the message. Reflection would visit the absent ones
 // too, which takes longer than answering a lookup.
 bool AllFields(std::string_view encoded, absl::FunctionRef<bool(int)> allowed) {
@@ -137,7 +142,8 @@ bool Rights::Screen(wire::Message& batch, std::string_view encoded) const {
       case wire::Message::kStatusRequestFieldNumber:
         return scope_.level == Level::kMonitor;
       case wire::Message::kLookupsFieldNumber:
-        return all(batch.lookups(), Level::kRead);
+        return std::ranges::all_of(batch.lookups(),
+                                   [&](auto& each) { return MayUse(each.key(), LevelFor(each)); });
       case wire::Message::kComplaintsFieldNumber:
         return all(batch.complaints(), Level::kRead);
       case wire::Message::kSlowNodesFieldNumber:

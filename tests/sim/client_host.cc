@@ -174,7 +174,8 @@ CallId ClientHost::Publish(Items items, Duration timeout, std::function<void(std
     client_->Publish(start,
                      {KeysOf(items),
                       std::move(buffers),
-                      {.proposal = static_cast<GroupId>(items.back().key.binding.high | 1)}},
+                      {.proposal = static_cast<GroupId>(items.back().key.binding.high | 1)},
+                      keep_for},
                      [=, this, &call](std::vector<PutResult> results) {
                        for (size_t i = 0; i < puts.size(); ++i) {
                          puts[i]->result = results.at(i);

@@ -35,7 +35,8 @@ class ClientHost final : public Process {
   EndpointSettings endpoint_settings;
   Party party;
 
-  Duration wait = {};  // Of its restores, for chunks that are being written.
+  Duration wait = {};      // Of its restores, for chunks that are being written.
+  Duration keep_for = {};  // Of its publishes.
 
  private:
   struct Call {

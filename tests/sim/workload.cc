@@ -35,6 +35,7 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
   add(&Workload::Get, 30, 0.7);
   add(&Workload::Lookup, 30, 0.7);
   add(&Workload::Prefetch, 15, 0.4);
+  add(&Workload::Keep, 15, 0.4);
   add(&Workload::Publish, 20, 0.7);
   add(&Workload::Storm, 5, 0.5);
   add(&Workload::Remove, 6, 0.4);
@@ -47,6 +48,7 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
     if (dice_.Chance(0.5)) client.settings.local_node = dice_.Pick(world.nodes).name();
     if (dice_.Chance(namespaces_ == Raw(kLimitedNamespace) ? 0.9 : 0.2))
       client.party = {.tenant = dice_.Between(1, 2), .token = 1 + client.index()};
+    if (dice_.Chance(0.1)) client.keep_for = dice_.Spread(10ms, 60s);
     if (dice_.Chance(0.3)) client.wait = dice_.Spread(1ms, 1s);
     if (dice_.Chance(0.1)) client.endpoint_settings.most_connections = dice_.Between(2, 6);
     if (settings.group_keys > 0 && dice_.Chance(0.3))
@@ -123,6 +125,13 @@ void Workload::Lookup(ClientHost& client) {
 void Workload::Prefetch(ClientHost& client) {
   const auto terms = dice_.Chance(0.5) ? client::LookupTerms{wire::Lookup::PROBE, wire::Lookup::PREFETCH}
                                        : client::LookupTerms{wire::Lookup::LEASE, wire::Lookup::READ_AHEAD};
+  MaybeCancel(client, client.Lookup(
+                          Prompt(), Timeout(), [](auto) {}, terms));
+}
+
+void Workload::Keep(ClientHost& client) {
+  const client::LookupTerms terms{.intent = wire::Lookup::KEEP,
+                                  .keep_for = dice_.Chance(0.2) ? 0s : dice_.Spread(10ms, 600s)};
   MaybeCancel(client, client.Lookup(
                           Prompt(), Timeout(), [](auto) {}, terms));
 }

@@ -28,6 +28,7 @@ class Workload {
   void Get(ClientHost& client);
   void Lookup(ClientHost& client);
   void Prefetch(ClientHost& client);
+  void Keep(ClientHost& client);
   void Publish(ClientHost& client);
   void Storm(ClientHost& client);
   void Remove(ClientHost& client);

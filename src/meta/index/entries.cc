@@ -25,6 +25,7 @@ class Writer {
   }
   void Flag(bool flag) { Fields(uint8_t{flag}); }
   void Deadline(Instant deadline) { Fields(Count<microseconds>(deadline - now_)); }
+  void FarDeadline(Instant deadline) { Fields(Count<milliseconds>(deadline - now_)); }
   void Past(Instant past) { Fields(Count<milliseconds>(now_ - past)); }
   template <typename Sequence>
   void Length(const Sequence& sequence) {
@@ -69,6 +70,7 @@ class Reader {
     const auto micros = Next<uint32_t>();
     deadline = micros == 0 ? kLongAgo : now_ + microseconds(micros);
   }
+  void FarDeadline(Instant& deadline) { deadline = now_ + milliseconds(Next<uint32_t>()); }
   void Past(Instant& past) {
     const auto millis = Next<uint32_t>();
     past = millis == kNoTime ? kLongAgo : now_ - milliseconds(millis);
@@ -131,8 +133,12 @@ void Layout(Io& io, Kind& entry) {
     io.Deadline(entry.record.leased_until);
     io.Length(entry.record.replicas);
     for (auto& replica : entry.record.replicas) io.Fields(replica.id, replica.slot, replica.tier);
-  } else if constexpr (std::is_same_v<Bare, EraseRecord> || std::is_same_v<Bare, EraseBar>) {
+  } else if constexpr (std::is_same_v<Bare, EraseRecord> || std::is_same_v<Bare, EraseBar> ||
+                       std::is_same_v<Bare, EraseWish>) {
     io.Fields(entry.key);
+  } else if constexpr (std::is_same_v<Bare, SetWish>) {
+    io.Fields(entry.key, entry.payer);
+    io.FarDeadline(entry.until);
   } else if constexpr (std::is_same_v<Bare, DropMembers>) {
     io.Fields(entry.key, entry.members);
   } else if constexpr (std::is_same_v<Bare, ListReplica>) {

@@ -97,8 +97,20 @@ struct SetBarState {
   bool format_unsaved = false;  // It has no pack of this version's.
 };
 
-using Entry = std::variant<Lease, SetRecord, EraseRecord, SetSession, SetTombstone, EraseTombstone, SetGrace,
-                           SetCutoff, SetName, SetBar, EraseBar, SetBarState, DropMembers, ListReplica>;
+// Creates or replaces the wish to keep an object. It is ignored if there is no record, and goes with that.
+struct SetWish {
+  Key key;
+  Instant until;
+  uint64_t payer = 0;  // As in Wish.
+};
+
+struct EraseWish {
+  Key key;
+};
+
+using Entry =
+    std::variant<Lease, SetRecord, EraseRecord, SetSession, SetTombstone, EraseTombstone, SetGrace, SetCutoff,
+                 SetName, SetBar, EraseBar, SetBarState, DropMembers, ListReplica, SetWish, EraseWish>;
 
 // Appends the entry to `bytes`.
 void Encode(Instant now, const Entry& entry, std::string& bytes);

@@ -1,5 +1,7 @@
 #include "meta/index/index.h"
 
+#include "base/probe.h"
+
 namespace kvtarn::meta {
 namespace {
 
@@ -11,6 +13,13 @@ constexpr uint32_t kItemsPerPart = 512;
 constexpr uint32_t kMembersPerItem = 4;  // They are about as long as a record.
 
 uint64_t CursorAt(Phase phase, uint64_t position) { return phase << kPhaseShift | position; }
+
+void EncodeWithWish(Instant now, Record record, const WishTable& wishes, std::string& entries) {
+  const Key key = record.object.key;
+  Encode(now, SetRecord{std::move(record)}, entries);
+  if (const Wish* wish = wishes.Find(key); wish != nullptr && !KVTARN_MUTANT("snapshot_lacks_wishes"))
+    Encode(now, SetWish{key, wish->until, wish->payer}, entries);
+}
 
 }  // namespace
 
@@ -65,7 +74,7 @@ bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const 
       Record record = records_.At(row);
       record.object.members = records_.ListAt(row);
       room -= std::min(room - 1, record.object.member_count / kMembersPerItem);
-      Encode(now, SetRecord{std::move(record)}, entries);
+      EncodeWithWish(now, std::move(record), wishes_, entries);
     }
     cursor = CursorAt(kRecords, position);
     if (position < records_.end()) return true;
@@ -150,6 +159,7 @@ void Index::Do(Instant, const EraseRecord& entry) {
   if (!position) return;
   Uncount(*position);
   records_.Erase(*position);
+  wishes_.Erase(entry.key);
   if (!records_.spaces().Has(entry.key.name_space)) names_.erase(entry.key.name_space);
 }
 
@@ -190,6 +200,13 @@ void Index::Do(Instant, const SetBar& entry) { bars_.Set(entry.bar, entry.name);
 void Index::Do(Instant, const EraseBar& entry) { bars_.Erase(entry.key); }
 
 void Index::Do(Instant, const SetBarState& entry) { bar_state_ = entry; }
+
+void Index::Do(Instant, const SetWish& entry) {
+  if (const std::optional<Record> record = Find(entry.key))
+    wishes_.Set(entry.key, {entry.until, entry.payer, record->object.stored_bytes()});
+}
+
+void Index::Do(Instant, const EraseWish& entry) { wishes_.Erase(entry.key); }
 
 void Index::Count(const Record& record, int change) {
   const Replicas& replicas = record.replicas;

@@ -15,6 +15,7 @@
 #include "meta/index/entries.h"
 #include "meta/index/lease_census.h"
 #include "meta/index/record_table.h"
+#include "meta/index/wish_table.h"
 
 namespace kvtarn::meta {
 
@@ -64,6 +65,8 @@ class Index {
   Duration grace_left() const { return grace_left_; }
   Birth cutoff() const { return cutoff_; }
 
+  const WishTable& wishes() const { return wishes_; }
+
   const BarTable& bars() const { return bars_; }
   // Nothing while the bars may be incomplete.
   const std::optional<SetBarState>& bar_state() const { return bar_state_; }
@@ -83,6 +86,8 @@ class Index {
   void Do(Instant now, const SetBar& entry);
   void Do(Instant now, const EraseBar& entry);
   void Do(Instant now, const SetBarState& entry);
+  void Do(Instant now, const SetWish& entry);
+  void Do(Instant now, const EraseWish& entry);
 
   // Adds `change` to each count that the record is in.
   void Count(const Record& record, int change);
@@ -103,6 +108,7 @@ class Index {
   std::optional<Instant> grace_until_;
   Duration grace_left_{};
   Birth cutoff_;
+  WishTable wishes_;
   BarTable bars_;
   std::optional<SetBarState> bar_state_;
 };

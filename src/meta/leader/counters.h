@@ -20,6 +20,9 @@ namespace kvtarn::meta {
   X(hints_probe)              /* Keys. */                                                         \
   X(hints_prefetch)           /* Objects that were on SSD. */                                     \
   X(hints_read_ahead)         /* Likewise. */                                                     \
+  X(hints_keep)               /* Objects that were not kept before. */                            \
+  X(hints_keep_declined)                                                                          \
+  X(hints_keep_overridden) /* Kept objects that were evicted for a writer. */                     \
   X(claims_granted)                                                                               \
   X(claims_exists)                                                                                \
   X(claims_waited)                                                                                \
@@ -40,6 +43,7 @@ namespace kvtarn::meta {
   X(evictions)       /* Objects. */                                                               \
   X(evictions_declined_leased)                                                                    \
   X(evictions_declined_used)                                                                      \
+  X(evictions_declined_kept)                                                                      \
   X(evictions_declined_busy)                                                                      \
   X(replicas_evicted)                                                                             \
   X(replicas_over_quota)                                                                          \

@@ -70,6 +70,8 @@ void Explain(Leader& leader, const Address& from, const wire::Explain& request) 
     absl::StrAppendFormat(explanation.mutable_summary(), " It is key %d of the %d in run %s.",
                           found->home.place + 1, record.object.member_count, ToString(record.object.key));
   }
+  if (const Duration left = leader.wishes.TimeLeft(record.object.key); left > 0s)
+    absl::StrAppendFormat(explanation.mutable_summary(), " It is kept for another %s.", FormatDuration(left));
   ToWire(record.object, explanation.mutable_object());
   explanation.set_held(leader.leadership.IsHeld(record.object));
   explanation.set_leased_for_us(ToMicros(record.leased_until - now));

@@ -7,6 +7,7 @@
 #include "meta/leader/nodes/inventories.h"
 #include "meta/leader/reads/fan_out.h"
 #include "meta/leader/removal/sweeper.h"
+#include "meta/leader/removal/wishes.h"
 #include "meta/leader/writes/claims.h"
 #include "meta/leader/writes/confirmations.h"
 #include "meta/leader/writes/groups.h"
@@ -22,7 +23,7 @@ struct Leader {
   Instant Poll() {
     leadership.racks().FollowLabels();
     return std::min({bars.Poll(), rebuild.Poll(), claims.Poll(), confirmations.Poll(), copies.Poll(),
-                     inventories.Poll(), removals.Poll(), fan_out.Poll()});
+                     inventories.Poll(), removals.Poll(), wishes.Poll(), fan_out.Poll()});
   }
 
   // Chores are the work that grows with the index: walking it to sweep, count and repair it. They are done in
@@ -42,6 +43,7 @@ struct Leader {
 
   Leadership leadership;
   Sessions sessions{leadership};
+  Wishes wishes{leadership};
   Removals removals{leadership, sessions};
   Bars bars;
   Rebuild rebuild{leadership, sessions, bars};

@@ -51,6 +51,7 @@ void Leadership::Commit(const Entry& entry) {
   // A key's record is erased before it is given another object, so the counts change only with the number of
   // records, or of their members.
   if (const auto* erase = std::get_if<EraseRecord>(&entry)) {
+    ReleaseWish(erase->key);
     const Record record = index_.Find(erase->key).value();
     const Object& object = record.object;
     if (record.leased_until > now() && !KVTARN_MUTANT("leased_space_not_charged"))
@@ -63,6 +64,8 @@ void Leadership::Commit(const Entry& entry) {
     }
   } else if (const auto* set = std::get_if<SetRecord>(&entry)) {
     MoveInSpread(set->record);
+  } else if (const auto* ended = std::get_if<EraseWish>(&entry)) {
+    ReleaseWish(ended->key);
   } else if (const auto* drop = std::get_if<DropMembers>(&entry)) {
     const Object object = index_.Find(drop->key).value().object;
     namespaces().Subtract(object.key.name_space, object.generation, Holdings::OfKeys(object, drop->members));
@@ -88,6 +91,10 @@ void Leadership::CommitLastReplica(const Record& record) {
                    index_.Find(key)->leased_until == record.leased_until);
   racks_.Review(record);
   LogName(key.name_space);
+}
+
+void Leadership::ReleaseWish(const Key& key) const {
+  if (const Wish* wish = index_.wishes().Find(key)) shared_state_.server.wished_space.Subtract(*wish);
 }
 
 void Leadership::LogName(NamespaceId id) {

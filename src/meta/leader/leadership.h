@@ -114,6 +114,8 @@ class Leadership {
  private:
   // Adds the record's replicas to the spread of its quota, or takes them off.
   void CountInSpread(Quota& quota, const Record& record, int sign) const;
+  // Before the wish to keep an object goes, if there is one.
+  void ReleaseWish(const Key& key) const;
   // Before a record is replaced.
   void MoveInSpread(const Record& record) const;
 

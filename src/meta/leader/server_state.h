@@ -16,6 +16,7 @@
 #include "meta/leader/writes/placement.h"
 #include "meta/replicated.h"
 #include "meta/tenants/namespaces.h"
+#include "meta/tenants/wished_space.h"
 #include "net/brief_mutex.h"
 
 namespace kvtarn::meta {
@@ -75,6 +76,7 @@ struct ServerState {
   Stragglers stragglers{fleet};
   Reachability reachability{fleet, timing};
   Placement placement{fleet, random};
+  WishedSpace wished_space{};
   Relaxed<uint64_t> last_object_id{};
   Relaxed<uint32_t> repairs{};  // In progress.
   Relaxed<Instant> next_rewrite_of_bars = Instant::min();

@@ -36,7 +36,12 @@ void Evictor::Kept(Replica& replica, const wire::Verdict& verdict, Instant now) 
   if (!EndProposal(replica.id)) return;
   silent_.erase(sessions_.LeaderOf(replica.object.key));
   const Instant looked_up = now - FromMicros(verdict.idle_us());
-  if (looked_up > replica.last_used + timing_.resend) {  // It was read from another node.
+  if (verdict.by_wish()) {
+    // A longer gap is a stall, or a time in which no space was wanted. Neither is the wishes' doing.
+    held_by_wishes_ += std::min<Duration>(now - last_wish_at_.value_or(now), timing_.resend);
+    last_wish_at_ = now;
+    replica.found_no_ssd_space = false;
+  } else if (looked_up > replica.last_used + timing_.resend) {  // It was read from another node.
     replica.was_read = true;
     recency_.Credit(replica);
   }
@@ -45,6 +50,8 @@ void Evictor::Kept(Replica& replica, const wire::Verdict& verdict, Instant now) 
 }
 
 void Evictor::Forget(const Replica& replica) {
+  held_by_wishes_ = {};
+  last_wish_at_.reset();
   recency_.Remove(replica);
   if (EndProposal(replica.id)) silent_.erase(sessions_.LeaderOf(replica.object.key));
 }
@@ -180,6 +187,8 @@ bool Evictor::Send(Replica& replica, Proposal& proposal, Instant now) {
   auto& eviction = sessions_.Tell(replica.object.key, &wire::Message::add_evictions);
   eviction.set_replica(Raw(replica.id));
   eviction.set_demotion(*wish);
+  // A writer waits for a claim term at most.
+  eviction.set_overrides_wish(writers_wait_ && held_by_wishes_ >= timing_.claim_term / 5);
   eviction.set_spare(counterpart != nullptr && !counterpart->damaged);
   // Lookups of a promoted object are for its replica in memory, and no reason to keep the one on SSD.
   if (!eviction.spare() || replica.tier == wire::MEMORY)

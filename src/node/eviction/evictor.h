@@ -106,6 +106,9 @@ class Evictor {
   std::vector<ReplicaId> offered_;
   uint64_t expected_bytes_ = 0;
   bool writers_wait_ = false;  // At the last Poll.
+  // Since a replica was last freed: for how long leaders have been declining by wish, and when one last did.
+  Duration held_by_wishes_{};
+  std::optional<Instant> last_wish_at_;
   size_t demotions_ = 0;
   uint64_t demoting_bytes_ = 0;
   absl::btree_set<std::pair<Instant, ReplicaId>> aside_;  // May name replicas that have gone.

@@ -42,6 +42,16 @@ TEST(Rights, APlanThatIsChangedOrUnsignedIsRefused) {
   EXPECT_FALSE(IsAllowed(plan));
 }
 
+TEST(Rights, AReaderMayProbeButNotKeep) {
+  wire::Message batch;
+  wire::Lookup& lookup = *batch.add_lookups();
+  ToWire(HashKey("chat", "key").key, lookup.mutable_key());
+  lookup.set_intent(wire::Lookup::PROBE);
+  EXPECT_TRUE(ReaderUnder("new").Screen(batch, batch.SerializeAsString()));
+  lookup.set_intent(wire::Lookup::KEEP);
+  EXPECT_FALSE(ReaderUnder("new").Screen(batch, batch.SerializeAsString()));
+}
+
 TEST(Rights, ARepeatedMacEqualsASingleOneAsTheSecretChanges) {
   for (const char* secret : {"one", "one", "other", "one"})
     EXPECT_EQ(RepeatedMac(secret, {"a", "b"}), Mac(secret, {"a", "b"}));

@@ -202,6 +202,9 @@ class Answering {
     wire::LookupAnswer& answer = Say(tag, wire::LookupAnswer::PRESENT);
     answer.set_object_id(Raw(record.object.id));
     answer.set_on_ssd(std::ranges::any_of(needed, &Candidate::on_ssd));
+    if (request_.intent() == wire::Lookup::KEEP)
+      answer.set_wish_declined(
+          !leader_.wishes.Keep(record.object, FromMicros(request_.term_us()), request_.tenant()));
     if (KVTARN_MUTANT("probe_counts_as_use")) leadership_.Commit(Lease{record.object.key, leadership_.now()});
     if (record.object.is_run())
       runs_.push_back({{home.position, home.place + 1}, OnlyMember(home.place), answer.on_ssd(), &answer});

@@ -22,6 +22,14 @@ struct Proposal {
     verdict.set_retry_after_us(ToMicros(until - now));
   }
   void KeepBriefly() const { Keep(kLongAgo, leader.leadership.now() + leader.leadership.timing().resend); }
+  // It counts as just used, so that its node tries all the others before it again.
+  void KeepByWish() const {
+    KVTARN_REACHED("eviction_declined_by_wish");
+    ++leader.leadership.counters().evictions_declined_kept;
+    wire::Verdict& verdict = leader.sessions.TellVerdict(from, key, replica, wire::Verdict::KEEP);
+    verdict.set_retry_after_us(ToMicros(leader.leadership.timing().resend));
+    verdict.set_by_wish(true);
+  }
 };
 
 // The two clocks may differ a little in rate, and a read reaches the node after its lookup.
@@ -97,7 +105,8 @@ bool IsSurplus(const Leader& leader, const Record& record, const Replica& replic
 bool WantsDemotion(const Leader& leader, const Record& record, wire::Eviction::Demotion demotion) {
   if (demotion != wire::Eviction::TO_MATCH) return demotion == wire::Eviction::WANTED;
   const auto on_ssd = [](const Replica& replica) { return replica.tier == Tier::kSsd; };
-  return std::ranges::any_of(record.replicas, on_ssd) || leader.copies.IsDemoting(record.object.key);
+  return std::ranges::any_of(record.replicas, on_ssd) || leader.copies.IsDemoting(record.object.key) ||
+         leader.wishes.TimeLeft(record.object.key) > 0s;
 }
 
 // Whether a replica that its node's disk cannot take has to stay in memory for now, since its object could
@@ -112,6 +121,15 @@ bool MustOutstayBadDisk(Leader& leader, const Record& record, ReplicaId leaving)
   const uint32_t needed = record.object.data_pieces;
   if (CountPieces(record, stays) >= needed) return false;
   return CountPieces(record, other) >= needed || leader.repairs.CanMend(record);
+}
+
+// For an object that would otherwise be evicted now.
+bool HonoursWish(const Leader& leader, const wire::Eviction& request) {
+  if (leader.wishes.TimeLeft(FromWire(request.key())) == 0s || KVTARN_MUTANT("wish_ignored")) return false;
+  if (!request.overrides_wish() || KVTARN_MUTANT("wish_blocks_puts")) return true;
+  KVTARN_REACHED("wish_overridden");
+  ++leader.leadership.counters().hints_keep_overridden;
+  return false;
 }
 
 void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& request) {
@@ -167,6 +185,7 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
     return proposal.KeepBriefly();
   }
   if (!alone && !lost && !IsFragment(record)) {
+    if (HonoursWish(leader, request)) return proposal.KeepByWish();
     counters.evictions += record.live_keys();
     Observe(counters.eviction_age, proposal.idle);
     leader.leadership.namespaces()

@@ -16,10 +16,9 @@ Quotas::Review ReviewForQuota(Leader& leader, Quota& quota, const EvictionOrder:
 
   const Object object = record.object;
   const Instant now = leadership.now();
-  const bool unconfirmed = leader.confirmations.IsAwaiting(object.key);
-  if (unconfirmed && first.time > now) return Quotas::Review::kLater;
-  const Instant evictable_at =
-      unconfirmed ? now + leadership.timing().resend : leadership.EvictableAt(record);
+  const bool stays = leader.confirmations.IsAwaiting(object.key) || leader.wishes.Spares(quota, object.key);
+  if (stays && first.time > now) return Quotas::Review::kLater;
+  const Instant evictable_at = stays ? now + leadership.timing().resend : leadership.EvictableAt(record);
   if (evictable_at > first.time) {
     KVTARN_REACHED("quota_spares_what_was_used");
     leadership.quotas().File(quota, leadership.shard(), first.position, evictable_at);

@@ -1,0 +1,82 @@
+#include "meta/leader/removal/wishes.h"
+
+#include "base/probe.h"
+#include "kvtarn/client.h"
+
+namespace kvtarn::meta {
+namespace {
+
+// How much may be kept.
+constexpr double kPartOfPool = 0.25;
+constexpr double kPartOfQuota = 0.5;
+
+constexpr int kMostEndedPerTurn = 64;
+
+}  // namespace
+
+Wishes::Wishes(Leadership& leadership) : leadership_(leadership) {
+  for (const auto& [key, wish] : table_.all()) space_.Add(wish);
+}
+
+Wishes::~Wishes() {
+  for (const auto& [key, wish] : table_.all()) space_.Subtract(wish);
+}
+
+bool Wishes::Keep(const Object& object, Duration term, uint64_t tenant) {
+  const Instant until = leadership_.now() + std::min<Duration>(term, kLongestKeep);
+  const Wish* earlier = table_.Find(object.key);
+  if (term <= 0s) {
+    if (earlier != nullptr) leadership_.Commit(EraseWish{object.key});
+    return true;
+  }
+  if (earlier != nullptr) {
+    if (until > earlier->until) leadership_.Commit(SetWish{object.key, until, earlier->payer});
+    return true;
+  }
+  const Quota* quota = leadership_.namespaces().QuotaOf(object.key.name_space);
+  const Wish wish{until, quota != nullptr ? quota->id : tenant, object.stored_bytes()};
+  if ((quota != nullptr && space_.Of(wish.payer) + wish.bytes > RoomUnder(*quota)) ||
+      !space_.TryAdd(wish, ShareOf(leadership_.fleet().capacity_bytes() * kPartOfPool))) {
+    KVTARN_REACHED("wish_declined");
+    ++leadership_.counters().hints_keep_declined;
+    return false;
+  }
+  ++leadership_.counters().hints_keep;
+  leadership_.Commit(SetWish{object.key, until, wish.payer});
+  KVTARN_INVARIANT(table_.Find(object.key) != nullptr);
+  return true;
+}
+
+Duration Wishes::TimeLeft(const Key& key) const {
+  const Wish* wish = table_.Find(key);
+  return wish == nullptr ? 0s : std::max<Duration>(wish->until - leadership_.now(), 0s);
+}
+
+// The limit may have been cut since the wish was granted. Shards that change servers take uneven parts of
+// what is kept with them, so there is some slack.
+bool Wishes::Spares(const Quota& quota, const Key& key) const {
+  const Wish* wish = table_.Find(key);
+  return wish != nullptr && wish->payer == quota.id && space_.Of(quota.id) <= RoomUnder(quota) / 2 * 3;
+}
+
+Instant Wishes::Poll() {
+  const Instant now = leadership_.now();
+  for (int i = 0; i < kMostEndedPerTurn && table_.First().first <= now; ++i) {
+    if (!leadership_.Admits(Leadership::Priority::kBackground))
+      return now + leadership_.timing().copy_heartbeat;
+    KVTARN_REACHED("wish_ended");
+    leadership_.Commit(EraseWish{table_.First().second});
+  }
+  return std::max<Instant>(table_.First().first, now + 1ms);
+}
+
+uint64_t Wishes::ShareOf(double bytes) const {
+  const SharedState& state = leadership_.shared_state();
+  return static_cast<uint64_t>(std::min(bytes, 0x1p62) * state.shards_led / state.shard_count);
+}
+
+uint64_t Wishes::RoomUnder(const Quota& quota) const {
+  return ShareOf(static_cast<double>(quota.limit_bytes) * kPartOfQuota);
+}
+
+}  // namespace kvtarn::meta

@@ -1,0 +1,38 @@
+// Clients' wishes that objects be kept (docs/retention.md): granting them, and ending them on time.
+//
+// A wish is in the shard's log, so it outlives a failover. Nodes know nothing of it until they propose to
+// evict its object. Each server gives out its shards' share of the room, so none has to ask another.
+#pragma once
+
+#include "meta/leader/leadership.h"
+
+namespace kvtarn::meta {
+
+class Wishes {
+ public:
+  explicit Wishes(Leadership& leadership);
+  Wishes(const Wishes&) = delete;
+  ~Wishes();
+
+  // Returns false if there is no room for it. A term of zero ends the wish, and no other shortens it.
+  // `tenant` is as in wire::Lookup.
+  bool Keep(const Object& object, Duration term, uint64_t tenant);
+
+  // Zero unless the object with this key is kept.
+  Duration TimeLeft(const Key& key) const;
+  // Whether the quota is to evict other objects first.
+  bool Spares(const Quota& quota, const Key& key) const;
+
+  Instant Poll();
+
+ private:
+  // The part of so many bytes that falls to the shards which this server leads.
+  uint64_t ShareOf(double bytes) const;
+  uint64_t RoomUnder(const Quota& quota) const;
+
+  Leadership& leadership_;
+  const WishTable& table_ = leadership_.index().wishes();
+  WishedSpace& space_ = leadership_.shared_state().server.wished_space;
+};
+
+}  // namespace kvtarn::meta

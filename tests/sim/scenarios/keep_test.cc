@@ -1,0 +1,101 @@
+// What a client wishes kept outlives other traffic, for a bounded time and in a bounded share of the pool.
+#include "sim/scenarios/scenario.h"
+
+namespace kvtarn::sim {
+namespace {
+
+class Keep : public Scenario {
+ protected:
+  StopReason Wish(const Item& item, Duration term) {
+    const auto result = std::make_shared<std::optional<StopReason>>();
+    client().Lookup({item}, 5s, [result](const ReadResult& answer) { *result = answer.stopped_by; },
+                    {.intent = wire::Lookup::KEEP, .keep_for = term});
+    RunUntil([&] { return result->has_value(); });
+    return result->value_or(StopReason::kTimeout);
+  }
+  Item Kept(Duration term, NamespaceId name_space = NamespaceId{1}) {
+    const Item item = world().NewItem(name_space);
+    EXPECT_EQ(Put(item), PutResult::kStored);
+    EXPECT_EQ(Wish(item, term), StopReason::kNone);
+    return item;
+  }
+  // Ten times what two nodes of the default size hold.
+  void Flood(NamespaceId name_space = NamespaceId{1}) {
+    for (int puts = 0; puts < 80; ++puts) {
+      ASSERT_EQ(Put(world().NewItem(name_space)), PutResult::kStored);
+      RunFor(20ms);
+    }
+  }
+  bool IsHeld(const Item& item) { return !ReplicasOf(item).empty() || !ReplicasOf(item, wire::SSD).empty(); }
+};
+
+TEST_F(Keep, AWishLastsUntilItEndsOrIsTakenBack) {
+  Boot({.nodes = 2});
+  const Item brief = Kept(20s), lasting = Kept(24h);
+  EXPECT_EQ(Wish(lasting, 1s), StopReason::kNone);
+  EXPECT_EQ(Wish(Saved(), 1h), StopReason::kOverloaded) << "two objects are a quarter of the pool";
+  Flood();
+  EXPECT_TRUE(IsHeld(brief));
+  RunFor(20s);
+  Flood();
+  EXPECT_FALSE(IsHeld(brief));
+  EXPECT_TRUE(IsHeld(lasting));
+  Kept(1h);
+  EXPECT_EQ(Wish(lasting, 0s), StopReason::kNone);
+  Flood();
+  EXPECT_FALSE(IsHeld(lasting));
+  ASSERT_TRUE(world().ConfirmsRemove(client(), Kept(1h)));
+  Kept(1h);
+}
+
+TEST_F(Keep, AWishOutlivesEveryServerThatHeardIt) {
+  Boot({.nodes = 2});
+  const Item item = Kept(2h);
+  Kept(2h);
+  for (Process* server : Metas()) {
+    Restart({server});
+    RunFor(5s);
+    ASSERT_TRUE(AwaitReady());
+  }
+  Flood();
+  EXPECT_TRUE(IsHeld(item));
+  EXPECT_EQ(Wish(Saved(), 1h), StopReason::kOverloaded);
+}
+
+TEST_F(Keep, AWishGivesWayToAPut) {
+  Boot({.nodes = 2});
+  const Item item = Kept(1h);
+  Item large = world().NewItem();
+  large.size_bytes = 7500;
+  EXPECT_EQ(Put(large), PutResult::kStored);
+  EXPECT_FALSE(Reached("write_found_no_space"));
+  EXPECT_FALSE(IsHeld(item));
+}
+
+TEST_F(Keep, ASpentWriteBudgetLosesNothingThatIsKept) {
+  Boot({.nodes = 2, .ssd_bytes = 16'000, .drive_writes_per_day = 1});
+  Flood();
+  const Item item = Kept(1h), other = Saved();
+  Flood();
+  EXPECT_TRUE(IsHeld(item));
+  EXPECT_FALSE(IsHeld(other));
+}
+
+TEST_F(Keep, AQuotaEvictsOthersFirstUnlessItIsCut) {
+  Boot({.nodes = 2, .memory_bytes = 100'000});
+  world().SetQuota(leader(), 10'000);
+  RunFor(2s);
+  const Item first = Kept(1h, kLimitedNamespace), second = Kept(1h, kLimitedNamespace);
+  const Item third = world().NewItem(kLimitedNamespace);
+  Put(third);
+  EXPECT_EQ(Wish(third, 1h), StopReason::kOverloaded);
+  Flood(kLimitedNamespace);
+  EXPECT_TRUE(IsHeld(first) && IsHeld(second));
+  EXPECT_FALSE(IsHeld(third));
+  world().SetQuota(leader(), 2000);
+  RunFor(2s);
+  EXPECT_LE(world().BytesHeld(kLimitedNamespace), 2000);
+}
+
+}  // namespace
+}  // namespace kvtarn::sim
