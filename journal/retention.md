@@ -20,6 +20,9 @@ machine whose load average was about 70. Neither the drive nor the link was capp
 | After a prefetch has ended | 75, 73, 53 |
 | From SSD, 30 ms after a lookup that reads ahead | 144, 144, 132 |
 
+**The fourth prefetch never ended,** and stopped the run. The cause was not found. A hint is sent once, a node asks for its promotion once, and an overwhelmed
+server drops both, which is likely on so busy a machine.
+
 The guess was that every engine's lookup should read ahead. With 30 ms of notice no gain showed, probably because the demotions share the drive with the restore.
 So it is an option, and the adapters leave it off.
 

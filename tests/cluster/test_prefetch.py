@@ -26,8 +26,8 @@ def test_a_prefetched_prompt_is_restored_from_memory(
     wait_until(lambda: router.probe(keys).in_memory == 0, "the demotions")
 
     def metric(series: str) -> float:
-        servers = pool.servers("meta")
-        return sum(scrape(each.http, pool.settings["token"])[f"kvtarn_meta_{series}"] for each in servers)
+        servers, token = pool.servers("meta"), str(pool.settings["token"])
+        return sum(scrape(each.http, token)[f"kvtarn_meta_{series}"] for each in servers)
 
     def fetched() -> bool:
         if kind == "prefetch":
