@@ -90,12 +90,16 @@ Pieces ClientHost::Scatter(std::span<std::byte> memory) {
 
 // ---- Reads ----
 
-CallId ClientHost::Lookup(Items items, Duration timeout, std::function<void(ReadResult)> done) {
+CallId ClientHost::Lookup(Items items, Duration timeout, std::function<void(ReadResult)> done,
+                          client::LookupTerms terms) {
   return Begin(timeout, [=, this](client::CallStart start, Call& call) {
-    client_->Lookup(start, KeysOf(items), [=, this, &call](ReadResult result) {
-      CheckRead(items, call, result);
-      End(start.id, [done, result] { done(result); });
-    });
+    client_->Lookup(
+        start, KeysOf(items),
+        [=, this, &call](ReadResult result) {
+          CheckRead(items, call, result);
+          End(start.id, [done, result] { done(result); });
+        },
+        terms);
   });
 }
 
@@ -170,7 +174,8 @@ CallId ClientHost::Publish(Items items, Duration timeout, std::function<void(std
     client_->Publish(start,
                      {KeysOf(items),
                       std::move(buffers),
-                      {.proposal = static_cast<GroupId>(items.back().key.binding.high | 1)}},
+                      {.proposal = static_cast<GroupId>(items.back().key.binding.high | 1)},
+                      keep_for},
                      [=, this, &call](std::vector<PutResult> results) {
                        for (size_t i = 0; i < puts.size(); ++i) {
                          puts[i]->result = results.at(i);

@@ -17,6 +17,12 @@ namespace kvtarn::meta {
   X(lookup_misses_absent)     /* Every replica is on an absent node. */                           \
   X(lookup_misses_rebuilding) /* Not yet adopted. */                                              \
   X(lookup_misses_held)       /* Until `kvtarn release`. */                                       \
+  X(hints_probe)              /* Keys. */                                                         \
+  X(hints_prefetch)           /* Objects that were on SSD. */                                     \
+  X(hints_read_ahead)         /* Likewise. */                                                     \
+  X(hints_keep)               /* Objects that were not kept before. */                            \
+  X(hints_keep_declined)                                                                          \
+  X(hints_keep_overridden) /* Kept objects that were evicted for a writer. */                     \
   X(claims_granted)                                                                               \
   X(claims_exists)                                                                                \
   X(claims_waited)                                                                                \
@@ -37,6 +43,7 @@ namespace kvtarn::meta {
   X(evictions)       /* Objects. */                                                               \
   X(evictions_declined_leased)                                                                    \
   X(evictions_declined_used)                                                                      \
+  X(evictions_declined_kept)                                                                      \
   X(evictions_declined_busy)                                                                      \
   X(replicas_evicted)                                                                             \
   X(replicas_over_quota)                                                                          \
