@@ -104,6 +104,7 @@ If you read only three, read the first of each of the first three tables.
 | [media-names](media-names.md) | Which images may share state? |
 | [engines-first-token](engines-first-token.md) | How does state get from the pool into a GPU's blocks without holding the engine up, and when is it better recomputed? |
 | [watching-a-pool](watching-a-pool.md) | How are metrics served without disturbing the pool? |
+| [retention](retention.md) | How do callers probe, prefetch and keep, with no Put the worse for it? |
 | [sizing-model](sizing-model.md) | How near a real pool does `kvtarn plan` come? |
 | [packaging](packaging.md) | How does one wheel fit every engine's Python, and keep out of the way of its libraries? |
 | [upgrades](upgrades.md) | How do two releases share a pool, and how are 1,800 nodes restarted within an hour? |

@@ -129,6 +129,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Behind LMCache, a recurrent state from inside a block was saved as that of its end](lmcache-state-mid-block.md)
 - [Behind LMCache, a sliding window's empty blocks were saved as a prompt's head](lmcache-stores-null-block.md)
 - [Behind LMCache, a half-computed chunk was saved for the whole fleet](lmcache-stores-too-soon.md)
+- [A warm restart lost replicas to the table's loan](loan-wipes-kept-memory.md)
 - [A stalled reader of the log hung every server and client](log-reader-stalls.md)
 - [A waiting restore missed a Put that its own client had just begun](lookup-passes-own-claim.md)
 - [A lost order for a fan-out copy made restores time out](lost-plan.md)
@@ -141,6 +142,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [An array of Python objects was taken for plain memory](object-array-buffer.md)
 - [vLLM's own flags for LMCache silently took the guard away](offloading-flags-drop-guard.md)
 - [A drive that hung on one key held up the Removes of others](one-key-holds-batch.md)
+- [A reader of one key counted as demand for its whole run](one-member-counts-as-its-run.md)
 - [Under overload, one node began restores that another turned away](one-node-begins-what-another-refuses.md)
 - [A server of one rank shared nothing with one of two](one-rank-to-two.md)
 - [The node that had the name of a pool's only metadata server could not be rolled](only-meta-shares-name.md)
@@ -218,12 +220,16 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Damage on one node's SSD evicted whole objects](rot-evicts-object.md)
 - [Keys that shared a hash froze every node](same-hash-freezes-nodes.md)
 - [One digest in many namespaces stalled the metadata servers](same-hash-stalls-metadata.md)
+- [SGLang's loads missed unless a lookup had come first](sglang-load-without-lookup.md)
+- [The shared buffers took memory that was not there](shared-buffers-take-missing-memory.md)
+- [A shared restore did not wait for its own client's Put](shared-wait-misses-own-put.md)
 - [The simulator freed a drive's lent buffer with its node](sim-frees-lent-buffer.md)
 - [An engine in its caller's process could not sleep after a save](sleep-after-save.md)
 - [A drain or a repair evicted from an idle pool whose drives lagged](slow-flush-drain-evicts.md)
 - [On a slow link, one read could get a twentieth of an even share, and time out](slow-link-starves.md)
 - [Readers time out on their own node's copy of a hot chunk, if that node is slow](slow-own-relay.md)
 - [One slow reader had every other tenant's restores turned away](slow-peer-sets-rate.md)
+- [A slow reader filled a sender's window](slow-reader-fills-the-window.md)
 - [A slow rolling restart cost a full pool nearly half of its objects](slow-roll.md)
 - [A wrong exit status, and a URL taken for an address](small-refusals.md)
 - [A pool with one metadata server stops when etcd loses its quorum (open)](sole-server-needs-etcd.md)
@@ -237,6 +243,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Readers of one SSD blocked each other](ssd-readers-deadlock.md)
 - [Metadata servers grew without end while shards were stalled](stall-memory.md)
 - [An idle client called every restore "overloaded" for ten seconds](stalled-peers-measured.md)
+- [Under a quota, `bench meta` stored no Put](stand-in-forgets-generation.md)
 - [A server gave up on an etcd member that had just started](start-after-power-cut.md)
 - [A metadata server that started without a quorum gave up](start-without-quorum.md)
 - [Metadata servers that had all restarted missed no node](status-forgets-nodes.md)
