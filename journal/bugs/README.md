@@ -278,5 +278,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Waking vLLM 0.36 killed it](wake-up.md)
 - [Restarting all the nodes, seconds apart, evicted a quarter of the pool](whole-restart-evicts.md)
 - [Ranks with different heads were taken for copies](window-heads.md)
+- [A sender's window rounded down to nothing](window-of-no-bytes.md)
 - [On XFS, a restarted node lost its SSD](xfs-restart-loses-ssd.md)
 - [A key's earlier object won over the saved one](younger-freed.md)

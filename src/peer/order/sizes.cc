@@ -1,4 +1,6 @@
 // How large a channel's ranges and windows are (docs/transfers.md#the-window).
+#include <cmath>
+
 #include "peer/order/channel.h"
 
 namespace kvtarn::order {
@@ -39,7 +41,7 @@ Channel::Sizes Channel::Measure() const {
   const uint64_t least = settings_.least_range_bytes;
   const auto bytes_in = [&](Duration delay, double ranges) {
     const double seconds = ToSeconds(delay) + ranges * ToSeconds(kRangeTime);
-    return static_cast<uint64_t>(std::max(rate * seconds, static_cast<double>(least) * ranges));
+    return static_cast<uint64_t>(std::ceil(std::max(rate * seconds, static_cast<double>(least) * ranges)));
   };
   Sizes sizes{};
   sizes.range = std::min((bytes_in(0s, 1) + least - 1) / least * least, kMostRangeBytes);
