@@ -65,3 +65,8 @@ slow flushes could bring the second failure back. The seed is in `tests/faults/f
 
 This test of `test_bars.py` missed one kept object once. Its node had stopped with 225 replicas in memory, one more than it keeps, and moved one to the SSD after its restart.
 The test then put back the catalogue from before that, and so destroyed the only copy itself. Puts have become faster, so demotions are further behind when they end. The test now lets those finish before it copies the catalogue.
+
+## Not explained
+
+`test_long_prompts_that_would_each_fill_one_placement_group` lost some of the victim's keys in one run on four busy cores, with runs but before placement by fill. It then passed 15 times of 15 with placement by fill, and 12 of 12 at bc46533,
+mostly on two shared cores. Our guess is that evictions which heartbeats had yet to report made most nodes seem full, so that Puts stayed in their group.

@@ -78,3 +78,4 @@ Each was in a fresh clone, with a warm ccache.
 | 18b88e8, the first with the new data path | 19, beside other work, with clang-tidy's cache cold | 32 min 31 s | Six failures: [an idle drive](bugs/idle-drive-stays-full.md), [a restore that did not wait](bugs/lookup-passes-own-claim.md), a mutant that stamps had made harmless, two mistakes in tests, and formatting |
 | df9ee83 | 27 | 19 min 47 s | Two failures: [a race in a test](flaky-tests.md), and a leak in the simulator, whose two sockets owned each other while both had a segment on its way |
 | bc46533, twice | 32 | 15 min 36 s; 15 min 46 s | All 360 passed |
+| 60defb7, the first with runs, lanes and short queues | 22, beside other work, with cold caches | 37 min 12 s | Six failures: [a slow reader](bugs/slow-reader-fills-the-window.md), [demand for runs](bugs/one-member-counts-as-its-run.md), [an empty window](bugs/window-of-no-bytes.md), [a smaller headroom](even-fill.md) and larger buffers, a mutant that tripped another check, and a test that lacked two new fields |
