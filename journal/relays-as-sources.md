@@ -66,3 +66,14 @@ With all of it, 64 readers on 32 servers had 1.43, 1.42 and 1.52, where bc46533 
   bc46533 had none in 16 runs on more cores. The shorter memory and the reports of silence may have made that likelier.
 - From SSD, readers gave up on 115 and 153 relays, because holders no longer had the replica that a plan named. We infer that it had changed tier. Those readers are then sent to other servers' relays, though their own node is sound.
 - The readers on a server whose node has failed each need its link for themselves, so five of them wait five times as long as one.
+
+## On 200 servers it is slower
+
+`./dev measure crowd` with 900 readers, on 32 cores. Each cell is bc46533 → 77005d4, which took turns. No reader failed. The old run of seed 2 was stopped by a time limit of ours.
+
+| | Seed 2 | Seed 3 | Seed 4 |
+|---|--:|--:|--:|
+| The last reader over a lone one | → **2.82** | 2.22 → **2.63** | 2.49 → **3.00** |
+| Others' p99 over their quiet one | → 1.88 | 1.47 → 1.76 | 1.64 → 1.99 |
+
+So the gain on 32 servers did not carry over, and the aim of 2.5 is now missed. The cause is not known. The cores were full at the peak, and that commit also has runs and [a sender's shorter queue](short-queues.md), which needs prompt wake-ups.

@@ -42,3 +42,16 @@ and [is known to harm deep ones](busy-is-not-dead.md).
 
 At a steady 140% the model's links carry 77%, and 74% is useful. So little is wasted. Puts wait 4 s, a third of the traffic then asks for chunks that are being written and moves nothing, and the writers
 with work are held by the nodes that are restoring. With unlimited memory and twice the slack the links carried 86%, and 80% was useful, at a mean of 1.30 against 1.20. No order of Puts changed it. We found no way to 85%.
+
+## With runs and all the other changes
+
+`./dev measure narrow` at 70% load, on 32 quiet cores. Each cell is bc46533 → 77005d4, which took turns. No restore failed, and no byte was wrong.
+
+| Seed | Mean over perfect | p99 over the link limit | Shortest quarter | Puts refused, % | Hits (ideal) | CPU s/GB |
+|--:|--:|--:|--:|--:|--:|--:|
+| 2 | 1.20 → 1.04 | 1.05 → 1.07 | 1.95 → 1.57 | 9.3 → 0.1 | 45.3 → 48.7 (52.1) | 3.8 → 3.4 |
+| 3 | 1.23 → 1.07 | 1.13 → 1.03 | 2.15 → 1.66 | 0.7 → 0 | 47.4 → 52.7 (55.8) | 4.0 → 3.6 |
+| 4 | 1.24 → 1.04 | 0.95 → 0.88 | 2.18 → 1.61 | 5.8 → 0.2 | 48.6 → 52.1 (56.0) | 4.0 → 3.3 |
+
+**Only the new run of seed 2 is valid.** In the other two new runs, the largest tenth of the prompts hit over 5 points too seldom. The p99's ranges overlap, so they show no gain. The piece on the writer's node crosses no link,
+which flatters the mean by up to 0.07.
