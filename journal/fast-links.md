@@ -85,3 +85,8 @@ Those had 1.25 loops for each busy one. With 1.5, four more restores gave 61, 63
 - **On few cores** the kernel's work for each byte matched the streams' in a profile. The excess is spread thinly over events.
 - **TLS** restored at 50 (1.81) on 12 cores. Keeping OpenSSL's buffers gave 55 (1.65), sends of 64 KiB 58 (1.55), and `TCP_NOTSENT_LOWAT` 54 (1.65). Each is one run, and none was kept.
   On four cores it took 1.24 s/GB: the cipher 16%, copies in and around OpenSSL 10%, and the kernel's copying send 24%. A narrow token's cost also doubles from 4 cores to 32, so that send is the likelier cause, and not OpenSSL.
+
+## With short queues too
+
+Three runs of `./dev measure fast --seed=2 --seconds=0.7` at 4c48f9e, on 32 cores of another host, and not in turn with an older commit. In Gbit/s, restores had 215, 223 and 208, and publishes 116, 87 and 86, beside streams of 249 to 342.
+**At 2 ms, restores had 68, 122 and 121,** and publishes 59, 53 and 55. That is much less than above. We suspect [the sender's shorter queue](short-queues.md), but have not tested it.

@@ -70,3 +70,9 @@ The test then put back the catalogue from before that, and so destroyed the only
 
 `test_long_prompts_that_would_each_fill_one_placement_group` lost some of the victim's keys in one run on four busy cores, with runs but before placement by fill. It then passed 15 times of 15 with placement by fill, and 12 of 12 at bc46533,
 mostly on two shared cores. Our guess is that evictions which heartbeats had yet to report made most nodes seem full, so that Puts stayed in their group.
+
+## A rebuild with no restart
+
+The fault pool `ailing` failed at 4c48f9e, on seed 77032612132999, with 879 Puts refused by a pool that had room. Two metadata servers had been cut off for 3.8 s, so the third led every shard alone. It was cut off 0.46 s after they
+returned, and they rebuilt the shards, as R10 allows when the old set has no backups. Promise 9 then lets Puts wait 15 s, and these were refused within 12. The checker expected a rebuild only after a restart.
+It now also expects one after that order of faults, once the last has lasted 3 s, and still not when all three are cut off together.

@@ -28,3 +28,8 @@ The restart gate rests on a fresh answer from every node. Each answer took two o
 
 This is calculated. Heartbeats take 0.28 of a core on every metadata server at 1,800, so 1.6 cores at 10,000, however many servers there are. A roll of 500 racks makes five million probes, and each of its yeses needs all
 nodes to be sound at once. Eight ranks on each server are 80,000 clients, which is more than the 65,536 connections of one token, and four times the 20,000 that a node keeps.
+
+## With 1,800 real nodes
+
+One run of `./dev measure nodes --seed=2 --seconds=5` at 4c48f9e, on 32 cores, lost nothing. An idle node took 0.18% of a core and an idle metadata server 40%, where [the first standard run](standard-runs.md) took 0.34% and 251%.
+A call opened 1.7 connections, and 0.27 once the clients were warm. Rolling three racks with stop hooks took 7.7 s and 4,611 connections, of which 1,800 are made once.

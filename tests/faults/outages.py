@@ -13,6 +13,7 @@ HEARTBEAT_S = 0.25  # A node was last heard at most this long before its fault b
 ABSENT_S = 1.5  # A node that is silent this long is absent,
 GRACE_S = 12  # and after this much more its replicas count as lost.
 SUSPECT_S = 0.25  # A metadata server that stalls this long may be failed over.
+REPLACED_S = 3  # A shard is rebuilt once its only copy has been silent this long.
 FROZEN_S = 1  # A node that stalls this long may seem absent.
 NOTICED_S = 30  # What a restarted node has lost is known by then, even behind other faults.
 BEHIND_S = 10  # An SSD that a busy machine has held up takes everything again within this.
@@ -69,6 +70,18 @@ def _dead_ends(faults: list[Fault]) -> Iterator[Fault]:
             yield from (Fault("cut", list(strand.callers), *span) for span in spans)
 
 
+def _lone_leaders_replaced(faults: list[Fault]) -> Iterator[Span]:
+    """From when a server that had dropped both backups has been silent long enough to be replaced (R10)."""
+    silences = [fault for fault in faults if fault.kind not in {*HEARD, "link"}]
+    silent = {name: _merged([(f.begin, f.end) for f in silences if name in f.targets]) for name in _METAS}
+    for last in _METAS:
+        both = _common(*(silent[other] for other in _METAS - {last}))
+        alone = [(a + SUSPECT_S, b + RETURN_S) for a, b in both if b - a > SUSPECT_S]
+        for begin, end in silent[last]:
+            if overlaps(alone, begin, begin) and end - begin >= REPLACED_S:
+                yield begin + REPLACED_S, end
+
+
 class Outages:
     """For a pool with three metadata servers and three etcd members."""
 
@@ -114,6 +127,7 @@ class Outages:
             for span in _lingering(no_copy)
             if any(overlaps([span], f.begin, f.end + RETURN_S) for f in restarts)
         ]
+        self._rebuilds += _lingering(list(_lone_leaders_replaced(lasting)))
 
     def _at_once(self, role: str, count: int) -> list[Span]:
         """When that many servers of the role were out together."""

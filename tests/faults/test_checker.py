@@ -665,6 +665,15 @@ def test_a_pool_with_room_may_refuse_a_put_only_in_an_outage(targets, broken):
     assert (story.broken(full=False), story.broken(full=True)) == (broken, set())
 
 
+@pytest.mark.parametrize(
+    ("third_cut", "broken"),
+    [((5.5, 11), set()), ((1, 11), {"refused"}), ((5.5, 8), {"refused"}), ((10, 14), {"refused"})],
+)
+def test_cuts_explain_a_rebuild_only_if_the_last_server_led_alone_and_stayed_silent(third_cut, broken):
+    story = Story().fault("cut", 1, 5, *METAS[:2]).fault("cut", *third_cut, METAS[2])
+    assert story.put(20, 2, "refused").broken(full=False) == broken
+
+
 def test_a_pool_with_room_may_evict_only_while_an_ssd_is_behind():
     def broken(time: float) -> set[str]:
         story = Story().evict(time).miss(40)
