@@ -1,4 +1,5 @@
-// Whether some servers may restart now, without a saved object becoming unreadable (docs/restarts.md).
+// Whether some servers may restart now, without a saved object becoming unreadable
+// (docs/operating/restarts.md).
 #pragma once
 
 #include <set>

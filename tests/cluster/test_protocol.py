@@ -1,4 +1,5 @@
-"""docs/upgrades.md: a pool speaks one protocol. A valve makes a real server seem to speak another."""
+"""docs/operating/upgrades.md: a pool speaks one protocol. A valve makes a real server seem to
+speak another."""
 
 import contextlib
 from collections.abc import Callable, Iterator

@@ -1,4 +1,5 @@
-"""docs/upgrades.md: within one protocol, servers restart in any order while engines use the pool."""
+"""docs/operating/upgrades.md: within one protocol, servers restart in any order while engines use
+the pool."""
 
 import contextlib
 import os

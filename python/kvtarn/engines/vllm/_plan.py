@@ -35,6 +35,7 @@ class PlannedSave:
     request: str
     chunks: list[Chunk]
     prefix: list[bytes]
+    keep_for: float
 
 
 @dataclass
