@@ -24,7 +24,7 @@ install(FILES deploy/systemd/kvtarn-meta.service deploy/systemd/kvtarn-node.serv
         DESTINATION lib/systemd/system)
 install(FILES deploy/systemd/kvtarn.sysusers DESTINATION lib/sysusers.d RENAME kvtarn.conf)
 install(DIRECTORY deploy/monitoring TYPE DOC)
-install(FILES LICENSE docs/operating/monitoring.md docs/operating/operations.md docs/reference/settings.md deploy/systemd/meta.toml deploy/systemd/node.toml
+install(FILES LICENSE docs/monitoring.md docs/operations.md docs/settings.md deploy/systemd/meta.toml deploy/systemd/node.toml
         TYPE DOC)
 
 # cpack --config build/release/CPackConfig.cmake

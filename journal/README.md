@@ -2,7 +2,7 @@
 
 Why kvtarn is as it is. Each file takes one problem, and gives the options that were tried, their numbers, the choice, and the
 guesses that proved wrong. A file describes the code at the commits that it cites; [docs/](../docs) describes it as it is now.
-The [glossary](../docs/reference/glossary.md) explains the terms.
+The [glossary](../docs/glossary.md) explains the terms.
 
 If you read only three, read the first of each of the first three tables.
 
@@ -19,8 +19,6 @@ If you read only three, read the first of each of the first three tables.
 | [held-objects](held-objects.md) | What do leaders and tools do about such a loss? |
 | [orders](orders.md) | Who owns the fact that a node is to be drained or retired? |
 | [eviction-causes](eviction-causes.md) | What may cause an eviction? |
-| [max-age](max-age.md) | How is an object dated, with no byte more in its record? |
-| [erasure](erasure.md) | How do removed bytes leave the files, and no others? |
 | [stored-formats](stored-formats.md) | What may a node erase, and how do old formats stay readable? |
 | [trials](trials.md) | How is it known that a node can move payload? |
 | [one-protocol](one-protocol.md) | Why does a pool speak only one protocol? |
@@ -40,15 +38,11 @@ If you read only three, read the first of each of the first three tables.
 | [one-window](one-window.md) | Whose bytes cross a server's link next, and how many? |
 | [even-fill](even-fill.md) | Where did a busy pool's hits go? |
 | [short-queues](short-queues.md) | What kept the mean wait above a perfect link's? |
-| [senders-round-trip](senders-round-trip.md) | Why did a shorter queue slow distant restores? |
-| [second-chance](second-chance.md) | Can a restore use a Put that ends while it runs? |
 | [fast-links](fast-links.md) | What kept fast links from filling? |
 | [runs-in-the-index](runs-in-the-index.md), [runs-of-bytes](runs-of-bytes.md) | How do many keys share one record and one stripe, and keep their own promises? |
 | [records-on-loan](records-on-loan.md) | How does a node list 30 TB of small chunks? |
 | [lanes](lanes.md) | How does a metadata server decide on several threads? |
 | [relays-as-sources](relays-as-sources.md) | What made a crowd's last reader late, and a half-broken node costly? |
-| [crowds-and-busy-relays](crowds-and-busy-relays.md) | What had made the crowd slower? |
-| [swamped-links](swamped-links.md) | How is a slow link told from a full one, or a stuck node? |
 | [shared-buffers](shared-buffers.md) | How does state that ranks share cross the link once? |
 | [idle-fleets](idle-fleets.md) | What do 1,800 nodes cost when they do nothing, and when they roll? |
 | [pulled-flows](pulled-flows.md) | How does one protocol move restores, Puts, relays and repairs? |
@@ -59,7 +53,6 @@ If you read only three, read the first of each of the first three tables.
 | [plans-in-answers](plans-in-answers.md) | How is fan-out kept from swamping the metadata servers? |
 | [grouped-keys](grouped-keys.md) | How does a prompt come to cost few frames? |
 | [whole-lookups](whole-lookups.md) | Why did an overloaded server finish no long lookup? |
-| [rebuild-pace](rebuild-pace.md) | What limits a rebuild? |
 | [repair-pace](repair-pace.md) | What limits the repair of a rack? |
 | [engines-answers](engines-answers.md), [lookups](engines-lookups.md), [named-weights](engines-named-weights.md), [late-and-warm](engines-late-and-warm.md) | How does a fleet of vLLM servers come to compute little more than one sticky server? |
 | [one-order](one-order.md) | How did transfers share a link by turns, until release 0.4? |
@@ -69,7 +62,6 @@ If you read only three, read the first of each of the first three tables.
 | [eviction-policy](eviction-policy.md) | What is evicted, and where is a new object placed, to come near an ideal LRU? |
 | [pieces](pieces.md) | How does an object outlive a node for less than a second copy, and a prompt depend on few nodes? |
 | [memory-extents](memory-extents.md) | How does a node stay 95% full of objects of all sizes? |
-| [outliving-a-scan](outliving-a-scan.md) | Why does eviction not resist scans? |
 | [ssd-tier](ssd-tier.md) | How are objects kept on SSD through power cuts and bad disks? |
 | [scrubbing](scrubbing.md) | How is damage found that nobody reads, and when may the pool be called healthy? |
 | [ssd-admission](ssd-admission.md) | Which objects deserve a drive's limited writes? |
@@ -82,9 +74,7 @@ If you read only three, read the first of each of the first three tables.
 | [wide-fan-out](wide-fan-out.md) | What fails on 200 servers that works on eight, and how is fan-out planned now? |
 | [slow-links](slow-links.md) | Why did one read starve on a slow link, and how is its order kept? |
 | [scaling](scaling.md) | Do waits grow with the pool? |
-| [sixteen-racks](sixteen-racks.md) | What happens to 1,808 nodes on nineteen machines? |
 | [real-machines](real-machines.md) | What did real machines show that one could not, and was the yardstick sound? |
-| [release-0-4-figures](release-0-4-figures.md) | What did each corner measure for release 0.4, beside its aim? |
 | [standard-runs](standard-runs.md) | What did each corner measure before the data path and the metadata were redesigned? |
 | [measuring-the-wait](measuring-the-wait.md) | How is a restore timed, and a peer driven, fairly? |
 
@@ -97,9 +87,6 @@ If you read only three, read the first of each of the first three tables.
 | [simulator](simulator.md) | What does the simulator check, and would it notice a bug? |
 | [cost-of-fixes-0.4](cost-of-fixes-0.4.md), [0.3](cost-of-fixes-0.3.md) | What did each release's fixes cost on the main job? |
 | [thread-sanitizer](thread-sanitizer.md) | Which of its reports on the cluster suite are real? |
-| [last-runs-0.4](last-runs-0.4.md) | What did the long runs, and a new user's steps, show for release 0.4? |
-| [promises-at-0-4](promises-at-0-4.md) | Which promises does release 0.4 keep, by an outside check? |
-| [release-0-3](release-0-3.md) | What did release 0.3 fix? |
 | [last-runs-0.3](last-runs-0.3.md) | What did the sanitizers and the engines' tests show for this release? |
 | [promises-check-0.3](promises-check-0.3.md) | Which of [the 113 frozen promises](promises-list.md) does this release keep, by an outside check? |
 | [limits](limits.md) | Which of the limits that were written down after a failing run are allowed? |
@@ -114,8 +101,6 @@ If you read only three, read the first of each of the first three tables.
 | [test-graph](test-graph.md) | How do all the suites share one machine? |
 | [flaky-tests](flaky-tests.md) | Which tests failed by chance, and why? |
 | [engine-adapters](engine-adapters.md) | How do Python, vLLM, SGLang and LMCache use it safely? |
-| [engines-families](engines-families.md) | Which of the newest models can be shown right? |
-| [restores-reported](restores-reported.md) | How does the pool know what it has supplied? |
 | [media-names](media-names.md) | Which images may share state? |
 | [engines-first-token](engines-first-token.md) | How does state get from the pool into a GPU's blocks without holding the engine up, and when is it better recomputed? |
 | [watching-a-pool](watching-a-pool.md) | How are metrics served without disturbing the pool? |

@@ -55,7 +55,7 @@ when a grace period ends. The option that won changes no logic, so none of them 
   at the price of as many shards copied again as before: about a thousand a minute, in these runs.
 - **The TCP options are the cure for losses and a poison in a deep queue,** we suppose because a sudden delay then looks like a
   loss and closes the window of a busy connection. The code cannot know which network it is on, so the servers do without them,
-  and [the operator may choose](../docs/operating/operations.md#on-several-machines).
+  and [the operator may choose](../docs/operations.md#on-several-machines).
 - **Asking a third server** was not built as a message. The limit follows the *best* peer, which does much the same: one bad server
   is replaced as fast as ever, and patience grows only when no other would do better.
 
@@ -113,7 +113,7 @@ and had also shown that a busy connection cannot afford it. The way out was to s
 
 `tools/measure-congestion CASE --seconds 600`, at 4eea2a5, with three metadata servers and five nodes. The six cases ran side by side,
 once each, in network namespaces on one machine with 32 cores (AMD EPYC) and Linux 6.18. They kept its cores busy, so the waits in
-[the results](results/liveness.jsonl) say little.
+[the results](../docs/results/liveness.jsonl) say little.
 
 | Ten minutes of | Failovers | Absences | Called silent, in about 500 runs of `status` | Shards copied again | Of 24,000 restores, failed | Of as many Puts, not `stored` |
 |---|---|---|---|---|---|---|

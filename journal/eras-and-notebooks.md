@@ -1,6 +1,6 @@
 # Eras and notebooks, in place of clocks
 
-[docs/operating/restores.md](../docs/operating/restores.md) says how it works now.
+[docs/restores.md](../docs/restores.md) says how it works now.
 
 ## The problem
 

@@ -12,7 +12,7 @@ checked that it left the test as strict as before.
 | `test_fan_out.py`, without fan-out | One read of the parity took a share below its exact quarter. And the crowd was too small to call for fan-out | It asks that no other node moved a byte, and has a control with fan-out |
 | `test_storm.py`, one writer wins | A chance failover lawfully costs a Put its claim | The old checks hold unless a failover was counted. A case with one metadata server is new |
 | `test_quotas.py`, three poolfuls | The same | Each counted failover excuses the Puts that were under way, up to a tenth of all. That is weaker, so it also runs with one metadata server, where every count must be exact |
-| `test_quota_rollback.py` | Two servers may both evict for the last Put, as in 1 run of 46. One object was 6.4% of the limit, and the test allows 5% | The limit is four times as large. The 5% and the Puts are the same. It now allows the object or two that docs/operating/tenants.md does |
+| `test_quota_rollback.py` | Two servers may both evict for the last Put, as in 1 run of 46. One object was 6.4% of the limit, and the test allows 5% | The limit is four times as large. The 5% and the Puts are the same. It now allows the object or two that docs/tenants.md does |
 | `quota_stock.py` | Its 400,000 Puts pass a quota of 1 MiB at about 600 a second, which is that quota's design. So a sound run took 520 to 790 s, and the runner ends a script at 600 | The Puts and the verdict are the same. Each publish of 2,000 must now end within 60 s, and the script has 1,800 |
 | The fuzzer of a node's connection | Its disk never carried out the read that a status request can ask for | The disk now does |
 
@@ -66,21 +66,13 @@ slow flushes could bring the second failure back. The seed is in `tests/faults/f
 This test of `test_bars.py` missed one kept object once. Its node had stopped with 225 replicas in memory, one more than it keeps, and moved one to the SSD after its restart.
 The test then put back the catalogue from before that, and so destroyed the only copy itself. Puts have become faster, so demotions are further behind when they end. The test now lets those finish before it copies the catalogue.
 
-## A quota that evicted from others
+## Not explained
 
 `test_long_prompts_that_would_each_fill_one_placement_group` lost some of the victim's keys in one run on four busy cores, with runs but before placement by fill. It then passed 15 times of 15 with placement by fill, and 12 of 12 at bc46533,
-mostly on two shared cores. Our guess was that evictions which heartbeats had yet to report made most nodes seem full, so that Puts stayed in their group. [It was a bug](bugs/own-tickets-fill-the-pool.md).
+mostly on two shared cores. Our guess is that evictions which heartbeats had yet to report made most nodes seem full, so that Puts stayed in their group.
 
 ## A rebuild with no restart
 
 The fault pool `ailing` failed at 4c48f9e, on seed 77032612132999, with 879 Puts refused by a pool that had room. Two metadata servers had been cut off for 3.8 s, so the third led every shard alone. It was cut off 0.46 s after they
 returned, and they rebuilt the shards, as R10 allows when the old set has no backups. Promise 9 then lets Puts wait 15 s, and these were refused within 12. The checker expected a rebuild only after a restart.
 It now also expects one after that order of faults, once the last has lasted 3 s, and still not when all three are cut off together.
-
-## Before release 0.4.0
-
-- `test_with_no_token_only_the_files_permissions_stand_in_the_way` failed about once in a hundred. Its node found no image. The forgery emptied the table for a moment, and `kvtarn release-memory` deletes an image
-  whose table is empty. It now writes in place.
-- The mutant `restore_waits_unasked` survived. We first blamed the order of its scenario's answers, wrongly. The scenario did fail, but then crashed with its call still open, which does not count. It now lets the call end.
-- `line_quadratic` and `starved_client_overloaded` each failed in a run that shared its cores, at a load average over 200. The first needs cores of its own. In the second, 21 of 51 calls timed out, and one was turned away.
-  We infer that it was still in line after four fifths of its timeout, which the rule allows. That is not shown.

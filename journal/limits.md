@@ -6,7 +6,7 @@ every loss must show as a miss. It forbids wrong bytes, waiting for ever, and le
 
 | | The limit | Verdict |
 |---|---|---|
-| X3 | A node that is silent for 13.5 s is given up, though its replicas are intact. | Allowed. While it is silent it is cut off. Giving it up starts repairs and frees nothing on it, and what it holds is [adopted when it returns](../docs/design/pieces.md#when-nodes-return). |
+| X3 | A node that is silent for 13.5 s is given up, though its replicas are intact. | Allowed. While it is silent it is cut off. Giving it up starts repairs and frees nothing on it, and what it holds is [adopted when it returns](../docs/pieces.md#when-nodes-return). |
 | X6 | An SSD that is behind, or out of write budget, evicts while it has room. | Allowed, as an eviction under overload. It is counted and logged. That [repairs](bugs/repair-outruns-budget.md) caused it was a bug, and is fixed. |
 | X11 | A restore may say "overloaded" or "timeout". | Allowed under overload. That it [said so in an idle pool](bugs/overloaded-after-pause.md) was a bug, and is fixed. [The waste in a surge](bugs/surge-wasted.md) is open. |
 | X12 | A restore is turned away from an SSD that is behind. | Allowed, as a miss under overload. The object stays, and a Get [waits for it](bugs/ssd-line-taken-for-death.md). |

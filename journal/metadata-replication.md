@@ -15,7 +15,7 @@ code is not in this tree.
 | etcd's leases for leadership | The shortest is 1-2 s, which is already over the budget, and safety would rest on clocks. |
 | **etcd names each shard's in-sync set; the log goes to all of that set, in memory** | A swap takes 1.5 ms. No disk, no vote, and two of three copies may die. The price is that this code is ours, and that one silent backup stops a shard for 0.3 s. |
 
-[docs/design/metadata.md](../docs/design/metadata.md) describes what was built (d404a19). These choices were argued, not measured:
+[docs/metadata.md](../docs/metadata.md) describes what was built (d404a19). These choices were argued, not measured:
 
 - **One value in etcd, not a key for each shard.** A failover of 64 shards is then one swap. Better, a swap that timed
   out is decided by *any* later version, so nobody tracks outcomes: a server proposes what it wants of the record it has,

@@ -19,7 +19,7 @@ little better, at 1.2 to 1.3 CPU-seconds and four to seven floors. So the limit 
 `perf` on a plain-socket loop put half of the sender's time in zeroing fresh socket pages and the other half in copying to them.
 
 Its final figures, on three seeds of mixed traffic: p99 of 818, 467 and 807 ms, or 5.6, 6.2 and 9.1 floors; 1.4 CPU-seconds per GB;
-and a hit rate 5 to 8 points under an ideal LRU's, so that no run was valid. [the figures of 0.3.0](results/release-0-3.md) sets the
+and a hit rate 5 to 8 points under an ideal LRU's, so that no run was valid. [docs/performance.md](../docs/performance.md) sets the
 present code beside it.
 
 ## Options
@@ -58,7 +58,7 @@ The mutant `lent_pages_reused` shows that the hazard is real: `tests/cluster/tes
 
 A writer's loan bends R6, under which a buffer is never touched after its call. If a copy is cut off, queued pages can still go
 out. They cannot be stored, the caller may free or reuse them at once, and it saves a fifth of all CPU, so it stayed, and
-`docs/using/client.md` says so.
+`docs/client.md` says so.
 
 **The small buffer** adds a copy and is faster, which was the surprise. The kernel's `rep movsb` into cold memory took
 0.33 s/GB in a loop of its own, against 0.18 for streaming stores, and the checksum gets its bytes from the level-two cache. It

@@ -9,7 +9,7 @@ limit's: 1.4 on the conversation trace, 2.1 on mixed traffic, 2.5 on shared prom
 traffic restores failed. Plain sockets gave 2.6 on chat.
 
 The slowest restores were bursts on one client's link, which they shared evenly with each other and with Puts. Nine mechanisms each
-guessed at the link's state. We replaced eight of them by one queue of turns, after Homa and pHost: [the design](../docs/design/transfers.md).
+guessed at the link's state. We replaced eight of them by one queue of turns, after Homa and pHost: [the design](../docs/transfers.md).
 
 Figures below are the p99 over the link limit's, at 50% load, from single runs of about 40 s of `kvtarn bench replay --workload W --scale S`.
 Two runs of one design differ by about 0.15, so smaller differences mean nothing. Each candidate is behind an environment variable
@@ -106,7 +106,7 @@ them for reading pieces.
 
 The table of Puts' shares was measured while long restores could still pass for short ones. With that mended, chat came to 1.14 to 1.33.
 Its slowest restores come in bursts that ask more than all eight links can send, and the link limit counts only the receiver's link.
-Puts still do not fill a link. [The final figures](results/release-0-3.md) are of three seeds.
+Puts still do not fill a link. [The final figures](../docs/performance.md) are of three seeds.
 
 ## Notices that lie
 

@@ -3,7 +3,7 @@
 ## The problem, and how we knew
 
 [Turns](one-order.md) stop and wait, and thirteen rules had grown on them. In [the standard runs](standard-runs.md) the mean wait was 1.35 times a perfect link's in `narrow` and 1.66 in `wide`.
-Four bugs of shares and overload were open, and each fix of one had brought back another. [The design](../docs/design/transfers.md) that replaced them is a window in bytes, shares by bytes, and one rule of admission.
+Four bugs of shares and overload were open, and each fix of one had brought back another. [The design](../docs/transfers.md) that replaced them is a window in bytes, shares by bytes, and one rule of admission.
 
 ## Turns against the window
 

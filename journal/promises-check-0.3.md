@@ -108,12 +108,12 @@ In all: 2,222,037 calls, 1,436,607 chunks verified, and 645 faults. Runs took 85
 None was among the README's known issues. Each has a script that shows it, and passes without its trigger.
 
 - **One node's full file system has objects evicted from a nearly empty pool (D1).** 164 and 160 of 400 objects went, with no SSD over 6% full. A piece that
-  leaves that node's memory takes its whole object along, where under a failed drive it goes alone. [ssd.md](../docs/design/ssd.md#bad-disks) and `status` do say that a full drive evicts.
+  leaves that node's memory takes its whole object along, where under a failed drive it goes alone. [ssd.md](../docs/ssd.md#bad-disks) and `status` do say that a full drive evicts.
 - **A node that starts on a copy of another's drive makes that one leak (D73),** as at 624c336. The replicas move to the copy in the index. The original kept 70 after a Clear, and `status` said nothing.
 - **Readers time out on their own node's copy of a hot chunk, if that node is slow and they are not (D14).** In run 4, 12 of 138 such restores timed out, and none of 7,294 elsewhere.
   With the node held to 1 MB/s, 3 of 21 and 4 of 19 did. A first script, which slowed only what the node sends, had slow restores and no timeout.
 - **A client that gets little CPU is turned away by an idle pool (D19, D65).** Stopped for 0.5 s after every 10 ms, it gave up 16 of 94 and 446 of 467 calls before their timeout, Gets among them.
-  By the code, pauses under 2 s still count as a slow link. [client.md](../docs/using/client.md) does allow "overloaded" where the client could not have delivered in time.
+  By the code, pauses under 2 s still count as a slow link. [client.md](../docs/client.md) does allow "overloaded" where the client could not have delivered in time.
 
 ## Bugs that others found
 

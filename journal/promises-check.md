@@ -63,7 +63,7 @@ They are in `tests/cluster` unless they say otherwise.
 
 ### Has any been narrowed?
 
-`docs/promises.md` and `docs/design/rules.md` were compared with those of 371d929.
+`docs/promises.md` and `docs/rules.md` were compared with those of 371d929.
 
 - **"Until every replica is lost" became "until too many of its nodes are lost".** Two deaths lose an object, as before. But they can now be
   any two of five nodes, and not one particular pair. That is the known price of [pieces](pieces.md), and the documents say so.

@@ -61,7 +61,7 @@ nothing, on one machine and with at most 12 nodes. Of the 113 rows, 56 hold, 43 
 | D10 | A stranger's handshakes delay no open connection. | SECURITY.md:36-38 | One thread for an address, 5 s each, 4,096 at once | none | not checked |
 | D11 | Chunks on the SSD and in kept memory are in files that only the node's user can read, and a node reads no other user's image. | SECURITY.md:46; restarts.md:79-80 | As stated | direct: kept_memory_ends; repro: kept_memory, catalogue_gives_prompts | holds for the chunks' files. But anybody can read the catalogue and test guesses at prompts, and an image can be forged (`kept_memory`) |
 
-## CHANGELOG.md and docs/operating/upgrades.md
+## CHANGELOG.md and docs/upgrades.md
 
 | | Promise | Source | Bound | Check | At 3cd7f4d |
 |---|---|---|---|---|---|
@@ -69,7 +69,7 @@ nothing, on one machine and with at most 12 nodes. Of the 113 rows, 56 hold, 43 
 | D13 | Processes that are too far apart refuse each other, and say which to upgrade. A new feature's command names a server that is too old, and its settings outlive a rollback. | upgrades.md:7-11; CHANGELOG.md:10-11 | As stated | none | not checked |
 | D14 | Readers do not stay with a slow node's extra copies of a hot chunk until they time out. | CHANGELOG.md:12 | No such timeout | none | not checked |
 
-## include/kvtarn/client.h, limits.h and docs/using/client.md
+## include/kvtarn/client.h, limits.h and docs/client.md
 
 | | Promise | Source | Bound | Check | At 3cd7f4d |
 |---|---|---|---|---|---|
@@ -88,7 +88,7 @@ nothing, on one machine and with at most 12 nodes. Of the 113 rows, 56 hold, 43 
 | D27 | A Put goes round a node or rack that its client cannot reach, and `status` names it. | client.md:97-102; operations.md:143 | The first waits 1.5 s | history: P5 told, in node_from_clients | holds for Puts. What `status` names was not checked |
 | D28 | A publish gets some of every link, however busy. | client.md:92; transfers.md:22 | A tenth, after 1 s | none | not checked |
 
-## docs/using/python.md
+## docs/python.md
 
 | | Promise | Source | Bound | Check | At 3cd7f4d |
 |---|---|---|---|---|---|
@@ -98,7 +98,7 @@ nothing, on one machine and with at most 12 nodes. Of the 113 rows, 56 hold, 43 
 | D32 | `chunk_keys` is the stated chain of SHA-256, and `namespace_for` covers all its arguments. | python.md:81-85 | Different inputs, different names | direct: names | holds |
 | D33 | A `local_pool` ends with its process, even by `kill -9`, and its folder is deleted. | python.md:98-100 | Nothing is left | direct: local_pool_ends | holds |
 
-## docs/operating/operations.md
+## docs/operations.md
 
 | | Promise | Source | Bound | Check | At 3cd7f4d |
 |---|---|---|---|---|---|
@@ -117,7 +117,7 @@ nothing, on one machine and with at most 12 nodes. Of the 113 rows, 56 hold, 43 
 | D46 | Replacing an etcd member as the guide says is safe. Recovering etcd as it says loses no chunk. | operations.md:155-189 | 0 objects lost; recent Clears and quotas may be undone | history: etcd_new_disk, etcd_old_disk, story_etcd_restored; repro: etcd_rollback | **BROKEN** if a supervisor restarts the metadata servers first. By the book it holds |
 | D47 | A node never takes over another pool's folder, or one in use: it exits, and changes nothing. | operations.md:191-193; ssd.md:140 | As stated | direct: foreign_folder | holds |
 
-## docs/design/pieces.md
+## docs/pieces.md
 
 | | Promise | Source | Bound | Check | At 3cd7f4d |
 |---|---|---|---|---|---|
@@ -126,7 +126,7 @@ nothing, on one machine and with at most 12 nodes. Of the 113 rows, 56 hold, 43 
 | D50 | An object that would not outlive some rack is reported by `status`, and mended as soon as there is a rack for it. | pieces.md:67-68; restarts.md:27 | None unreported | history: D49 status, D53 gate | **BROKEN**: `rack_exposure` |
 | D51 | A prompt whose readers would swamp its nodes spreads by fan-out, with no setting. | pieces.md:84-85; operations.md:92 | If it fits in half of a node's memory | none | not checked |
 
-## docs/operating/restarts.md
+## docs/restarts.md
 
 | | Promise | Source | Bound | Check | At 3cd7f4d |
 |---|---|---|---|---|---|
@@ -139,7 +139,7 @@ nothing, on one machine and with at most 12 nodes. Of the 113 rows, 56 hold, 43 
 | D58 | An image that no node comes for is deleted. `down` and `retire` leave nothing. | restarts.md:73-77 | `--keep-memory` | direct: kept_memory_ends, down_and_up; repro: image_outlives_upgrade | **BROKEN** once a new release is installed |
 | D59 | A node whose `--memory` is not available says which limit is in the way, and exits. | restarts.md:84-87 | Code 2 or 3 | direct: too_much_memory | holds for code 2 |
 
-## docs/design/ssd.md
+## docs/ssd.md
 
 | | Promise | Source | Bound | Check | At 3cd7f4d |
 |---|---|---|---|---|---|
@@ -150,7 +150,7 @@ nothing, on one machine and with at most 12 nodes. Of the 113 rows, 56 hold, 43 
 | D64 | A node keeps to its SSD's write budget. | ssd.md:46-54 | `--ssd-writes-per-day`, plus two buckets | direct: write_budget | holds |
 | D65 | A Get, a repair and a read from an idle disk are never turned away. | ssd.md:76 | As stated | repro: ssd_readers_deadlock | **BROKEN**: 87 of 400 Gets returned nothing from an idle disk |
 
-## docs/design/metadata.md and docs/design/rules.md
+## docs/metadata.md and docs/rules.md
 
 | | Promise | Source | Bound | Check | At 3cd7f4d |
 |---|---|---|---|---|---|
@@ -163,7 +163,7 @@ nothing, on one machine and with at most 12 nodes. Of the 113 rows, 56 hold, 43 
 | D72 | Pieces of two Puts never combine. | rules.md:77-79 | 0 wrong bytes | history: P1 bytes | holds |
 | D73 | Space that nothing needs is given back: after Clears, with no calls, the pool holds nothing. | rules.md:53-55; operations.md:139-140 | 0 bytes | history: D73 leak | holds |
 
-## docs/operating/security.md, docs/operating/tenants.md and docs/design/transfers.md
+## docs/security.md, docs/tenants.md and docs/transfers.md
 
 | | Promise | Source | Bound | Check | At 3cd7f4d |
 |---|---|---|---|---|---|
@@ -179,7 +179,7 @@ nothing, on one machine and with at most 12 nodes. Of the 113 rows, 56 hold, 43 
 | D83 | Processes on one server share its link through files that are only advice. A paused one holds the others up once, briefly. | transfers.md:69-70 | About 50 ms | repro: link_file | **BROKEN**: `link_file` |
 | D84 | Work that cannot end in time is turned away early, so that the link carries work that will end. | transfers.md:54-61 | Throughput holds under overload | repro: surge_wasted | **BROKEN**: whole restores got 9% of the link |
 
-## docs/operating/monitoring.md and docs/reference/settings.md
+## docs/monitoring.md and docs/settings.md
 
 | | Promise | Source | Bound | Check | At 3cd7f4d |
 |---|---|---|---|---|---|
@@ -187,7 +187,7 @@ nothing, on one machine and with at most 12 nodes. Of the 113 rows, 56 hold, 43 
 | D86 | `kvtarn status` says what is wrong, and `kvtarn explain` says where a key is or why it misses. | operations.md:16; monitoring.md:33 | True at the time | direct: true_reasons; repro: etcd_full | **BROKEN**: `status` misses a full etcd, and D50's objects |
 | D87 | A setting that is misspelt or out of range stops start-up, and is named. Commands exit with the documented codes. | settings.md:11, 70-76 | Code 2; codes 0 to 4 | direct: commands | holds |
 
-## docs/using/engines.md, vllm.md, sglang.md, lmcache.md and kubernetes.md
+## docs/engines.md, vllm.md, sglang.md, lmcache.md and kubernetes.md
 
 | | Promise | Source | Bound | Check | At 3cd7f4d |
 |---|---|---|---|---|---|

@@ -1,7 +1,7 @@
 # The fleet on real machines
 
 The design is for 900 servers or more, and the first round never ran more than 128. The figures are in
-[the figures of 0.3.0](results/release-0-3.md#real-machines), and the commands in [bench/README.md](../bench/README.md#from-several-machines).
+[performance.md](../docs/performance.md#real-machines), and the commands in [benchmarks.md](../docs/benchmarks.md#from-several-machines).
 
 ## Choosing the size of things
 

@@ -76,4 +76,4 @@ With all of it, 64 readers on 32 servers had 1.43, 1.42 and 1.52, where bc46533 
 | The last reader over a lone one | → **2.82** | 2.22 → **2.63** | 2.49 → **3.00** |
 | Others' p99 over their quiet one | → 1.88 | 1.47 → 1.76 | 1.64 → 1.99 |
 
-So the gain on 32 servers did not carry over, and the aim of 2.5 is now missed. We found [the causes](crowds-and-busy-relays.md) later, and [mended the marks](swamped-links.md). At the time we knew only that the cores were full at the peak, and that commit also has runs and [a sender's shorter queue](short-queues.md), which needs prompt wake-ups.
+So the gain on 32 servers did not carry over, and the aim of 2.5 is now missed. The cause is not known. The cores were full at the peak, and that commit also has runs and [a sender's shorter queue](short-queues.md), which needs prompt wake-ups.

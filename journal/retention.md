@@ -20,14 +20,11 @@ machine whose load average was about 70. Neither the drive nor the link was capp
 | After a prefetch has ended | 75, 73, 53 |
 | From SSD, 30 ms after a lookup that reads ahead | 144, 144, 132 |
 
-**The fourth prefetch never ended,** and stopped the run. We guessed at an overwhelmed server, but [the node had passed over what did not fit at once](bugs/prefetch-outruns-demotions.md).
+**The fourth prefetch never ended,** and stopped the run. The cause was not found. A hint is sent once, a node asks for its promotion once, and an overwhelmed
+server drops both, which is likely on so busy a machine.
 
 The guess was that every engine's lookup should read ahead. With 30 ms of notice no gain showed, probably because the demotions share the drive with the restore.
-So it is an option. vLLM's connector uses it only for a request that has queued for 0.1 s, and whose lookup found something on SSD. That lookup asks for one object of each chunk,
-so reading ahead takes a second one, for all of them. The 0.1 s was not tuned, and the gain in an engine was not timed. SGLang and LMCache load straight after their lookups.
-
-Of the engines' own hints, only vLLM's `cpu.retain` says how long to keep a prompt, and it becomes `keep_for`. vLLM's server echoes `prompt_cache_retention` and tells its engine nothing.
-SGLang has no such action, and gives its store no hints with a write.
+So it is an option, and the adapters leave it off.
 
 ## A wish lies in the shard's log
 

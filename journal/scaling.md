@@ -1,7 +1,7 @@
 # The same load on each node, and more nodes
 
 These runs were of the first design, with whole copies and no caps on links. Their figures and commands are in
-`git show 371d929:journal/results/scale.md`. [real-machines.md](real-machines.md) has the later runs.
+`git show 371d929:docs/results/scale.md`. [real-machines.md](real-machines.md) has the later runs.
 
 ## Making the sizes comparable
 

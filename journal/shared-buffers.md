@@ -1,7 +1,7 @@
 # State that ranks share crosses the link once
 
 With latent attention every rank of a server holds the same state, and each restored it by itself. Eight processes behind 10 Gbit/s waited 438 ms for 64 MiB, where one waited 57.
-[The manual](../docs/using/shared-buffers.md) describes what we built, and has today's figures. An option below that has no number was judged by reading.
+[The manual](../docs/shared-buffers.md) describes what we built, and has today's figures. An option below that has no number was judged by reading.
 
 ## Who fetches
 
@@ -47,11 +47,3 @@ the last few chunks, which land together. Copying chunks out of order, or using 
 | 8 | 1.00 | 0.81 to 0.87 |
 
 **A cancelled restore of no keys said that it had timed out.** The simulated host in `tests/unit/client/sharing_test.cc` found that in its first run.
-
-## One run that sent too much
-
-In the first whole run of the engines' suite, `test_the_pool_sends_a_prompt_once_for_all_ranks` failed once, for eight ranks on vLLM 0.36. The pool sent 1.16 times the prompt, and the limit is 1.1.
-Its other three cases passed. The ranks, the pool and two other tests shared four cores of a machine that was busy besides.
-
-The excess was 917,504 bytes, which is less than one object. So no rank read a chunk whole by itself. A transfer that lagged and was asked for again would fit, but the cause was not found.
-The test is unchanged, and was not run again.

@@ -80,6 +80,4 @@ Each was in a fresh clone, with a warm ccache.
 | bc46533, twice | 32 | 15 min 36 s; 15 min 46 s | All 360 passed |
 | 60defb7, the first with runs, lanes and short queues | 22, beside other work, with cold caches | 37 min 12 s | Six failures: [a slow reader](bugs/slow-reader-fills-the-window.md), [demand for runs](bugs/one-member-counts-as-its-run.md), [an empty window](bugs/window-of-no-bytes.md), [a smaller headroom](even-fill.md) and larger buffers, a mutant that tripped another check, and a test that lacked two new fields |
 | 77005d4 | 32, beside other work, with cold caches | Over 22 min | The empty window again, in a seed that had failed before |
-| 4c48f9e | 32 | 19 min 50 s | The fault suite's checker [did not expect a rebuild](flaky-tests.md#a-rebuild-with-no-restart) |
-| 9484a8c | | 17 min 13 s | All passed |
-| 5fa96bf, in a bare Debian 12 | 32, at a load average of 200 | 45 min | [Nine failures](last-runs-0.4.md) |
+| 4c48f9e | 32 | | The fault suite's checker [did not expect a rebuild](flaky-tests.md#a-rebuild-with-no-restart) |

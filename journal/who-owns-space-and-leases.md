@@ -56,7 +56,7 @@ each demotion, which is more than a small node holds. A ticket dies with its lea
 **A wrong guess: that a lease can be copied without loss.** A learner counts what is left of a lease from when its snapshot
 arrives, so each copy of a copy is a little later. Both the log and the table rounded up to a millisecond, and the test that
 fails over about twenty times within one lease saw the sum, on a busy machine. They now round to 1 and 10 µs. The time in
-transit remains, and cannot be removed while only durations travel; [the bounds](../docs/design/metadata.md#bounds) say so.
+transit remains, and cannot be removed while only durations travel; [the bounds](../docs/metadata.md#bounds) say so.
 
 **Absence is not in the log.** Each server hides a silent node's replicas by its own heartbeats; only the end of a session
 is an entry, and that one entry speaks for all its replicas. A server counts silence only while it is running, so one that

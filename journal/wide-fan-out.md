@@ -3,7 +3,7 @@
 ## Before
 
 The pool is that of fa415bf, with two changes to the node: "Reuse an SSD buffer whose label has expired before touching a new one" and "Keep a 32nd
-of a node's memory free for demotions, and not an eighth". The benchmarks are [the wide presets](../bench/README.md#the-wide-shape). They had 22
+of a node's memory free for demotions, and not an eighth". The benchmarks are [the wide presets](../docs/benchmarks.md#the-wide-shape). They had 22
 of the 32 virtual cores of an AMD EPYC, **which other work shared**, and each row is a single run. No run had a wrong byte.
 
 **The hot prompt.** `kvtarn bench fanout --wide --readers N`: 200 servers at 0.1 Gbit/s, 16 chunks of 1.1 MB, a timeout of 30 s. A lone reader took 1.5 s.
@@ -52,7 +52,7 @@ A 16th ran beside the last two rows, and refused 12.8% and 7.1%. The gain in fil
 
 ## The design
 
-[docs/design/fan-out.md](../docs/design/fan-out.md) describes it. These were the choices. Only the chosen ones were built; the others lost on paper.
+[docs/fan-out.md](../docs/fan-out.md) describes it. These were the choices. Only the chosen ones were built; the others lost on paper.
 
 **Inner places are fixed beforehand.** If every node sends as much as it receives, a tree has no spare room. Grown from readers in their order of arrival, it then gains
 one place for each that it fills, and becomes a chain four wide: 12 levels for 200 readers, and 56 for 900. Letting a node feed five gives about 9 and 15. A tree that is laid out for the

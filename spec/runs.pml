@@ -1,5 +1,5 @@
 /*
- * Runs (docs/design/runs.md), as claims.cc, publish.cc, remove.cc and inventories.cc in src/meta/leader treat them.
+ * Runs (docs/runs.md), as claims.cc, publish.cc, remove.cc and inventories.cc in src/meta/leader treat them.
  *
  * There is one index, as in publish.pml, and its bars are never lost, as remove.pml shows. Each ticket is for any set of the keys,
  * so runs overlap in every way, and a set of one is a plain object. Once an object has been published, an inventory may offer it

@@ -34,7 +34,6 @@ int main(int argc, char** argv) {
   AddObjectCommands(kvtarn);
   AddNamespaceCommands(kvtarn);
   AddQuotaCommand(kvtarn);
-  AddMaxAgeCommand(kvtarn);
   AddAdminCommands(kvtarn);
   AddReleaseHeldCommand(kvtarn);
   AddRollCommand(kvtarn);

@@ -75,7 +75,7 @@ void AddMergeCommand(Command& bench) {
 
 void AddBenchCommands(Command& kvtarn) {
   Command& bench = kvtarn.Subcommand("bench", "Measure a pool");
-  bench.Footer("docs/reference/benchmarks.md says how each figure is measured.");
+  bench.Footer("docs/benchmarks.md says how each figure is measured.");
   AddFloorCommand(bench);
   AddBenchReplayCommand(bench);
   AddBenchRateCommand(bench);

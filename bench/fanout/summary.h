@@ -1,5 +1,4 @@
-// From what the readers of a hot prompt saw to what is reported. docs/reference/benchmarks.md defines each
-// figure.
+// From what the readers of a hot prompt saw to what is reported. docs/benchmarks.md defines each figure.
 #pragma once
 
 #include "bench/fanout/fanout.pb.h"

@@ -7,12 +7,10 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <functional>
 
 #include "bench/meta/stand_ins.h"
 #include "bench/tape.h"
-#include "client/restore_reports.h"
 #include "net/clock.h"
 #include "wire/joint_lookups.h"
 
@@ -74,7 +72,6 @@ class StandInClients : public Actor {
     while (!resends_.empty() && resends_.begin()->first <= now) {
       Resend(now, resends_.extract(resends_.begin()).value().second);
     }
-    SendOverdueReports(now);
     return std::min(next, leaders_.Poll(now, outbox()));
   }
 
@@ -313,7 +310,6 @@ class StandInClients : public Actor {
         if (!batch.failed && now - batch.scheduled < kEnginesPatience)
           part_.gauges.Add(kLookupsInTime, KeysIn(batch.items));
         ReadPrefix(now, batch);
-        NoteRestore(now, batch);
         [[fallthrough]];
       case Kind::kLongLeases:
       case Kind::kLeaseRenewals:
@@ -345,22 +341,6 @@ class StandInClients : public Actor {
     Batch& restore = Schedule(lookup, Kind::kRestore, now, lookup.items, Step::kLookup);
     restore.term = TermFor(lookup.items.size(), 0s);
     restore.unread_for = lookup.unread_for;
-  }
-
-  void NoteRestore(Instant now, const Batch& batch) {
-    client::RestoreReports& reports = reports_[batch.machine];
-    const bool first = reports.due_at() == kNever;
-    reports.NoteWait(now, now - batch.scheduled);
-    if (first) reports_due_.emplace_back(reports.due_at(), batch.machine);
-  }
-
-  void SendOverdueReports(Instant now) {
-    for (; !reports_due_.empty() && reports_due_.front().first <= now; reports_due_.pop_front()) {
-      const uint32_t machine = reports_due_.front().second;
-      if (now < reports_[machine].due_at()) continue;
-      const Address& server = leaders_.servers()[machine % leaders_.servers().size()];
-      reports_[machine].OfferTo(now, outbox().To(Line(server, machine)));
-    }
   }
 
   // The chunks before the first miss are read in order, and each stays leased until it has been.
@@ -453,7 +433,6 @@ class StandInClients : public Actor {
     item.sent_in_epoch = shard.epoch();
     if (shard.leader().empty()) return;
     wire::Message& frame = outbox().To(Line(shard.leader(), batch.machine));
-    reports_[batch.machine].OfferTo(now, frame);
     const Key key = ledger_.KeyOf(item.object);
     Ledger::Row& row = ledger_[item.object];
     if (item.step == Step::kLookup) {
@@ -652,8 +631,6 @@ class StandInClients : public Actor {
   Batches batches_;
   absl::btree_multimap<Instant, Batch> sequels_;
   absl::btree_set<std::pair<Instant, uint64_t>> resends_;
-  absl::flat_hash_map<uint32_t, client::RestoreReports> reports_;  // By machine.
-  std::deque<std::pair<Instant, uint32_t>> reports_due_;
   uint64_t last_batch_ = 0;
   uint64_t long_lease_turn_ = 0;
   uint32_t removes_ = 0;

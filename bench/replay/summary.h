@@ -1,4 +1,4 @@
-// From what a replay saw to what it reports. docs/reference/benchmarks.md defines each figure.
+// From what a replay saw to what it reports. docs/benchmarks.md defines each figure.
 #pragma once
 
 #include "bench/replay/record.pb.h"

@@ -1,4 +1,4 @@
-// Traffic to replay: which prompts arrive when. docs/reference/benchmarks.md gives the file format.
+// Traffic to replay: which prompts arrive when. docs/benchmarks.md gives the file format.
 #pragma once
 
 #include <absl/status/statusor.h>

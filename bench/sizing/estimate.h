@@ -1,5 +1,4 @@
-// What a pool of some size would do with a trace. docs/operating/operations.md says how near a real pool that
-// is.
+// What a pool of some size would do with a trace. docs/operations.md says how near a real pool that is.
 #pragma once
 
 #include "bench/replay/trace.h"

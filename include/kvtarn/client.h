@@ -173,8 +173,8 @@ class Client {
   void Prefetch(std::span<const std::string> keys, const CallOptions& options = {});
 
   // Asks that those of `keys` that are cached be kept for at least `term`, up to kLongestKeep. Zero takes
-  // that back. It is a wish (docs/using/retention.md). The result marks the keys for which it was granted,
-  // and stops with kOverloaded if too much is kept already.
+  // that back. It is a wish (docs/retention.md). The result marks the keys for which it was granted, and
+  // stops with kOverloaded if too much is kept already.
   ReadResult Keep(std::span<const std::string> keys, std::chrono::nanoseconds term,
                   const CallOptions& options = {});
 
@@ -218,7 +218,7 @@ class Client {
   void Cancel(CallId call);
   void ThrowIfRejected() const;
 
-  // Totals since this client was made, by name. docs/using/client.md lists them.
+  // Totals since this client was made, by name. docs/client.md lists them.
   std::map<std::string, uint64_t> Counters() const;
 
  private:

@@ -22,7 +22,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A forked child's client could move to another pool](child-changes-pool.md)
 - [A token that made up tenants held all the claims of a shard](claim-hog-tenants.md)
 - [One tenant held all the claims of a shard](claim-hog.md)
-- [Cleared objects stayed in the drives' files](clear-leaves-bytes.md)
 - [A Clear that was confirmed after etcd had lost writes was undone by the recovery](clear-while-etcd-behind.md)
 - [During a hold, one tenant's Clears stop every Remove](clears-starve-held-removes.md)
 - [A client moved to another pool that had taken one of its addresses](client-changes-pool.md)
@@ -39,7 +38,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [An interrupted call went on using its buffers](ctrl-c-call-lives-on.md)
 - [A node that started with a dead drive had most of the pool evicted](dead-drive-empties-pool.md)
 - [A pipeline of eight stages hung on long prompts](deep-pipeline-hangs.md)
-- [Detours swamp a large pool whose network is overloaded](detours-swamp-a-large-pool.md)
 - [A claim in doubt told of another tenant's namespaces](doubt-tells-of-others.md)
 - [A node that restarted in mid-drain was called empty](drain-after-crash.md)
 - [A drained node took Puts again after a restart](drain-forgotten.md)
@@ -50,7 +48,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A drained node with a failed SSD made the next restart evict a full pool](drained-bad-ssd-ends-wait.md)
 - [A node that had been drained and stopped made the next roll evict a full pool](drained-ends-wait.md)
 - [A drive that changed nodes put two pieces on one](drive-changes-node.md)
-- [Erasure evicted from a pool with room](erasure-evicts.md)
 - [A failover that a full etcd refused left its shards down](etcd-full-at-swap.md)
 - [An etcd at its quota was taken for a healthy one](etcd-full.md)
 - [Each Clear stays in etcd's memory](etcd-growth.md)
@@ -63,9 +60,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A replica that had failed a step went on to the next](failed-replica-goes-on.md)
 - [When one stage failed a step, the next saved nonsense](failed-stage-is-saved.md)
 - [A step that failed was saved all the same](failed-step-is-saved.md)
-- [A call with 5 s gave up on a failover that took 1.5 s](failover-behind-an-election.md)
 - [A failover just after an upgrade let a drive of 0.2.0 bring removed objects back](failover-retrusts-old-drive.md)
-- [A restore outlived its deadline when a chunk failed in the same turn](failure-at-the-deadline.md)
 - [A fast clock spoils etcd's recovery, and can undo a Clear](fast-clock-undoes-clear.md)
 - [A drive that was out for 300 Removes lost its objects](few-removes-cost-a-drive.md)
 - [A lost era that is forgotten ranks lowest, and looks newly lost](forgotten-lost-era.md)
@@ -102,7 +97,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Honest tenants that overloaded a link had every Put refused](honest-puts-all-refused.md)
 - [Most of 900 readers of one prompt failed](hot-prompt.md)
 - [A node with a hung SSD lost its memory at a restart](hung-ssd-never-stops.md)
-- [A rank with 5 s was told "overloaded" because another had 31 ms](hurried-fetch-declines-all.md)
 - [An idle client lost the pool when its metadata servers were replaced](idle-client-stranded.md)
 - [An idle drive was called full for a minute after it had room again](idle-drive-stays-full.md)
 - [After an upgrade, a stopped node's memory was never given back](image-outlives-upgrade.md)
@@ -152,21 +146,18 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Under overload, one node began restores that another turned away](one-node-begins-what-another-refuses.md)
 - [A server of one rank shared nothing with one of two](one-rank-to-two.md)
 - [The node that had the name of a pool's only metadata server could not be rolled](only-meta-shares-name.md)
-- [A node's overhead passed its bound (open for nodes under 45 MB)](overhead-at-its-limit.md)
+- [A node's overhead at times passes its bound (open)](overhead-at-its-limit.md)
 - [After a pause, a client said "overloaded" in an idle pool](overloaded-after-pause.md)
 - [An id below a leader's own was first taken for lost history, and then overlooked](own-epoch-low-id.md)
-- [A tenant at its quota evicted another's objects from a pool with room](own-tickets-fill-the-pool.md)
 - [A padded request took 1.9 MB of a node's memory](padded-requests.md)
 - [A Put whose buffer was changing could be stored with a parity of other bytes](parity-of-other-bytes.md)
 - [A pause failed while a loaded request waited for room in a step](pause-after-load.md)
 - [vLLM could not pause while a hit was being loaded](pause-during-load.md)
 - [`kvtarn up` trusted a pool.json that another user had planted](planted-pool-file.md)
 - [Readers in a pod did not find their server's node](pod-has-no-node.md)
-- [A writer in a pod kept no piece on its own server](pod-writer-has-no-node.md)
 - [Nodes with several drives were starved, so the fault suite's pools barely filled](pool-does-not-fill.md)
 - [A user who bound a server's port could take over its callers' logins](port-squatter.md)
 - [After a power cut, a repair evicted objects that were wholly on SSD](power-cut-evicts.md)
-- [A prefetch promoted only what fitted into the free memory](prefetch-outruns-demotions.md)
 - [A prefill by the old weights was saved under the new ones' name](prefill-from-old-weights.md)
 - [A server that scheduled by priority saved state that it had never computed](priority-poisons-pool.md)
 - [Protobuf's own log lines still waited for a stalled reader](protobuf-log-stalls.md)
@@ -175,7 +166,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [In a nearly full pool, a tenant could aim its whole quota at one node](quota-aimed-full.md)
 - [A tenant with a quota could evict another's objects](quota-evicts-others.md)
 - [A tenant could take its objects out of its quota](quota-lost-names.md)
-- [A restore made a quota evict its prompt from the head](quota-order-after-restore.md)
 - [A quota evicts a prompt from its head](quota-order.md)
 - [A tenant could evict others' objects by removing what it kept leased or pinned](quota-removed.md)
 - [One rack's loss took up to 35% of a healthy pool's objects](rack-exposure.md)
@@ -194,7 +184,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [`kvtarn recover --from-ssd` recovers another pool](recover-other-pool.md)
 - [A recovery brings back a smaller quota, which evicts at once](recovery-restores-small-quota.md)
 - [A recovery of etcd resumes a cancelled drain](recovery-resumes-drain.md)
-- [A restore timed out on relays that had no memory, while its holders were well](relays-without-memory.md)
 - [A server that reloaded its weights kept using the pool](reload-weights.md)
 - [With 8,000 readers waiting, a node did little but remind them](reminders-fill-a-node.md)
 - [One tenant's Removes make those of the others fail](remove-flood.md)
@@ -233,11 +222,9 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [One digest in many namespaces stalled the metadata servers](same-hash-stalls-metadata.md)
 - [SGLang's loads missed unless a lookup had come first](sglang-load-without-lookup.md)
 - [The shared buffers took memory that was not there](shared-buffers-take-missing-memory.md)
-- [Shared restores were counted by their fetches](shared-restores-miscounted.md)
 - [A shared restore did not wait for its own client's Put](shared-wait-misses-own-put.md)
 - [The simulator freed a drive's lent buffer with its node](sim-frees-lent-buffer.md)
 - [An engine in its caller's process could not sleep after a save](sleep-after-save.md)
-- [A slow crowd fetches pieces twice](slow-crowd-fetches-twice.md)
 - [A drain or a repair evicted from an idle pool whose drives lagged](slow-flush-drain-evicts.md)
 - [On a slow link, one read could get a twentieth of an even share, and time out](slow-link-starves.md)
 - [Readers time out on their own node's copy of a hot chunk, if that node is slow](slow-own-relay.md)
@@ -256,7 +243,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Readers of one SSD blocked each other](ssd-readers-deadlock.md)
 - [Metadata servers grew without end while shards were stalled](stall-memory.md)
 - [An idle client called every restore "overloaded" for ten seconds](stalled-peers-measured.md)
-- [Two stalled restores held up a rank's others](stalled-shared-restores.md)
 - [Under a quota, `bench meta` stored no Put](stand-in-forgets-generation.md)
 - [A server gave up on an etcd member that had just started](start-after-power-cut.md)
 - [A metadata server that started without a quorum gave up](start-without-quorum.md)
@@ -269,7 +255,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A tenant's false complaints kept the restart gate at no](tenant-holds-gate.md)
 - [One tenant could spend the whole of an SSD's write budget](tenant-spends-budget.md)
 - [A token file that hung kept every call from ending](token-file-blocks-calls.md)
-- [A token that read as a comment counted as none](token-that-is-a-comment.md)
 - [Two tenants that lie about due times stop a third tenant's restores](turn-liars.md)
 - [Several tokens together could sit on all of a node's turns, or on all of an SSD's places](turn-starve-many.md)
 - [One tenant with two tokens could stop another's restores](turn-starve-one-tenant.md)
@@ -294,6 +279,5 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Restarting all the nodes, seconds apart, evicted a quarter of the pool](whole-restart-evicts.md)
 - [Ranks with different heads were taken for copies](window-heads.md)
 - [A sender's window rounded down to nothing](window-of-no-bytes.md)
-- [A run's member with a wrong checksum could not be put again](wrong-member-checksum-stays.md)
 - [On XFS, a restarted node lost its SSD](xfs-restart-loses-ssd.md)
 - [A key's earlier object won over the saved one](younger-freed.md)

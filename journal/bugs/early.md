@@ -1,7 +1,7 @@
 # Bugs that the tests found
 
 Each entry says what went wrong, what was changed, which layer of tests found it, and which layers missed it. The
-[glossary](../../docs/reference/glossary.md) explains the terms. Holes that were closed before there was any code are in
+[glossary](../../docs/glossary.md) explains the terms. Holes that were closed before there was any code are in
 [model-checking.md](../model-checking.md). Add a new entry at the end of its section.
 
 1. [Space freed under a lease, and leases that lasted too long](#leases)
@@ -18,7 +18,7 @@ Each entry says what went wrong, what was changed, which layer of tests found it
 
 No test has ever seen a client return a wrong byte.
 
-Those that were fixed for release 0.3.0 mostly have [a file each](README.md).
+Those that were fixed for release 0.3.0 mostly have [a file each](../README.md#bugs-one-by-one).
 
 ## Leases
 
@@ -453,7 +453,7 @@ test is still as strict.
 - **Two of the simulator's excuses hid whole classes of bug:** a free under a lease on a failing disk, and a node that claims to
   hold what it does not. *Found by* planting such bugs, which 10,000 seeds then passed. Both excuses are now narrow.
 - **`kvtarn bench meta --fault cut` could also cut a stand-in off from a healthy server,** since it matched connections by a local
-  port, which several can share. *Found by* a failover that seemed to take 3.2 s ([results](../results/metadata.md#faults)).
+  port, which several can share. *Found by* a failover that seemed to take 3.2 s ([results](../../docs/results/metadata.md#faults)).
 - **The test of failing reads sometimes made none fail.** It cut a disk's file short and then limited its size, and a demotion in
   between lengthened it again, so reads gave zeros. The limit now comes first. *Found by* the cluster suite under `asan`.
 - **The benchmarks could report well of what they had not seen, or had seen fail.** *Found by* reading the code.

@@ -12,7 +12,7 @@ of a guess then shared the count.
 - Object ids counted each shard's tickets, so a writer could tell on which shards others' keys lay. They now follow the server's clock.
 - A publish was told `never_published` for any dead ticket's id, under whatever key.
 
-A tenant can still tell load, and that somebody has removed a key from a shard: `docs/operating/security.md` says so.
+A tenant can still tell load, and that somebody has removed a key from a shard: `docs/security.md` says so.
 
 **Tests.** `tests/bugs/guess_anothers_prompt.py`; `ATicketsIdDoesNotCountTheTicketsOfOthers` and `WhatBecameOfATicketIsToldOnlyUnderItsOwnKey`. The two
 cousins in fan-out were found by reading, and have no test of their own.

@@ -5,6 +5,6 @@
 **Fix.** Heartbeats and lookups carry a digest of the kernel's boot id, which containers share with their host. It is used only if no node has the reader's address, and only one has that id. A file that the node leaves for its
 readers would have needed a mount in every pod.
 
-**What is left.** A pod with its own network still keeps [its own window](../../docs/design/transfers.md#several-processes-on-one-server), and its node counts the bytes to it as crossing the link. It was not tried on Kubernetes.
+**What is left.** A pod with its own network still keeps [its own window](../../docs/transfers.md#several-processes-on-one-server), and its node counts the bytes to it as crossing the link. It was not tried on Kubernetes.
 
 **Test.** `tests/bugs/pod_has_no_node.py`.

@@ -10,7 +10,7 @@ of 64. Found by the outside review of 3cd7f4d.
 - A shard's log has it from the round that publishes the namespace's first object there, until the last has gone. It is written as a faded tombstone, which 0.2.0 reads and drops.
 - For a rebuild, a node learns it from a narrow writer's connection or from the order for a repair, keeps it in its catalogue and memory image, and gives it with its inventory.
 
-A name proves itself, since its digest is in the key. What is left needs a rebuild, and that no holder was ever told the name: [the guide](../../docs/operating/tenants.md#who-holds-what) says when.
+A name proves itself, since its digest is in the key. What is left needs a rebuild, and that no holder was ever told the name: [the guide](../../docs/tenants.md#who-holds-what) says when.
 
 **Tests.** `tests/bugs/one quota_lost_names`, also with `rebuild` and `ssd`; and `AQuotaStillCoversInheritedObjectsWhoseNamesOnlyTheFirstLeaderHeard`.
 On a busy machine the `ssd` case at first failed to set itself up in 3 runs of 36, since it did not repeat a Put that was not stored. It now does.

@@ -11,7 +11,7 @@ the budget did not admit it, and its whole object was evicted.
 with nothing coming in acts as one whose SSD is full. It demotes nothing, and promotes only into half of the memory that it keeps free.
 
 That cures only a node into which nothing comes. Beside even a trickle of Puts, a promotion may still push out a colder object that the budget does not admit:
-a tester lost 28 of 109 so, against 3 without reads. docs/design/ssd.md allows that eviction.
+a tester lost 28 of 109 so, against 3 without reads. docs/ssd.md allows that eviction.
 
 **Test.** `tests/bugs/reading_evicts_on_tight_budget.py` loses 0 of 110.
 

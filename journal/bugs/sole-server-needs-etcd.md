@@ -1,7 +1,7 @@
 # A pool with one metadata server stops when etcd loses its quorum (open)
 
 **How it shows.** With two of etcd's three members killed, every read fails and Puts are refused, until the quorum is back. Nothing is lost.
-[operations.md](../../docs/operating/operations.md) says that the pool serves as before, and with three metadata servers it does.
+[operations.md](../../docs/operations.md) says that the pool serves as before, and with three metadata servers it does.
 
 **Found by** a tester of the core and the operator's tools.
 

@@ -1,7 +1,7 @@
 # Readers in line for an SSD gave up
 
 **How it showed.** Once, with every core busy, 30 of 400 Gets from one SSD returned nothing, long before their timeout. With a drive of 100 MB/s,
-243 of 400 did. docs/design/ssd.md says that a Get is never turned away.
+243 of 400 did. docs/ssd.md says that a Get is never turned away.
 
 **Found by** the project's own test of [the deadlock of an SSD's readers](ssd-readers-deadlock.md).
 

@@ -24,7 +24,7 @@ against its own token alone (`node/ssd/read_places.h`). A read that has no bytes
 | Hang up on a reader that keeps a buffer | The node cannot tell it from an honest slow one. |
 
 **What is left.** Tenants that really move a third of what the link can carry are in the first lane, where a false due time still counts.
-[docs/operating/security.md](../../docs/operating/security.md#what-is-not-bounded) says so.
+[docs/security.md](../../docs/security.md#what-is-not-bounded) says so.
 
 **Tests.** `tests/bugs/turn_starve.py` with `tenants`, `tokens` and `crowd`, `put_turn_starve.py tenants`, and `ssd_buffer_hog_unread.py` with `crowd` and `tokens`.
 `NoNumberOfTokensThatSitOnTheirTurnsHoldsUpOneThatUsesIts`, `NoNumberOfTokensWhoseReadersTakeNothingKeepsOutAnother` and their neighbours count turns and places.

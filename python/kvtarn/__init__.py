@@ -7,7 +7,7 @@
         ...  # Compute the chunks from `cached` on.
         client.publish(keys[cached:], buffers[cached:], prefix=keys[:cached])
 
-docs/using/python.md is the guide. The adapters for inference engines are in kvtarn.engines.
+docs/python.md is the guide. The adapters for inference engines are in kvtarn.engines.
 """
 
 from kvtarn._async_client import AsyncClient

@@ -105,8 +105,8 @@ class Client:
     def keep(self, keys: Iterable[Key], seconds: float, *, timeout: float | None = None) -> int:
         """Asks that those of `keys` that are cached be kept at least so long, up to a day. 0 takes it back.
 
-        It is a wish, not a promise (docs/using/retention.md). Returns for how many leading keys it
-        was granted."""
+        It is a wish, not a promise (docs/retention.md). Returns for how many leading keys it was granted.
+        """
         return run(self._keep(keys, seconds, timeout)).count
 
     def restore(
@@ -247,7 +247,7 @@ class Client:
         return start(self._clear(timeout), completions)
 
     def counters(self) -> dict[str, int]:
-        """Totals for this client in this process, by name. docs/using/client.md lists them."""
+        """Totals for this client in this process, by name. docs/client.md lists them."""
         return self._connection.counters()
 
     def close(self) -> None:

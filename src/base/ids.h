@@ -11,8 +11,7 @@ enum class ShardId : uint32_t {};
 // One leader's time in one shard, numbered with the version of the pool's record in which it began. Across a
 // restore of etcd, epochs and generations are ordered by meta/control/eras.h.
 enum class Epoch : uint64_t {};
-// One for each Put attempt. It follows the time of day (meta/tenants/calendar.h), so no rollback of etcd can
-// make one repeat.
+// One for each Put attempt. Each leader counts up from a random start, so no rollback can make one repeat.
 enum class ObjectId : uint64_t {};
 // Random, and drawn for each stored copy or piece.
 enum class ReplicaId : uint64_t {};

@@ -18,7 +18,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "digests are read as little-endian words");
 
 // A grouped key begins with this mark and then its tag. The mark was drawn at random, so no plain key has it.
-// Stored objects depend on both values, and on kShardBits (docs/reference/formats.md).
+// Stored objects depend on both values, and on kShardBits (docs/formats.md).
 constexpr std::string_view kGroupMark = "\xf9\x3c\xa1\x5e\x87\xd2\x0b\x64\xee\x19\xb7\x42\xc8\x7d\x95\x2a";
 constexpr size_t kTagBytes = sizeof(uint64_t);
 

@@ -1,6 +1,5 @@
-// A run is one object that holds the bytes of several keys, its members (docs/design/runs.md). They are of
-// one publish, shard and size. The run has a key of its own, by which it is ticketed, leased, moved and
-// evicted.
+// A run is one object that holds the bytes of several keys, its members (docs/runs.md). They are of one
+// publish, shard and size. The run has a key of its own, by which it is ticketed, leased, moved and evicted.
 //
 // Each member is cut into pieces as if it were alone. A replica of the run is one piece of every member, end
 // to end, so a member has the same range in all of them, and no parity mixes two members.

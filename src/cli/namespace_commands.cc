@@ -15,7 +15,6 @@
 #include "cli/pool_flags.h"
 #include "cli/table.h"
 #include "launch/problems.h"
-#include "launch/restores.h"
 #include "launch/usage.h"
 #include "net/ask.h"
 #include "net/clock.h"
@@ -53,9 +52,7 @@ Json ToJson(const wire::Usage& usage) {
             {"rebuilding", usage.misses_rebuilding()},
             {"held", usage.misses_held()}}},
           {"evictions", usage.evictions()},
-          {"mean_eviction_age_s", age},
-          {"in_use", usage.in_use()},
-          {"restores", launch::RestoresJson(usage.restores())}};
+          {"mean_eviction_age_s", age}};
 }
 
 std::vector<std::string> ToRow(const std::string& name, const wire::Usage& usage) {
@@ -69,24 +66,20 @@ std::vector<std::string> ToRow(const std::string& name, const wire::Usage& usage
   }
   const auto age =
       std::chrono::duration<double>(usage.eviction_age_s() / std::max<double>(usage.evictions(), 1));
-  std::vector<std::string> row = {
-      Printable(name),
-      absl::StrCat(usage.objects()),
-      FormatSize(usage.bytes()),
-      FormatSize(usage.stored_bytes()),
-      absl::StrCat(usage.hits()),
-      misses,
-      absl::StrCat(usage.evictions()),
-      usage.evictions() == 0 ? "-" : FormatDuration(std::chrono::duration_cast<Duration>(age))};
-  launch::AddRestoreCells(usage.restores(), row);
-  return row;
+  return {Printable(name),
+          absl::StrCat(usage.objects()),
+          FormatSize(usage.bytes()),
+          FormatSize(usage.stored_bytes()),
+          absl::StrCat(usage.hits()),
+          misses,
+          absl::StrCat(usage.evictions()),
+          usage.evictions() == 0 ? "-" : FormatDuration(std::chrono::duration_cast<Duration>(age))};
 }
 
 // A tenant with several namespaces gets a row for its total, after them.
 std::string ToTable(const std::vector<wire::Usage>& namespaces) {
   std::vector<std::vector<std::string>> rows = {
       {"NAMESPACE", "OBJECTS", "BYTES", "SPACE", "HITS", "MISSES", "EVICTED", "IDLE WHEN EVICTED"}};
-  launch::AddRestoreHeadings(rows.back());
   for (auto first = namespaces.begin(), next = first; first != namespaces.end(); first = next) {
     const std::string tenant = TenantPattern(NameOf(*first));
     wire::Usage total;
@@ -115,8 +108,6 @@ absl::Status List(NamespaceFlags& flags) {
                  flags.pattern);
   } else {
     absl::PrintF("%s", ToTable(listing->namespaces));
-    for (const std::string& remark : launch::UnsharedModels(listing->namespaces))
-      absl::PrintF("  - %s\n", remark);
   }
   return listing->omission.empty() ? absl::OkStatus() : absl::UnavailableError(listing->omission);
 }
@@ -202,9 +193,8 @@ void AddNamespaceCommands(Command& kvtarn) {
       kvtarn.Subcommand("namespaces", "Show what each namespace holds, and how it hits and misses");
   list.Footer(
       "BYTES are the objects' own, and SPACE includes their other replicas. Hits, misses and evictions are\n"
-      "counted since the metadata servers started. A hit is a lookup that found its key, whether or not it\n"
-      "was then read. RESTORED is what clients say that they read, up to 5 s late. A tenant's token sees\n"
-      "only its own namespaces.");
+      "counted since the metadata servers started. A tenant's token sees only its own namespaces. If two\n"
+      "engines should share one and do not, `python -m kvtarn.engines diff` says which setting differs.");
   auto& list_flags = list.Keep<NamespaceFlags>();
   list.Add("PATTERN", list_flags.pattern, "A name; or a prefix and a *, as in 'chat/*'");
   AddPoolFlags(list, list_flags.pool);

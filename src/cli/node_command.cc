@@ -145,8 +145,7 @@ void AddNodeCommand(Command& kvtarn) {
                  {"likeliest", "first-come"});
   // With labels, objects outlive a whole rack and not just one node; the gain over a pool without them was
   // not measured. Off, since only you know which machines fail together. Turn it on with five racks or more:
-  // with fewer, a byte takes 1.33 to 2 bytes of room, not 1.25 (docs/design/pieces.md). See
-  // journal/pieces.md.
+  // with fewer, a byte takes 1.33 to 2 bytes of room, not 1.25 (docs/pieces.md). See journal/pieces.md.
   node.Add("--rack", flags.options.rack, "A label: objects outlive the loss of all nodes that share one");
   node.Add("--threads", flags.options.threads, "The most threads that move bytes; 0 is one a core", 0, 256);
   AddServerFlags(node, flags.server);

@@ -4,10 +4,8 @@
 #include <absl/strings/str_split.h>
 
 #include <nlohmann/json.hpp>
-#include <span>
 #include <thread>
 
-#include "base/namespaces.h"
 #include "base/status.h"
 #include "base/units.h"
 #include "cli/commands.h"
@@ -18,8 +16,6 @@
 #include "launch/halt_watch.h"
 #include "launch/problems.h"
 #include "launch/restart_gate.h"
-#include "launch/restores.h"
-#include "launch/usage.h"
 #include "net/clock.h"
 
 namespace kvtarn::cli {
@@ -31,7 +27,6 @@ using launch::Survey;
 
 // In a larger pool, the table lists only nodes that need attention, and only so many.
 constexpr size_t kMaxListedNodes = 40;
-constexpr size_t kMaxListedNamespaces = 10;
 constexpr Duration kAskAgainAfter = 500ms;
 // For the gate to say yes once etcd is back.
 constexpr Duration kWaitAfterEtcd = 10s;
@@ -96,12 +91,6 @@ std::string ToJson(const Survey& survey) {
                             {"counters", std::map<std::string, uint64_t>(counters.begin(), counters.end())}});
   }
   for (const wire::NodeStatus& node : survey.nodes) json["nodes"].push_back(NodeJson(node));
-  json["namespaces"] = Json::array();
-  for (const wire::Usage& usage : launch::NamespacesOf(survey)) {
-    json["namespaces"].push_back({{"name", usage.name()},
-                                  {"in_use", usage.in_use()},
-                                  {"restores", launch::RestoresJson(usage.restores())}});
-  }
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
@@ -174,17 +163,6 @@ std::string NodeTable(const Survey& survey, bool all) {
          (unlisted > 0 ? Count(unlisted, "more node") + "; --all lists them.\n" : "");
 }
 
-std::string NamespaceTable(std::span<const wire::Usage> namespaces) {
-  std::vector<std::vector<std::string>> rows = {{"NAMESPACE"}};
-  launch::AddRestoreHeadings(rows.back());
-  for (const wire::Usage& usage : namespaces.first(std::min(namespaces.size(), kMaxListedNamespaces))) {
-    rows.push_back({Printable(usage.name())});
-    launch::AddRestoreCells(usage.restores(), rows.back());
-  }
-  return FormatTable(rows) +
-         (namespaces.size() > kMaxListedNamespaces ? "`kvtarn namespaces` lists the rest.\n" : "");
-}
-
 absl::Status AnswerMayRestart(const StatusFlags& flags) {
   const std::set<std::string> names = absl::StrSplit(flags.may_restart, ',');
   Instant give_up_at = Now() + flags.wait;
@@ -247,8 +225,6 @@ absl::Status ShowStatus(StatusFlags& flags) {
   for (const std::string& remark : Remarks(*survey)) absl::PrintF("  - %s\n", remark);
   absl::PrintF("\n%s", MetaTable(*survey));
   if (!survey->nodes.empty()) absl::PrintF("\n%s", NodeTable(*survey, flags.all));
-  if (const auto namespaces = launch::NamespacesOf(*survey); !namespaces.empty())
-    absl::PrintF("\n%s", NamespaceTable(namespaces));
   return survey->ready() ? absl::OkStatus() : absl::UnavailableError("");
 }
 

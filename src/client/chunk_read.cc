@@ -46,7 +46,6 @@ void ChunkRead::Found(Chunk& chunk, const wire::LookupAnswer& answer, Instant le
 
   for (Source& source : sources_) source.listed = source.listed && source.location.relay();
   for (const wire::Location& location : answer.locations()) {
-    if (location.relay() && shuns_relays_) continue;
     const ReplicaId id{location.replica()};
     Source* source = FindSource(id);
     if (source == nullptr) {
@@ -266,8 +265,6 @@ void ChunkRead::Verify(Chunk& chunk) {
       KVTARN_MUTANT("no_checksum") || (chunk.member > 0 && KVTARN_MUTANT("only_first_member_checked"));
   if (ChecksumOf(std::span(chunk.sums).first(pieces_.size()), chunk.key.binding) != chunk.checksum &&
       !unchecked) {
-    // A member that has been removed meanwhile may have been erased, which is no replica's fault.
-    if (chunk.lost && object_->is_run()) return Fail(chunk, *chunk.lost);
     KVTARN_REACHED("client_checksum_failed");
     ++context_.counters.checksum_failures;
     chunk.spoiled = true;
@@ -288,7 +285,6 @@ void ChunkRead::Blame(Instant now, Source& source, const PartResult& result) {
   if (source.failures >= kMaxFailures) return;
   if (source.location.relay()) {
     LeaveRelay(source);
-    if (status == wire::BUSY) NoteBusyRelay(now);
   } else if (status == wire::NO_REPLICA || status == wire::DAMAGED) {
     if (status == wire::NO_REPLICA) ++context_.counters.missing_replicas;
     GiveUp(source);
@@ -331,20 +327,6 @@ void ChunkRead::LeaveRelay(Source& source) {
     failed_relay_ = ReplicaId{source.location.replica()};
 }
 
-// A relay that lacks memory refuses only after a claim term. If the next does so too, the whole pool probably
-// lacks it, and further tries would use up the call's time. Refusals that come together count as one.
-void ChunkRead::NoteBusyRelay(Instant now) {
-  first_busy_relay_at_ = std::min(first_busy_relay_at_, now);
-  if (now - first_busy_relay_at_ < context_.settings.timing.claim_term / 2 ||
-      KVTARN_MUTANT("reader_waits_for_every_busy_relay"))
-    return;
-  shuns_relays_ = true;
-  failed_relay_ = {};
-  for (Source& source : sources_) {
-    if (source.location.relay()) GiveUp(source);
-  }
-}
-
 void ChunkRead::StartOverIfStuck(Instant now) {
   const auto spoiled = [](const Chunk* chunk) { return chunk->spoiled && !chunk->outcome; };
   const auto wants = [](const Piece& piece) { return std::ranges::count(piece.blocks, Block::kWanted) > 0; };
@@ -378,8 +360,7 @@ void ChunkRead::FindFault(Instant now) {
       if (last_sound == nullptr || source.piece > last_sound->piece) last_sound = &source;
       continue;
     } else {
-      // The leader's own addition rechecks every data piece, and also finds a member with a wrong checksum.
-      Complain(now, source, !whole && object_->is_run() && source.piece < pieces_.size());
+      Complain(now, source, false);
       if (whole) GiveUp(source);
       if (!whole && first_in_doubt == nullptr) first_in_doubt = &source;
     }
@@ -400,10 +381,8 @@ void ChunkRead::Complain(Instant now, const Source& source, bool does_not_add_up
   ToWire(object_->key, complaint.mutable_key());
   complaint.set_replica(source.location.replica());
   complaint.set_does_not_add_up(does_not_add_up);
-  if (!does_not_add_up) return;
-  const Chunk& failed = **std::ranges::find_if(chunks_, &Chunk::spoiled);
-  complaint.set_member(failed.member);
-  if (!object_->has_parity()) ToWire(failed.key.binding, complaint.mutable_binding());
+  if (does_not_add_up && !object_->has_parity() && !object_->is_run())
+    ToWire(chunks_.front()->key.binding, complaint.mutable_binding());
 }
 
 // Whether the sources that are left can supply every block that has not landed.

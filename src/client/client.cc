@@ -286,8 +286,7 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
                                  .buffers = {buffers.begin(), buffers.end()}};
   request.keep_for = CheckedKeep(options.keep_for);
   request.position.depth = static_cast<uint32_t>(options.prefix.size());
-  for (const auto& key : options.prefix) request.prefix.push_back(impl_->Hash(key).key);
-  if (!request.prefix.empty()) request.position.parent = request.prefix.back();
+  if (!options.prefix.empty()) request.position.parent = impl_->Hash(options.prefix.back()).key;
   if (!keys.empty()) request.position.proposal = static_cast<GroupId>(HashKey("", keys.back()).key.low | 1);
   return impl_->Start(options, [request = std::move(request), done = Callback(std::move(done))](
                                    ClientActor& logic, CallStart start) mutable {

@@ -59,7 +59,7 @@ void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
 void ClientActor::Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done) {
   const size_t keys = request.keys.size();
   if (!HasRoomFor(keys)) {
-    if (!request.is_part) ++context_.counters.restores[static_cast<size_t>(StopReason::kOverloaded)];
+    ++context_.counters.restores[static_cast<size_t>(StopReason::kOverloaded)];
     return TurnAway(start.id, std::bind_front(done, Overloaded(keys)));
   }
   done = Remembering(request.keys, std::move(done));
@@ -155,7 +155,6 @@ void ClientActor::CancelAll(StopReason why) {
 void ClientActor::Close() {
   CancelAll(StopReason::kTimeout);
   prober_.Stop();
-  closed_ = true;
 }
 
 void ClientActor::Receive(Instant now, const Address& from, const wire::Message& message) {
@@ -186,7 +185,6 @@ Instant ClientActor::Poll(Instant now) {
   if (calls_.empty()) context_.nodes.Trim();
   wake = std::min(wake, lookup_line_.Poll(now));
   wake = std::min(wake, prober_.Poll(now));
-  if (closed_) context_.pending_requests.reports().Hurry(now);
   wake = std::min(wake, context_.pending_requests.Poll(now));
   // A request that has just been given up wakes its call, whose turn in the loop above has passed.
   return context_.woken ? now : wake;

@@ -28,10 +28,6 @@ class ClientActor final : public Actor {
   void Remove(CallStart start, const Key& key, std::function<void(bool)> done);
   void Clear(CallStart start, NamespaceId name_space, std::function<void(bool)> done);
 
-  void CountRestore(Instant now, Duration wait, const ReadResult& result) {
-    client::CountRestore(context_, now, wait, result);
-  }
-
   void Cancel(CallId id);
   void CancelAll(StopReason why);
   // Cancels all calls, and ends the work in the background for good. It may be destroyed once it is idle.
@@ -76,7 +72,6 @@ class ClientActor final : public Actor {
   PromptMemory prompts_;
   absl::btree_map<CallId, OpenCall> calls_;
   size_t keys_ = 0;  // Of all those.
-  bool closed_ = false;
 };
 
 }  // namespace kvtarn::client

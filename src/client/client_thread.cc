@@ -66,11 +66,6 @@ void ClientThread::Cancel(CallId call) {
   loop_.Post([this, call](Instant) { logic_.Cancel(call); });
 }
 
-void ClientThread::CountRestore(Instant began_at, const ReadResult& result) {
-  loop_.Post(
-      [this, wait = Now() - began_at, result](Instant now) { logic_.CountRestore(now, wait, result); });
-}
-
 void ClientThread::Receive(Instant now, const Address& from, const wire::Message& message) {
   failed_.clear();
   logic_.Receive(now, from, message);

@@ -25,8 +25,6 @@ class ClientThread : private Actor {
   void Cancel(CallId call);
   // For a call that runs elsewhere, and reports on the client's thread.
   CallStart NewCall(Duration timeout);
-  // Such a call was a restore, and has ended.
-  void CountRestore(Instant began_at, const ReadResult& result);
   void Post(std::function<void(Instant now)> event) { loop_.Post(std::move(event)); }
 
   bool IsCurrent() const { return std::this_thread::get_id() == thread_.get_id(); }

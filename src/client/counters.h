@@ -1,4 +1,4 @@
-// What a client counts. docs/using/client.md describes each.
+// What a client counts. docs/client.md describes each.
 #pragma once
 
 #include <array>

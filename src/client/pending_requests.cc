@@ -71,7 +71,6 @@ void PendingRequests::Receive(Instant now, const Address& connection, const wire
   if (IsFromAnotherPool(now, connection, message)) return;
   const Address from = routes_.Receive(connection, message);
   refusing_.erase(from);
-  last_heard_on_ = connection;
   call_has_waited_ = false;
   // If the server that was asked is dead too, Routes pings the others.
   if (std::exchange(wants_map_, false) && !message.has_map()) leaders_.Ask(from, outbox_);
@@ -147,7 +146,6 @@ bool PendingRequests::HasBeenReplacedBy(PoolId other) const {
 
 void PendingRequests::Disconnected(Instant now, const Address& connection) {
   strangers_.erase(connection);
-  if (connection == last_heard_on_) last_heard_on_.clear();
   NoteRefusal(now, connection);
 }
 
@@ -183,7 +181,9 @@ Instant PendingRequests::Poll(Instant now) {
     if (!hopeless && !too_late) Check(now, tag, pending_request);
     CheckAt(tag, pending_request, next_check);
     // One failure proves little: a connection can time out after the cut that broke it has healed.
-    if (too_late || hopeless || HasWaitedOutFailover(now, pending_request)) {
+    if (too_late || hopeless ||
+        std::max(RefusingSince(pending_request.sent_to), pending_request.asked_at) <
+            now - timing_.Failover()) {
       Deliver(now, Raw(tag), too_late ? NoAnswer::kUnheard : NoAnswer::kUnreachable);
       gave_up = true;
     }
@@ -198,9 +198,6 @@ Instant PendingRequests::Poll(Instant now) {
   wake = std::min(wake, seek_map_at_);
   if (!schedule_.empty()) wake = std::min(wake, schedule_.begin()->first);
   wake = std::min(wake, routes_.Poll(now, leaders_.known(), outbox_));
-  // Routes does not see this frame. It would ping the server, for want of an answer.
-  if (now >= reports_.due_at()) reports_.OfferTo(now, outbox_.To(last_heard_on_));
-  wake = std::min(wake, reports_.due_at());
   for (const auto& [server, batch] : outbox_.batches()) batch->set_pool(Raw(pool()));
   return wake;
 }
@@ -235,18 +232,9 @@ void PendingRequests::Check(Instant now, Tag tag, PendingRequest& pending_reques
     wire::Message& batch = outbox_.To(leader);
     pending_request.writer(Raw(tag), batch);
     JoinLastLookup(batch, leaders_.shard_count());
-    if (pending_request.sends == 0 && !refusing_.contains(leader)) reports_.OfferTo(now, batch);
     pending_request.was_sent = true;
     pending_request.resend_at = now + timing_.ResendAfter(++pending_request.sends);
   }
-}
-
-void PendingRequests::Advise(const Key& key, wire::Lookup::Intent intent) {
-  wire::Message& batch = ToLeaderOf(key);
-  wire::Lookup& lookup = *batch.add_lookups();
-  ToWire(key, lookup.mutable_key());
-  lookup.set_intent(intent);
-  JoinLastLookup(batch, leaders_.shard_count());
 }
 
 // It has not been sent, and the one leader that could act on it has been replaced or has hung up.
@@ -254,15 +242,6 @@ bool PendingRequests::IsTooLateToSend(const PendingRequest& pending_request) con
   return pending_request.meant_for != Epoch{} && !pending_request.was_sent &&
          (EpochOf(pending_request.key) > pending_request.meant_for ||
           refusing_.contains(leaders_.LeaderOf(pending_request.key)));
-}
-
-// While another server may take over, its swap gets time for an election in etcd. That counts from the first
-// refusal, so later calls in a lasting outage wait no longer for it.
-bool PendingRequests::HasWaitedOutFailover(Instant now, const PendingRequest& pending_request) const {
-  const Instant since = RefusingSince(pending_request.sent_to);
-  if (std::max(since, pending_request.asked_at) >= now - timing_.Failover()) return false;
-  const bool may_have_heir = RefusingSince({}) == kNever && !KVTARN_MUTANT("no_time_for_etcds_election");
-  return !may_have_heir || since < now - 2 * timing_.Failover();
 }
 
 Epoch PendingRequests::EpochOf(const Key& key) const {

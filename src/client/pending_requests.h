@@ -8,7 +8,6 @@
 #include <functional>
 #include <variant>
 
-#include "client/restore_reports.h"
 #include "peer/leaders.h"
 #include "peer/routes.h"
 
@@ -52,14 +51,11 @@ class PendingRequests {
   void Withdraw(Tag& tag);
   // The batch for the key's leader, for what needs no answer.
   wire::Message& ToLeaderOf(const Key& key) { return outbox_.To(leaders_.LeaderOf(key)); }
-  // Sends a lookup that has no answer.
-  void Advise(const Key& key, wire::Lookup::Intent intent);
   // Tells every server, since each places and ranks replicas by itself.
   void ReportSlow(const Address& node);
   void ReportUnreachable(const std::vector<Address>& nodes);
-  RestoreReports& reports() { return reports_; }
 
-  // The first that it hears of, until that has been made anew (docs/using/client.md). Zero before.
+  // The first that it hears of, until that has been made anew (docs/client.md). Zero before.
   PoolId pool() const { return PoolId{leaders_.map().pool()}; }
   Whereabouts whereabouts() const { return {pool(), leaders_.servers(), used_}; }
   bool used() const { return used_; }
@@ -95,7 +91,6 @@ class PendingRequests {
   void CheckAt(Tag tag, PendingRequest& pending_request, Instant when);
   void Check(Instant now, Tag tag, PendingRequest& pending_request);
   bool IsTooLateToSend(const PendingRequest& pending_request) const;
-  bool HasWaitedOutFailover(Instant now, const PendingRequest& pending_request) const;
   Epoch EpochOf(const Key& key) const;
   // Or kNever. With no leader, since when every server has been.
   Instant RefusingSince(const Address& leader) const;
@@ -105,8 +100,6 @@ class PendingRequests {
   Outbox& outbox_;
   Leaders leaders_;
   Routes routes_;
-  RestoreReports reports_;
-  Address last_heard_on_;  // A connection. Empty if that has ended.
   uint64_t last_tag_;
   bool used_ = false;
   bool seeks_map_ = false;

@@ -67,7 +67,6 @@ void Put::AskForClaim(Instant now, bool renewal) {
       if (node->unreachable && !any_node_ && !renewal) claim.add_unreachable_nodes(node->address);
     }
     claim.set_group(Raw(*group_));
-    claim.set_machine(context_.settings.machine);
     claim.set_renewal(renewal);
     if (in_doubt_) *claim.mutable_in_doubt() = *in_doubt_;
   };
@@ -124,7 +123,6 @@ void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
   } else {
     due_at_ = now + repeat;
     unhurried_ = answer.unhurried();
-    keys_.front()->under_quota = answer.under_quota();
     if (std::exchange(phase_, Phase::kCopying) == Phase::kCopying) return RefreshTargets(answer);
     object_ = answer.object();
     stripe_ = FromWire(object_).has_parity() ? std::make_shared<StripeSums>() : nullptr;
@@ -256,7 +254,6 @@ void Put::AskToPublish(Instant now) {
     wire::Publish& publish = *batch.add_publishes();
     publish.set_tag(tag);
     *publish.mutable_object() = object_;
-    publish.set_depth(keys_.front()->depth);
     for (const Target& target : targets_) {
       wire::Publish::Seal& seal = *publish.add_seals();
       seal.set_replica(target.target.replica());

@@ -12,13 +12,6 @@ constexpr size_t kMostLookupsInATurn = 256;
 
 }  // namespace
 
-void CountRestore(Context& context, Instant now, Duration wait, const ReadResult& result) {
-  ++context.counters.restores[static_cast<size_t>(result.stopped_by)];
-  context.counters.restore_microseconds += ToMicros(wait);
-  if (result.stopped_by != StopReason::kMiss || std::ranges::count(result.found, true) > 0)
-    context.pending_requests.reports().NoteWait(now, wait);
-}
-
 RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, RestoreRequest request,
                          std::function<void(ReadResult)> done)
     : Call(context, deadline),
@@ -26,7 +19,6 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
       wait_until_(now + std::min(request.wait, (deadline - now) / 2)),
       buffer_bytes_(request.buffer_bytes),
       past_gaps_(request.past_gaps),
-      is_part_(request.is_part),
       objects_(std::move(request.objects)),
       done_(std::move(done)),
       on_ready_(std::move(request.on_ready)),
@@ -52,7 +44,6 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
 void RestoreCall::Expire(StopReason why) {
   // Those behind a gap stop for the gap's reason.
   while (const std::optional<size_t> chunk = agenda_.Take(deadline())) {
-    reads_.Review(*chunk);
     if (chunks_[*chunk].outcome) ReviewOne(deadline(), *chunk);
     for (const Chunk* each : chunk_reads_[*chunk].chunks()) {
       if (each->outcome) ReviewOne(deadline(), each - chunks_.data());
@@ -115,10 +106,6 @@ void RestoreCall::Settle() {
     reads_.Review(lookups_[readable_].read);
   }
   while (settled_ < chunks_.size() && chunks_[settled_].outcome) ++settled_;
-  if (settled_ < chunks_.size() && HasSecondChance(settled_) && !KVTARN_MUTANT("restore_waits_unasked")) {
-    FailFrom(settled_, StopReason::kMiss);
-    settled_ = chunks_.size();
-  }
   const size_t announced = ready_;
   while (ready_ < settled_ && chunks_[ready_].outcome == StopReason::kNone) ++ready_;
   if (ready_ > announced && on_ready_) on_ready_(ready_);
@@ -130,8 +117,8 @@ void RestoreCall::Report(Instant now) {
   outcomes.reserve(chunks_.size());
   for (const Chunk& chunk : chunks_) outcomes.push_back(*chunk.outcome);
   ReadResult result = Summarise(outcomes);
-  if (!is_part_) CountRestore(context_, now, now - started_at_, result);
-  context_.pending_requests.reports().NoteBytes(now, context_.counters.bytes_restored);
+  ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
+  context_.counters.restore_microseconds += ToMicros(now - started_at_);
   End();
   done_(std::move(result));
 }
@@ -193,14 +180,13 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
                                                                                            Answer answer) {
     context_.pending_requests.Withdraw(lookups_[chunk].unanswered);
     if (IsAnotherObject(chunk, answer)) answer = NoAnswer::kUnreachable;
-    const bool missed = HasSecondChance(chunk);
     if (WaitsForWriter(then, chunk, answer, own_put)) return Wake();
     const StopReason outcome = OutcomeOf(key, answer);
     const auto* hit = outcome == StopReason::kNone ? std::get<const wire::LookupAnswer*>(answer) : nullptr;
     if (hit != nullptr) {
       Found(chunk, *hit, lease_until);
     } else {
-      ReadOf(chunk).NotFound(chunks_[chunk], missed ? StopReason::kMiss : outcome);
+      ReadOf(chunk).NotFound(chunks_[chunk], outcome);
     }
     if (failed_relay != ReplicaId{}) ReadOf(chunk).Redirected(hit);
     agenda_.Add(lookups_[chunk].read);
@@ -229,23 +215,12 @@ bool RestoreCall::WaitsForWriter(Instant now, size_t chunk, const Answer& answer
   const bool being_written =
       found != nullptr && ((*found)->being_written() ||
                            (own_put && OutcomeOf(chunks_[chunk].key.key, answer) == StopReason::kMiss));
-  if (!being_written || chunks_[chunk].found) return false;
-  if (now < wait_until_) {
-    KVTARN_REACHED("restore_waits_for_a_put");
-    const Duration pause = std::clamp((now - started_at_) / 4, timing().resend / 20, timing().resend);
-    again_at = std::min(now + pause, wait_until_);
-  } else if (settled_ < chunk && !past_gaps_) {
-    again_at = now + std::max((now - started_at_) / 4, timing().resend / 2);
-  } else {
-    return false;
-  }
+  if (!being_written || chunks_[chunk].found || now >= wait_until_) return false;
+  KVTARN_REACHED("restore_waits_for_a_put");
+  const Duration pause = std::clamp((now - started_at_) / 4, timing().resend / 20, timing().resend);
+  again_at = std::min(now + pause, wait_until_);
   agenda_.Add(chunk, again_at);
   return true;
-}
-
-// The chunk is a miss, unless its Put ends while the chunks before it are being read. That costs no wait.
-bool RestoreCall::HasSecondChance(size_t chunk) const {
-  return lookups_[chunk].again_at != kNever && lookups_[chunk].again_at > wait_until_;
 }
 
 }  // namespace kvtarn::client

@@ -17,7 +17,6 @@ struct RestoreRequest {
   std::function<void(size_t count)> on_ready;  // May be null.
   Duration wait = {};                          // For chunks that are being written.
   std::vector<ObjectId> objects = {};          // If given, no other object of each key is read.
-  bool is_part = false;                        // Of shared restores, which are counted in its stead.
 
   void ReadInto(std::span<const Buffer> memory) {
     for (const Buffer& buffer : memory) {
@@ -27,9 +26,6 @@ struct RestoreRequest {
   }
 };
 
-// Adds a restore that has just ended to the client's counters, and to its next report.
-void CountRestore(Context& context, Instant now, Duration wait, const ReadResult& result);
-
 class RestoreCall final : public Call {
  public:
   RestoreCall(Context& context, Instant now, Instant deadline, RestoreRequest request,
@@ -38,7 +34,7 @@ class RestoreCall final : public Call {
  private:
   struct Lookup {
     Tag unanswered{};
-    Instant again_at = kNever;  // Set while the chunk is being written, and will be asked for again.
+    Instant again_at = kNever;  // Set while the chunk is being written, and the restore waits for it.
     size_t read = 0;            // Its own place, or that of an earlier chunk of the same run.
   };
 
@@ -55,7 +51,6 @@ class RestoreCall final : public Call {
   Duration LeaseTerm(Instant now) const;
   void LookUp(Instant now, size_t chunk, Duration term);
   bool WaitsForWriter(Instant now, size_t chunk, const Answer& answer, bool own_put);
-  bool HasSecondChance(size_t chunk) const;
   bool IsAnotherObject(size_t chunk, const Answer& answer) const;
   void Report(Instant now);
 
@@ -63,7 +58,6 @@ class RestoreCall final : public Call {
   const Instant wait_until_;
   const uint64_t buffer_bytes_;
   const bool past_gaps_;
-  const bool is_part_;
   const std::vector<ObjectId> objects_;
   std::function<void(ReadResult)> done_;
   std::function<void(size_t count)> on_ready_;

@@ -5,8 +5,6 @@
 
 #include "base/object.h"
 #include "base/units.h"
-#include "launch/restores.h"
-#include "launch/usage.h"
 
 namespace kvtarn::launch {
 namespace {
@@ -205,7 +203,7 @@ std::vector<std::string> Problems(const Survey& survey) {
 }
 
 std::vector<std::string> Remarks(const Survey& survey) {
-  std::vector<std::string> remarks = UnsharedModels(NamespacesOf(survey));
+  std::vector<std::string> remarks;
   const std::string debtors =
       Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_loan_bytes() > 0; });
   if (!debtors.empty()) {

@@ -1,5 +1,4 @@
-// Whether some servers may restart now, without a saved object becoming unreadable
-// (docs/operating/restarts.md).
+// Whether some servers may restart now, without a saved object becoming unreadable (docs/restarts.md).
 #pragma once
 
 #include <set>

@@ -10,7 +10,6 @@
 #include "net/ask.h"
 #include "net/clock.h"
 #include "net/socket.h"
-#include "wire/histogram.h"
 
 namespace kvtarn::launch {
 namespace {
@@ -57,17 +56,6 @@ std::vector<wire::QuotaUsage> AddUpQuotas(const std::vector<absl::StatusOr<wire:
   return quotas;
 }
 
-std::map<std::string, Duration> NewestMaxAges(const std::vector<absl::StatusOr<wire::Message>>& answers) {
-  const wire::NamespacesAnswer* newest = &wire::NamespacesAnswer::default_instance();
-  for (const absl::StatusOr<wire::Message>& message : answers) {
-    if (message.ok() && message->namespaces_answer().quotas_version() > newest->quotas_version())
-      newest = &message->namespaces_answer();
-  }
-  std::map<std::string, Duration> max_ages;
-  for (const wire::MaxAge& each : newest->max_ages()) max_ages[each.pattern()] = FromMicros(each.age_us());
-  return max_ages;
-}
-
 // Whether every server that answered knows the same limits. One that has yet to read etcd knows none.
 bool AgreeOnQuotas(const std::vector<absl::StatusOr<wire::Message>>& answers) {
   std::set<uint64_t> versions;
@@ -79,7 +67,7 @@ bool AgreeOnQuotas(const std::vector<absl::StatusOr<wire::Message>>& answers) {
 }
 
 Listing AddUp(const std::vector<absl::StatusOr<wire::Message>>& answers, uint32_t shards) {
-  Listing listing{.quotas = AddUpQuotas(answers), .max_ages = NewestMaxAges(answers)};
+  Listing listing{.quotas = AddUpQuotas(answers)};
   std::map<uint64_t, wire::Usage> by_id;
   uint32_t led_shards = 0;
   for (const absl::StatusOr<wire::Message>& message : answers) {
@@ -103,23 +91,11 @@ Listing AddUp(const std::vector<absl::StatusOr<wire::Message>>& answers, uint32_
                                     ", so the counts are not exact; see `kvtarn status`");
   }
   for (auto& [id, usage] : by_id) {
-    if (usage.objects() + usage.hits() + MissesOf(usage) + usage.evictions() > 0 || usage.has_restores())
+    if (usage.objects() + usage.hits() + MissesOf(usage) + usage.evictions() > 0)
       listing.namespaces.push_back(std::move(usage));
   }
   std::ranges::stable_sort(listing.namespaces, {}, &wire::Usage::name);
   return listing;
-}
-
-using UsageList = const google::protobuf::RepeatedPtrField<wire::Usage>& (wire::MetaStatus::*)() const;
-
-std::vector<wire::Usage> AddUpByName(const Survey& survey, UsageList list) {
-  std::map<std::string, wire::Usage> by_name;
-  for (const Survey::Meta& server : survey.meta) {
-    for (const wire::Usage& usage : (server.status.*list)()) by_name[usage.name()] += usage;
-  }
-  std::vector<wire::Usage> totals;
-  for (auto& [name, usage] : by_name) totals.emplace_back(std::move(usage)).set_name(name);
-  return totals;
 }
 
 }  // namespace
@@ -162,17 +138,14 @@ absl::StatusOr<Listing> ListNamespaces(const std::string& addresses, const net::
 }
 
 std::vector<wire::Usage> TenantsOf(const Survey& survey) {
-  std::vector<wire::Usage> tenants = AddUpByName(survey, &wire::MetaStatus::tenants);
+  std::map<std::string, wire::Usage> by_name;
+  for (const Survey::Meta& server : survey.meta) {
+    for (const wire::Usage& usage : server.status.tenants()) by_name[usage.name()] += usage;
+  }
+  std::vector<wire::Usage> tenants;
+  for (auto& [name, usage] : by_name) tenants.emplace_back(std::move(usage)).set_name(name);
   std::ranges::stable_sort(tenants, std::greater(), &wire::Usage::stored_bytes);
   return tenants;
-}
-
-std::vector<wire::Usage> NamespacesOf(const Survey& survey) {
-  std::vector<wire::Usage> namespaces = AddUpByName(survey, &wire::MetaStatus::namespaces);
-  std::ranges::stable_sort(namespaces, std::greater(), [](const wire::Usage& usage) {
-    return std::pair(usage.in_use(), usage.restores().bytes());
-  });
-  return namespaces;
 }
 
 void operator+=(wire::Usage& total, const wire::Usage& more) {
@@ -187,8 +160,6 @@ void operator+=(wire::Usage& total, const wire::Usage& more) {
   total.set_misses_held(total.misses_held() + more.misses_held());
   total.set_evictions(total.evictions() + more.evictions());
   total.set_eviction_age_s(total.eviction_age_s() + more.eviction_age_s());
-  total.set_in_use(total.in_use() || more.in_use());
-  if (more.has_restores()) AddTo(*total.mutable_restores(), more.restores());
 }
 
 uint64_t MissesOf(const wire::Usage& usage) {

@@ -3,7 +3,6 @@
 
 #include <absl/status/statusor.h>
 
-#include <map>
 #include <string>
 #include <vector>
 
@@ -16,10 +15,9 @@ absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net
                                          Duration patience);
 
 struct Listing {
-  std::vector<wire::Usage> namespaces;       // By name. Those whose names are unknown come first.
-  std::vector<wire::QuotaUsage> quotas;      // Those within the pattern, by pattern.
-  std::map<std::string, Duration> max_ages;  // Likewise, and those that cover it.
-  std::string omission;                      // What is left out and why, or nothing.
+  std::vector<wire::Usage> namespaces;   // By name. Those whose names are unknown come first.
+  std::vector<wire::QuotaUsage> quotas;  // Those within the pattern, by pattern.
+  std::string omission;                  // What is left out and why, or nothing.
 };
 
 // The namespaces that match the pattern, as far as the token covers them.
@@ -28,8 +26,6 @@ absl::StatusOr<Listing> ListNamespaces(const std::string& addresses, const net::
 
 // The largest first.
 std::vector<wire::Usage> TenantsOf(const Survey& survey);
-// Those that are in use, or have had restores, as far as the servers list them. The busiest first.
-std::vector<wire::Usage> NamespacesOf(const Survey& survey);
 
 // Adds every count. The name and the id stay as they are.
 void operator+=(wire::Usage& total, const wire::Usage& more);

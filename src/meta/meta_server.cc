@@ -1,7 +1,6 @@
 #include "meta/meta_server.h"
 
 #include "base/log.h"
-#include "base/probe.h"
 #include "base/release.h"
 #include "meta/leader/nodes/fleet.h"
 #include "meta/tenants/namespaces.h"
@@ -50,7 +49,7 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   for (const wire::AwaitedNode& report : message.awaited_nodes()) {
     if (shards_) shards_->HearOfAwaitedNode(report);
   }
-  if (message.has_replication()) return HearPeer(now, message.replication());
+  if (message.has_replication()) return replicator_.Receive(now, message.replication());
   if (message.has_status_request()) AnswerStatus(now, from, message.status_request());
   if (!shards_) return;
   if (message.pool() != 0 && PoolId{message.pool()} != record().id) {
@@ -72,18 +71,6 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (message.has_set_quota()) replicator_.SetQuota(from, message.set_quota());
   if (message.has_retire()) Retire(from, message.retire());
   if (message.has_node_order()) Order(from, message.node_order());
-}
-
-void MetaServer::HearPeer(Instant now, const wire::Replication& frame) {
-  if (PoolId{frame.pool()} == record().id && !KVTARN_MUTANT("calendar_not_shared"))
-    calendar_.RaiseTo(now, Date{frame.date()});
-  replicator_.Receive(now, frame);
-}
-
-void MetaServer::TellDate(Instant now) {
-  for (const auto& [peer, batch] : outbox().batches()) {
-    if (batch->has_replication()) batch->mutable_replication()->set_date(Raw(calendar_.At(now)));
-  }
 }
 
 void MetaServer::PassToShards(Instant now, const Address& from, const wire::Message& message) {
@@ -168,14 +155,11 @@ Instant MetaServer::Poll(Instant now) {
   replicator_.Advance(now);
   for (const Address& asker : replicator_.TakeRetireAskers())
     *outbox().To(asker).mutable_meta_status() = Status(now);
-  if (shards_) shards_->FollowCalendar(calendar_);
   if (shards_) shards_->FollowQuotas(record(), replicator_.self());
   if (shards_) shards_->TellOfAwaitedNodes(now, record(), replicator_.self());
   const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
   if (shards_) Redirect();
-  const Instant replicator_wakes = replicator_.Flush(now);
-  TellDate(now);
-  return std::min(index_wakes, replicator_wakes);
+  return std::min(index_wakes, replicator_.Flush(now));
 }
 
 // Nothing would show that etcd had lost a write that has no mark yet. So after a lapse it is simply repeated.

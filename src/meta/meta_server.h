@@ -23,8 +23,6 @@ class MetaServer : public Actor {
   void HasUnread(Duration period) override;
   Instant Poll(Instant now) override;
 
-  // Call it before the first turn, and often afterwards.
-  void ReadWallClock(Instant now, Date date) { calendar_.RaiseTo(now, date); }
   // Begins to hand this server's shards to the others, as an event of a turn.
   void Stop(Instant now) { replicator_.Stop(now); }
   // Set once the server has stopped acting, and its process should exit.
@@ -44,8 +42,6 @@ class MetaServer : public Actor {
   void AnswerMapRequest(const Address& from, const wire::MapRequest& request);
   void PassToShards(Instant now, const Address& from, const wire::Message& message);
   void FollowWrites(Instant now);
-  void HearPeer(Instant now, const wire::Replication& frame);
-  void TellDate(Instant now);
   void Redirect();
   const wire::ShardMap& map();
 
@@ -56,7 +52,6 @@ class MetaServer : public Actor {
   // Until then: the clients that have connected, and their namespaces.
   absl::btree_map<Address, std::pair<NamespaceId, std::string>> early_clients_;
   Replicator replicator_;
-  Calendar calendar_;
   Leaves leaves_;
   wire::ShardMap map_;
   uint64_t redirected_in_ = 0;  // A version of the record.

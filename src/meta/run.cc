@@ -46,12 +46,6 @@ absl::Status AwaitEtcd(const EtcdAccess& etcd, const std::function<bool(Duration
   }
 }
 
-// In this order, so that a pause between the two readings cannot put the calendar ahead.
-void ReadWallClock(MetaServer& server) {
-  const Date date{ToMicros(std::chrono::system_clock::now().time_since_epoch())};
-  server.ReadWallClock(Now(), date);
-}
-
 }  // namespace
 
 absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<wire::MetaStatus>& window,
@@ -75,7 +69,6 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
     asio::post(backups, [task = std::move(task)]() mutable { task(); });
   };
   MetaServer server(config, random, etcd, archive, apply, loop.StartWorkers(config.lanes));
-  ReadWallClock(server);
   SavedNames saved_names(options.etcd);
   const auto exchange_names = [&](Instant now) {
     if (Namespaces* namespaces = server.namespaces()) saved_names.Serve(now, *namespaces);
@@ -87,7 +80,6 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   for (bool stopping = false; running.wait_for(stopping ? 5ms : 0ms) != std::future_status::ready;) {
     stopping = stopping || await_stop(100ms);
     loop.Post([&, stopping](Instant now) {
-      ReadWallClock(server);
       exchange_names(now);
       if (server.outcome()) return loop.Stop();
       if (stopping) server.Stop(now);

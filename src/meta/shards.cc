@@ -67,7 +67,6 @@ void Shards::Receive(Instant now, const Address& from, const wire::Message& mess
   if (node && message.has_trial_request())
     OrderTrial(server_->fleet, *node, message.trial_request(), outbox_);
   HearOfNodes(from, message);
-  if (message.has_restore_report()) server_->namespaces.Hear(message.restore_report());
   lanes_->Deal(from, message, node, beating);
   if (message.has_namespaces_request()) {
     wire::NamespacesAnswer& answer = *outbox_.To(from).mutable_namespaces_answer();
@@ -92,7 +91,7 @@ std::optional<NodeId> Shards::Hear(const Address& from, const wire::Message& mes
 }
 
 void Shards::HearOfNodes(const Address& from, const wire::Message& message) {
-  for (const auto& node : message.slow_nodes()) server_->stragglers.Hear(node, from, message.sender_host());
+  for (const auto& node : message.slow_nodes()) server_->stragglers.Hear(node, from);
   counters_->slow_transfers += message.slow_nodes_size();
   if (!message.has_unreachable_nodes()) return;
   for (std::string& node : server_->reachability.Hear(server_->now, from, message.unreachable_nodes()))
@@ -105,8 +104,6 @@ void Shards::Disconnected(Instant, const Address& peer) {
   for (Lane& lane : *lanes_) lane.state().misdirected.erase(peer);
   server_->namespaces.Disconnected(peer);
 }
-
-void Shards::FollowCalendar(const Calendar& calendar) { server_->calendar = calendar; }
 
 void Shards::FollowQuotas(const PoolRecord& record, Incarnation self) {
   if (std::exchange(record_version_, record.version) != record.version)
@@ -224,9 +221,7 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   server_->reachability.Report(now, status);
   counters_->Report(status);
   server_->namespaces.ReportTenants(status);
-  server_->namespaces.ReportActive(status);
   server_->quotas.List("*", *status.mutable_quotas());
-  server_->namespaces.ListMaxAges("*", *status.mutable_max_ages());
   status.set_default_replicas(server_->default_replicas);
   auto& gauges = *status.mutable_counters();
   gauges["kept_bytes"] = server_->wished_space.total();
@@ -251,7 +246,6 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
     gauges["bars"] += leader ? indexes_[shard]->bars().size() : 0;
     gauges["live_leases"] += leader ? indexes_[shard]->LiveLeases(now) : 0;
     gauges["live_claims"] += leader ? leader->claims.size() : 0;
-    gauges["unerased_runs"] += leader ? leader->leadership.unerased_runs().size() : 0;
     gauges["live_copies"] += leader ? leader->copies.size() : 0;
   }
 }

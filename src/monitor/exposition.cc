@@ -24,21 +24,6 @@ double ResidentBytes() {
   return static_cast<double>(resident_pages) * sysconf(_SC_PAGESIZE);
 }
 
-prometheus::ClientMetric::Histogram InSeconds(const wire::Histogram& histogram, Duration least_bound,
-                                              Duration greatest_bound) {
-  prometheus::ClientMetric::Histogram out;
-  out.sample_sum = histogram.sum_us() / 1e6;
-  for (int i = 0; i <= std::ssize(kBucketBounds); ++i) {
-    if (i < histogram.counts_size()) out.sample_count += histogram.counts(i);
-    if (i == std::ssize(kBucketBounds)) {
-      out.bucket.push_back({out.sample_count, std::numeric_limits<double>::infinity()});
-    } else if (kBucketBounds[i] >= least_bound && kBucketBounds[i] <= greatest_bound) {
-      out.bucket.push_back({out.sample_count, ToSeconds(kBucketBounds[i])});
-    }
-  }
-  return out;
-}
-
 }  // namespace
 
 Exposition::Exposition(std::string prefix) {
@@ -92,17 +77,16 @@ void Exposition::Add(MetricType type, const std::string& name, const std::string
 
 void Exposition::Histogram(const std::string& name, const std::string& help, const wire::Histogram& histogram,
                            Duration least_bound, Duration greatest_bound) {
-  Histogram(name, help, "", {{"", histogram}}, least_bound, greatest_bound);
-}
-
-void Exposition::Histogram(const std::string& name, const std::string& help, const std::string& label,
-                           const std::map<std::string, wire::Histogram>& by_label, Duration least_bound,
-                           Duration greatest_bound) {
   families_.push_back({prefix_ + name, help, MetricType::Histogram});
-  for (const auto& [label_value, histogram] : by_label) {
-    prometheus::ClientMetric& metric = families_.back().metric.emplace_back();
-    if (!label.empty()) metric.label = {{label, label_value}};
-    metric.histogram = InSeconds(histogram, least_bound, greatest_bound);
+  auto& out = families_.back().metric.emplace_back().histogram;
+  out.sample_sum = histogram.sum_us() / 1e6;
+  for (int i = 0; i <= std::ssize(kBucketBounds); ++i) {
+    if (i < histogram.counts_size()) out.sample_count += histogram.counts(i);
+    if (i == std::ssize(kBucketBounds)) {
+      out.bucket.push_back({out.sample_count, std::numeric_limits<double>::infinity()});
+    } else if (kBucketBounds[i] >= least_bound && kBucketBounds[i] <= greatest_bound) {
+      out.bucket.push_back({out.sample_count, ToSeconds(kBucketBounds[i])});
+    }
   }
 }
 

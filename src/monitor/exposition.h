@@ -3,7 +3,6 @@
 
 #include <prometheus/metric_family.h>
 
-#include <map>
 #include <string>
 #include <vector>
 
@@ -33,9 +32,6 @@ class Exposition {
   // In seconds, with those buckets whose bounds are in this range.
   void Histogram(const std::string& name, const std::string& help, const wire::Histogram& histogram,
                  Duration least_bound, Duration greatest_bound);
-  void Histogram(const std::string& name, const std::string& help, const std::string& label,
-                 const std::map<std::string, wire::Histogram>& by_label, Duration least_bound,
-                 Duration greatest_bound);
 
   std::string ToText() const;
 

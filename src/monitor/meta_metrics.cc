@@ -109,10 +109,7 @@ void AddReplicas(const wire::MetaStatus& status, Counters& counters, Exposition&
   out.Counter("made_copies", "Copies of replicas, by what they were for.", "purpose",
               {{"repair", counters.Take("repairs")},
                {"tier_change", counters.Take("tier_changes")},
-               {"erasure", counters.Take("erasures")},
                {"fan_out", counters.Take("fan_out_copies")}});
-  out.Gauge("unerased_runs", "Runs whose replicas may still have the bytes of a removed key.",
-            counters.Take("unerased_runs"));
   out.Counter("failed_copies", "Copies that failed or lapsed.", counters.Take("copies_failed"));
 }
 
@@ -149,13 +146,6 @@ void AddQuotas(const wire::MetaStatus& status, Exposition& out) {
               each(&QuotaUsage::evictions));
 }
 
-void AddMaxAges(const wire::MetaStatus& status, Exposition& out) {
-  std::vector<Exposition::Case> cases;
-  for (const wire::MaxAge& max_age : status.max_ages())
-    cases.push_back({Printable(max_age.pattern()), ToSeconds(FromMicros(max_age.age_us()))});
-  out.Gauge("max_age_seconds", "The greatest age of the objects under a prefix.", "prefix", cases);
-}
-
 void AddTenants(const wire::MetaStatus& status, Exposition& out) {
   const auto each = [&](auto count) {
     std::vector<Exposition::Case> cases;
@@ -186,25 +176,6 @@ void AddTenants(const wire::MetaStatus& status, Exposition& out) {
             status.unlisted_tenants());
 }
 
-// The label is not "namespace", which Kubernetes gives to every series.
-void AddNamespaces(const wire::MetaStatus& status, Exposition& out) {
-  std::vector<Exposition::Case> in_use, bytes;
-  std::map<std::string, wire::Histogram> waits;
-  for (const wire::Usage& usage : status.namespaces()) {
-    const std::string name = Printable(usage.name());
-    in_use.push_back({name, static_cast<double>(usage.in_use())});
-    bytes.push_back({name, static_cast<double>(usage.restores().bytes())});
-    waits[name] = usage.restores().waits();
-  }
-  out.Gauge("namespace_in_use", "1 if a client of the namespace is connected to this server.", "name",
-            in_use);
-  out.Counter("namespace_restored_bytes", "What its clients have read, as they told this server.", "name",
-              bytes);
-  out.Histogram("namespace_restore_seconds", "How long those restores took.", "name", waits, 1ms, 10s);
-  out.Gauge("unlisted_namespaces", "Active namespaces beyond the first 128, which have no series.",
-            status.unlisted_namespaces());
-}
-
 }  // namespace
 
 std::string Metrics(const wire::MetaStatus& status) {
@@ -216,9 +187,7 @@ std::string Metrics(const wire::MetaStatus& status) {
   AddReplicas(status, counters, out);
   AddNodes(status, counters, out);
   AddTenants(status, out);
-  AddNamespaces(status, out);
   AddQuotas(status, out);
-  AddMaxAges(status, out);
   out.Counter("other_events", "Counters that have no metric of their own.", "event", counters.TakeAll(""));
   return out.ToText();
 }

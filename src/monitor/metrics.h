@@ -1,4 +1,4 @@
-// A server's status, as Prometheus reads it. docs/operating/monitoring.md lists the metrics.
+// A server's status, as Prometheus reads it. docs/monitoring.md lists the metrics.
 //
 // A server reports only what it has done itself, and no label names a node, a namespace or a key. So the
 // number of series does not grow with the pool, and sums over servers count nothing twice.

@@ -1,4 +1,4 @@
-// What each kind of server offers over HTTP. docs/operating/monitoring.md describes it.
+// What each kind of server offers over HTTP. docs/monitoring.md describes it.
 #pragma once
 
 #include "monitor/http_server.h"

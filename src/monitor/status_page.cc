@@ -4,7 +4,6 @@
 
 #include "base/namespaces.h"
 #include "launch/problems.h"
-#include "launch/restores.h"
 #include "launch/usage.h"
 #include "wire/histogram.h"
 
@@ -15,7 +14,6 @@ using Json = nlohmann::json;
 using launch::Survey;
 
 constexpr size_t kMaxShownTenants = 20;
-constexpr size_t kMaxShownNamespaces = 20;
 
 const char* StateOf(const Survey& survey, bool troubled) {
   if (survey.unserved_shards() == survey.shards) return "down";
@@ -72,12 +70,6 @@ Json TenantJson(const wire::Usage& tenant) {
           {"eviction_age_s", tenant.eviction_age_s()}};
 }
 
-Json NamespaceJson(const wire::Usage& usage) {
-  return {{"name", Printable(usage.name())},
-          {"in_use", usage.in_use()},
-          {"restores", launch::RestoresJson(usage.restores())}};
-}
-
 // An absent node's last report stays in the sum, so that the sum does not fall.
 std::vector<uint64_t> ReadLatency(const Survey& survey) {
   std::vector<uint64_t> sum(kBucketBounds.size() + 1);
@@ -102,7 +94,6 @@ std::string StatusJson(const Survey& survey, const std::string& server, Instant 
                {"time_ms", taken.time_since_epoch() / 1ms},
                {"state", StateOf(survey, !problems.empty())},
                {"problems", problems},
-               {"remarks", launch::Remarks(survey)},
                {"shards", survey.shards},
                {"unserved_shards", survey.unserved_shards()},
                {"objects", survey.objects},
@@ -118,11 +109,6 @@ std::string StatusJson(const Survey& survey, const std::string& server, Instant 
   json["tenants"] = Json::array();
   for (size_t i = 0; i < std::min(tenants.size(), kMaxShownTenants); ++i)
     json["tenants"].push_back(TenantJson(tenants[i]));
-  const std::vector<wire::Usage> namespaces = launch::NamespacesOf(survey);
-  json["more_namespaces"] = namespaces.size() > kMaxShownNamespaces;
-  json["namespaces"] = Json::array();
-  for (size_t i = 0; i < std::min(namespaces.size(), kMaxShownNamespaces); ++i)
-    json["namespaces"].push_back(NamespaceJson(namespaces[i]));
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 

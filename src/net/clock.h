@@ -1,4 +1,4 @@
-// The clock that shells read. The wall clock decides only how old an object is (R5).
+// The one clock that shells read. The wall clock decides nothing (R5).
 #pragma once
 
 #include "base/time.h"

@@ -80,7 +80,7 @@ std::string ProtocolsDiffer(uint32_t of_server, uint32_t of_caller) {
   return absl::StrCat("this server speaks protocol version ", of_server, " and the caller version ",
                       of_caller,
                       ", but a pool and its clients must all speak the same. A pool cannot roll to another "
-                      "protocol: it must stop and start, as docs/operating/upgrades.md describes");
+                      "protocol: it must stop and start, as docs/upgrades.md describes");
 }
 
 std::string ObjectionTo(const wire::Hello& hello, bool pool_has_token) {

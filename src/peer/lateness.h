@@ -1,5 +1,5 @@
 // Whether a transfer is late, and in what way. This is the only place that decides so: readers, writers and
-// relays differ only in what they do about it (docs/design/transfers.md).
+// relays differ only in what they do about it (docs/transfers.md).
 //
 // Waiting is not lateness. Time counts only while the next move is the node's. A node says when it keeps a
 // request waiting, and repeats that, so a line can be told from a pause however long it is. Every limit is a

@@ -94,7 +94,6 @@ struct PartResult {
   bool by_own_link = false;               // With BEHIND: this process turned it away, so no node would do.
   // Of the bytes in memory: what a read has landed, or a write's `from` and then each of its `xor_with`.
   StrideSums stride_sums = {};
-  StrideSums arrived_stride_sums = {};  // Read, with `xor_with`: of the bytes that crossed the network.
 };
 
 struct TransferProgress {
@@ -116,7 +115,6 @@ struct InboundLink {
   uint64_t bytes_per_s = 0;    // Zero until it is known.
   Duration horizon = {};       // How long pulled bytes take to come from a sound node, when the link is full.
   uint64_t backlog_bytes = 0;  // Of the restores that are under way or in line.
-  uint64_t carried_bytes = 0;  // For this process, since it started.
 };
 
 class Mover {

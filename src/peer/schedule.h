@@ -1,4 +1,4 @@
-// Whose bytes cross one direction of a server's link next, and how many (docs/design/transfers.md).
+// Whose bytes cross one direction of a server's link next, and how many (docs/transfers.md).
 //
 // The *fetcher* says what to pull, and the *sender* what to send of that which peers have pulled. Both are
 // logic, and know flows only by their numbers and sizes.

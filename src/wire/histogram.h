@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <array>
-#include <numeric>
 
 #include "base/time.h"
 #include "wire/common.pb.h"
@@ -27,25 +26,6 @@ inline void AddTo(wire::Histogram& total, const wire::Histogram& part) {
   total.mutable_counts()->Resize(std::max(total.counts_size(), part.counts_size()), 0);
   for (int i = 0; i < part.counts_size(); ++i) total.set_counts(i, total.counts(i) + part.counts(i));
   total.set_sum_us(total.sum_us() + part.sum_us());
-}
-
-inline void AddTo(wire::Restores& total, const wire::Restores& part) {
-  total.set_bytes(total.bytes() + part.bytes());
-  AddTo(*total.mutable_waits(), part.waits());
-}
-
-inline uint64_t CountOf(const wire::Histogram& histogram) {
-  return std::reduce(histogram.counts().begin(), histogram.counts().end());
-}
-
-// The least bound within which that fraction of the durations lie, or else the last bound.
-inline Duration BoundOf(const wire::Histogram& histogram, double fraction) {
-  double lacking = fraction * static_cast<double>(CountOf(histogram));
-  for (int i = 0; i < std::min<int>(histogram.counts_size(), kBucketBounds.size()); ++i) {
-    lacking -= static_cast<double>(histogram.counts(i));
-    if (lacking <= 0) return kBucketBounds[i];
-  }
-  return kBucketBounds.back();
 }
 
 }  // namespace kvtarn

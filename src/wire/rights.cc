@@ -109,7 +109,6 @@ void Rights::Narrow(wire::NamespacesRequest& request) const {
 }
 
 void Rights::MarkTenant(wire::Message& batch) const {
-  if (batch.has_restore_report()) batch.mutable_restore_report()->set_name_space(Raw(name_space_));
   for (wire::ClearNamespace& clear : *batch.mutable_clears()) {
     clear.set_tenant(tenant_);
     clear.set_narrow(!unlimited());
@@ -150,8 +149,6 @@ bool Rights::Screen(wire::Message& batch, std::string_view encoded) const {
       case wire::Message::kSlowNodesFieldNumber:
       case wire::Message::kUnreachableNodesFieldNumber:
         return scope_.level >= Level::kRead;
-      case wire::Message::kRestoreReportFieldNumber:
-        return scope_.level >= Level::kRead && !name_.empty();
       case wire::Message::kExplainFieldNumber:
         return MayUse(batch.explain().key(), Level::kRead);
       case wire::Message::kClaimsFieldNumber:

@@ -1,4 +1,4 @@
-// The one protocol that this build speaks. docs/operating/upgrades.md says when its number must rise.
+// The one protocol that this build speaks. docs/upgrades.md says when its number must rise.
 #pragma once
 
 #include <cstdint>

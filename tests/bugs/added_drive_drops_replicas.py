@@ -1,4 +1,4 @@
-"""A node that is restarted with one more drive, and twice the --ssd as docs/design/ssd.md says, erases much of its first drive.
+"""A node that is restarted with one more drive, and twice the --ssd as docs/ssd.md says, erases much of its first drive.
 
 LimitsFor divides the number of replicas that SSDs may list by the number of drives, so a new, empty drive halves the
 limit of the full one. SsdStore::Opened erases the rows beyond it. A full 2 TB drive of the brief's node lists 1.85

@@ -1,8 +1,9 @@
 """One bad page in the middle of an SSD's catalogue loses every intact row behind it, for good.
 
-docs/design/ssd.md says that a garbled catalogue is rebuilt from the rows that are intact. The scan stops at
-the first page that SQLite rejects, and the file is then replaced by one with the rows before it. A page holds
+docs/ssd.md says that a garbled catalogue is rebuilt from the rows that are intact. The scan stops at the
+first page that SQLite rejects, and the file is then replaced by one with the rows before it. A page holds
 about 25 rows.
+
 Passes if at most 5% of the objects are lost. catalogue_page_loses_rest [control] damages nothing.
 """
 

@@ -1,7 +1,7 @@
 """A client's threads no longer call the program's own new-handler, which could have made room.
 
 The program keeps a cache as large as its limit allows, and its handler evicts from that. It sets the handler
-before it makes a client, as docs/using/client.md asks. Passes if every lookup is whole.
+before it makes a client, as docs/client.md asks. Passes if every lookup is whole.
 With `control` it sets the handler afterwards, which gives the behaviour from before the reserve.
 """
 

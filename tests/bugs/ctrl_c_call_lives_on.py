@@ -1,6 +1,6 @@
 """A KeyboardInterrupt that comes while a blocking call is being started does not cancel it.
 
-docs/using/python.md says that the buffers are the caller's again when KeyboardInterrupt arrives. But the
+docs/python.md says that the buffers are the caller's again when KeyboardInterrupt arrives. But the
 exception's traceback keeps the call alive, for as long as it is handled, logged or kept (a notebook keeps
 it). So a restore goes on writing into memory that has been given to something else, and a publish stores what
 the caller puts there next, under the old keys. Any exception from a signal handler does the same, such as

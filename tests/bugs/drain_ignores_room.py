@@ -1,6 +1,6 @@
 """In a full pool, a drain evicts other objects, although an empty node stands ready for all of it.
 
-The operator adds a node and drains the one that it replaces. docs/design/ssd.md says that the replicas go to "a node with
+The operator adds a node and drains the one that it replaces. docs/ssd.md says that the replicas go to "a node with
 room if there is one". But Placement::Choose looks for room only among the first few nodes of the object's group, and
 settles for a full one. No Put is made.
 Passes if at least 99.5% is kept. With `control`, the pool has 8 nodes, and so is one group.

@@ -1,4 +1,4 @@
-"""The certificate authority is replaced as docs/operating/security.md says, and the metadata servers lose etcd for a
+"""The certificate authority is replaced as docs/security.md says, and the metadata servers lose etcd for a
 day.
 
 libcurl keeps the ca.crt that it first read for 24 hours, so the new authority is not trusted, and the old

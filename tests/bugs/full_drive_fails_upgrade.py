@@ -1,7 +1,7 @@
 """A node whose file system is full loses its whole SSD at the first start after an upgrade.
 
 A folder of release 0.2.0 has no file `node`. The node writes one before it opens anything, and takes the lack
-of space for a failed drive. docs/design/ssd.md says of a full disk that reads go on.
+of space for a failed drive. docs/ssd.md says of a full disk that reads go on.
 
 Passes if no object is lost. With `control` the folder has its file already. With `crash` the node is killed.
 """

@@ -1,7 +1,7 @@
 """A client that makes no call while the metadata servers are replaced, one at a time, never finds the pool
 again.
 
-docs/operating/operations.md says that running clients follow. But a client asks for the map only for a call, even when
+docs/operations.md says that running clients follow. But a client asks for the map only for a call, even when
 a server hangs up on it, so it knows none of the new servers. Every call then fails until its process is
 restarted.
 Passes if it reads everything. With `one`, the pool has only one metadata server at a time. With `control`, it makes one call after each replacement.

@@ -10,7 +10,7 @@ from harness import MIB, free_address, missing, save, wait_until
 from lib import new_pool
 from verdict import verdict
 
-NODE, WRITERS, EACH = "node", 16, 7_950  # More than a node of 4 MiB may list, and fewer than one of 256 MiB.
+NODE, WRITERS, EACH = "node", 16, 7_950  # With 4 MiB a node may list 124,600, and with 256 MiB 132,900.
 pool, listen = new_pool(nodes=0, replicas=1, memory="256MiB", meta_flag=["--shards=8"]), free_address()
 flags = ["--ssd=1GiB", "--keep-memory=0"]
 node, client = pool.add_node(NODE, *flags, listen=listen), pool.client()

@@ -1,7 +1,7 @@
 """At the brief's size and load, three metadata servers that once fall behind do not recover, even after the
 load has ended.
 
-docs/design/metadata.md says that an overloaded server takes no node for dead, and recovers as soon as the load
+docs/metadata.md says that an overloaded server takes no node for dead, and recovers as soon as the load
 falls. `kvtarn bench meta` gives the load, from 1,800 stand-in nodes. Four real nodes, which are idle and have
 cores to spare, join them as witnesses. Each server in turn is killed and started again, but only once all are
 in sync. Then, or after 90 s out of sync, the stand-in clients are stopped.

@@ -1,9 +1,9 @@
 """A node goes on answering /readyz with 200 when no shard has a leader that knows it, however long that
 lasts.
 
-docs/operating/monitoring.md says that a node is ready when each shard's leader knows what it holds. The node
-looks only at whether its sessions were once opened. Here the only metadata server is dead for 20 s, which is
-longer than it would take to give the node up.
+docs/monitoring.md says that a node is ready when each shard's leader knows what it holds. The node looks only
+at whether its sessions were once opened. Here the only metadata server is dead for 20 s, which is longer than
+it would take to give the node up.
 Passes if the node then says 503, and 200 again once the server is back.
 """
 

@@ -1,6 +1,6 @@
 """Recovering etcd from an older disk brings back a smaller quota, which evicts as soon as the rebuild ends.
 
-docs/operating/operations.md says that no chunk is lost by a recovery, and to repeat any recent change of a quota. That needs running metadata
+docs/operations.md says that no chunk is lost by a recovery, and to repeat any recent change of a quota. That needs running metadata
 servers, and they enforce the old limit 12 s after they start. Here the operator repeats it 2 s after the pool is healthy.
 Passes if every object is there. With `control`, the older disk has the larger quota too.
 """

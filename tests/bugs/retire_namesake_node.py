@@ -1,6 +1,6 @@
 """A dead node that has the name of a live metadata server cannot be retired.
 
-Both are named after their host unless told otherwise, and docs/operating/restarts.md allows for that. `Retire` looks among the metadata
+Both are named after their host unless told otherwise, and docs/restarts.md allows for that. `Retire` looks among the metadata
 servers first, and refuses. So the wait for that node cannot be ended, nor the Removes that it blocks let through.
 Passes if the node has left the status, and the server has not. With `control`, the node has a name of its own.
 """

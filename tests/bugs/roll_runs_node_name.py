@@ -1,7 +1,7 @@
 """Whoever holds one node can run a command on the machine of the operator who next rolls the pool.
 
 Only a node itself checks its name: the metadata servers take any, and `kvtarn roll` hands it to the
-operator's command as $1. In the command of docs/operating/restarts.md that is ssh's first argument, so a node called
+operator's command as $1. In the command of docs/restarts.md that is ssh's first argument, so a node called
 `-oProxyCommand=...` has ssh run what it likes, with the keys that may sudo on the whole fleet. A preloaded library lets the unmodified program take such a name. It needs `ssh`, which connects nowhere.
 Passes if the command is not run. With the argument `control`, the node has a plain name.
 """
@@ -36,7 +36,7 @@ ssize_t sendmsg(int fd, const struct msghdr* message, int flags) {
   return syscall(SYS_sendmsg, fd, message, flags);
 }
 """
-command = re.search(r"kvtarn roll .*--run '(.*)'", Path("docs/operating/restarts.md").read_text())[1]
+command = re.search(r"kvtarn roll .*--run '(.*)'", Path("docs/restarts.md").read_text())[1]
 pool = RackedPool(3, 0, "16MiB")
 name = "a-plain-name" if "control" in sys.argv else f"-oProxyCommand=touch {pool.dir}/ran"
 # The program itself, with its check of its own name out of the way: a preloaded library renames it in all that it sends.

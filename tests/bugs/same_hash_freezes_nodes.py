@@ -43,7 +43,7 @@ def store(first):
 
 
 pool = new_pool(nodes=NODES, memory="1GiB", token=TOKEN)
-pool.run("quota", "evil/*", "256GiB")  # As in docs/operating/tenants.md.
+pool.run("quota", "evil/*", "256GiB")  # As in docs/tenants.md.
 token, victim = pool.token("--write=evil/*"), tenant(pool, "chat", timeout=2)
 objects = save(victim, "v", 20, MIB)
 with contextlib.suppress(ConnectionError):  # Hanging up on the tenant is a fair answer.

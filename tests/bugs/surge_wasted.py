@@ -1,9 +1,8 @@
 """Restores are offered at three times what the nodes' links carry. The links then carry restores that do not
 end.
 
-docs/design/transfers.md says that work which cannot end in time is turned away early, so that the link
-carries work that will end. A node that lets in more than it can finish in the time that is left breaks that
-promise.
+docs/transfers.md says that work which cannot end in time is turned away early, so that the link carries work
+that will end. A node that lets in more than it can finish in the time that is left breaks that promise.
 
 Passes if whole restores get at least half of the links in the surge. Arguments: the clients (2) and the nodes
 (1).

@@ -47,7 +47,7 @@ def test_every_script_is_run():
     assert scripts == {name for _, name, *_ in CASES} | BY_HAND
 
 
-def test_the_known_issues_list_the_open_bugs_and_no_others():
-    page = (TOP / "docs/known-issues.md").read_text()
-    listed = set(re.findall(r"\(\.\./tests/bugs/(\w+)\.py\)", page))
+def test_the_readme_lists_the_open_bugs_and_no_others():
+    section = (TOP / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    listed = set(re.findall(r"\(tests/bugs/(\w+)\.py\)", section))
     assert listed - BY_HAND == {name for state, name, *_ in CASES if state != "fixed"}

@@ -266,7 +266,7 @@ def test_with_no_etcd_disk_and_empty_nodes_it_is_a_new_pool(make_pool):
     assert missing(client, objects) == list(objects)
     assert not missing(client, save(client, "key", 10, KIB))
 
-    # A node that `up` does not look after behaves as docs/operating/operations.md says.
+    # A node that `up` does not look after behaves as docs/operations.md says.
     log = pool.dir / "outsider" / "log"
     wait_until(
         lambda: "of another pool; restart this node" in log.read_text(), "the node to say why it is idle"

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from harness import KIB, MIB, Pool, free_address, marked, marks_in, missing, save, wait_until
+from harness import KIB, MIB, Pool, free_address, missing, save, wait_until
 
 NODE = "node"
 DRIVE_BYTES = 320 * MIB
@@ -78,22 +78,6 @@ def test_a_node_fills_its_drive_and_restarts(
         node = start()
         assert pool.node_status(NODE)["ssd_failed"] == 0, (stop, full)
         assert not missing(client, objects), (stop, full)
-
-
-def test_removed_objects_are_erased_from_a_full_drive(drive: Path, make_pool: Callable[..., Pool]) -> None:
-    pool = make_pool(meta=1, nodes=0, replicas=1, memory="8MiB")
-    pool.add_node(NODE, "--ssd=48MiB", folder=drive / "kvtarn")
-    client, objects = pool.client(), {str(n): marked(str(n), 300 * KIB + n) for n in range(60)}
-    assert all(client.put(key, data).cached for key, data in objects.items())
-    save(client, "filler", 10, MIB)
-    assert marks_in(drive) == set(objects)
-    for key in list(objects)[::2]:
-        assert client.remove(key)
-        del objects[key]
-    wait_until(lambda: pool.total("replicas") == 40, "the rows to be deleted")
-    fill_up(drive)
-    wait_until(lambda: marks_in(drive / "kvtarn") == set(objects), "the bytes to go")
-    assert not missing(client, objects)
 
 
 def test_a_full_drive_opens_as_an_earlier_release_left_it(

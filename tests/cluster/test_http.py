@@ -30,7 +30,7 @@ def test_only_the_probes_are_open_in_a_pool_with_a_token(make_pool):
         pool.run("token", "--write", "*").stdout.strip(),
         run("token", "--monitor", "--token", "another pool's").stdout.strip(),
     ]
-    pool.client(namespace="shown-tenant/shown-model").put("private-prompt", b"private-payload")
+    pool.client(namespace="shown-tenant/private-model").put("private-prompt", b"private-payload")
 
     seen = ""
     for server in pool.own_servers():
@@ -41,18 +41,14 @@ def test_only_the_probes_are_open_in_a_pool_with_a_token(make_pool):
         for path in ["/metrics", "/", "/status.json"] if server.role == "meta" else ["/metrics"]:
             for token in wrong:
                 status, body = fetch(server.http, path, token)
-                assert status == 401 and not any(
-                    word in body for word in ("store-a", "meta-a", "kvtarn_", "shown-")
-                )
+                assert status == 401 and not any(word in body for word in ("store-a", "meta-a", "kvtarn_"))
             assert fetch(server.http, f"{path}?token={monitor}")[0] == 401
             assert fetch(server.http, path, TOKEN, method="POST")[0] == 405
             for token in (TOKEN, monitor):
                 status, body = fetch(server.http, path, token)
                 assert status == 200
                 seen += body
-    logs = str(pool.logs())
-    assert "shown-model" in seen and "shown-model" not in logs
-    seen += logs
+    seen += str(pool.logs())
     assert not [secret for secret in (TOKEN, monitor, "private-") if secret in seen]
     # A tenant's name is for those who may monitor, and is still kept out of the logs.
     assert "shown-tenant" in seen and "shown-tenant" not in str(pool.logs())

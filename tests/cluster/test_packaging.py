@@ -88,9 +88,7 @@ def settings(role: str) -> dict[str, str | None]:
 
 @pytest.mark.parametrize(("role", "heading"), [("meta", "Metadata servers"), ("node", "Storage nodes")])
 def test_the_reference_lists_every_setting_with_its_default(role, heading):
-    sections = dict(
-        part.split("\n", 1) for part in (TREE / "docs/reference/settings.md").read_text().split("\n## ")
-    )
+    sections = dict(part.split("\n", 1) for part in (TREE / "docs/settings.md").read_text().split("\n## "))
     rows = re.findall(
         r"^\| `([a-z-]+)` \| *(.*?) *\|", sections["Both servers"] + sections[heading], re.MULTILINE
     )

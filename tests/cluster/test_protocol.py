@@ -1,5 +1,4 @@
-"""docs/operating/upgrades.md: a pool speaks one protocol. A valve makes a real server seem to
-speak another."""
+"""docs/upgrades.md: a pool speaks one protocol. A valve makes a real server seem to speak another."""
 
 import contextlib
 from collections.abc import Callable, Iterator

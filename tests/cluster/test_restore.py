@@ -9,8 +9,7 @@ import numpy
 import pytest
 from harness import KIB, MIB, missing, pause, payload, repeatedly, save, wait_until
 
-# docs/operating/operations.md states it: a stalled write is cancelled after 2 s, and a lapsed
-# claim is noticed as soon.
+# docs/operations.md states it: a stalled write is cancelled after 2 s, and a lapsed claim is noticed as soon.
 RESERVATION_BOUND_S = 5
 LOOKUP_LEASE_S = 2
 # How much later than its deadline a call may be seen to end, on a machine that is busy with other tests.

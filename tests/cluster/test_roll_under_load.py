@@ -1,5 +1,4 @@
-"""docs/operating/upgrades.md: within one protocol, servers restart in any order while engines use
-the pool."""
+"""docs/upgrades.md: within one protocol, servers restart in any order while engines use the pool."""
 
 import contextlib
 import os

@@ -38,7 +38,7 @@ def test_a_rolling_restart_under_load_fails_no_restore(make_pool):
         for name in pool.names():
             before = restores[0]
             pool.restart(name)
-            pool.wait_healthy()  # What docs/operating/operations.md tells an operator to wait for.
+            pool.wait_healthy()  # What docs/operations.md tells an operator to wait for.
             wait_until(lambda before=before: check() or restores[0] > before + 20, "the load to go on")
     for keys in saved:
         restore(readers[0], keys)

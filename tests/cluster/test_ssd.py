@@ -212,5 +212,5 @@ def test_memory_stays_bounded_with_more_tiny_objects_than_the_node_can_list(make
     print("MiB over the donation:", [(peak - memory) // MIB for peak in peaks])
     assert max(peaks) <= memory * 1.03 + 144 * MIB, "that is far more than the open bug accounts for"
     # Only what follows is expected to fail.
-    request.applymarker(pytest.mark.xfail(reason="an open bug: a small node's overhead passes 128 MiB"))
+    request.applymarker(pytest.mark.xfail(reason="an open bug: a node's overhead at times passes 128 MiB"))
     assert max(peaks) <= memory * 1.03 + 128 * MIB

@@ -135,9 +135,7 @@ def test_monitoring_is_that_of_deploy_monitoring():
 def test_the_example_engine_is_set_up_as_the_guide_says():
     command = pod_of(render(EVERYTHING), "Deployment", "pool-engine")["spec"]["containers"][0]["command"]
     connector = json.loads(command[command.index("--kv-transfer-config") + 1])
-    guide = json.loads(
-        re.search(r"```json\n(.*?)```", (TREE / "docs/using/vllm.md").read_text(), re.DOTALL)[1]
-    )
+    guide = json.loads(re.search(r"```json\n(.*?)```", (TREE / "docs/vllm.md").read_text(), re.DOTALL)[1])
     Settings.parse(connector.pop("kv_connector_extra_config"))
     del guide["kv_connector_extra_config"]
     assert connector == guide

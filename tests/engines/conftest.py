@@ -7,7 +7,7 @@ def pytest_collection_modifyitems(items):
     for item in items:
         shared = [
             name
-            for name in ("fleet", "servers", "engine", "running_engine", "trio", "tiered")
+            for name in ("fleet", "servers", "engine", "running_engine", "trio")
             if name in item.fixturenames
         ]
         if shared:

@@ -2,12 +2,10 @@
 running a model, and the kinds of layer, that test_vllm_models.py leaves out."""
 
 import contextlib
-import fcntl
 import json
 import os
 import subprocess
 import sys
-from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,31 +13,16 @@ import pytest
 import ray_on_cpu
 import test_vllm_models
 import tiny_models
-import torch
 import vllm
 from harness import free_address
 from kvtarn.engines.vllm import _reuse
-from vllm_server import (
-    AS_ON_A_GPU,
-    ENVIRONMENT,
-    Answer,
-    Server,
-    agree,
-    connector,
-    new_prompt,
-    plug_in,
-    running,
-)
+from vllm_server import AS_ON_A_GPU, ENVIRONMENT, Server, agree, connector, new_prompt, plug_in, running
 
 IS_OLD = vllm.__version__.startswith("0.32.")
 TP2 = "--tensor-parallel-size=2"
 ASYNC = "--async-scheduling"
 GUESSES = {"num_speculative_tokens": 3}
 NGRAM = {"method": "ngram", "prompt_lookup_min": 1, "prompt_lookup_max": 2} | GUESSES
-
-
-def bit_for_bit(one: Answer, other: Answer) -> bool:
-    return (one.tokens, one.logprobs) == (other.tokens, other.logprobs)
 
 
 @dataclass
@@ -49,13 +32,8 @@ class Case:
     flags: tuple[str, ...] = ()
     flags_of_both: tuple[str, ...] = ()
     draft: str | None = None  # How the server with the connector speculates with a second model.
-    hit: int = 1024
-    # Some of DeepSeek-V4's caches move an answer by less than `agree` allows.
-    same: Callable[[Answer, Answer], bool] = agree
 
 
-DRAWN = "--load-format=dummy"
-V4 = (DRAWN, "--dtype=bfloat16", "--kv-cache-dtype=fp8", "--max-model-len=4096")
 CASES = {
     # The ranks hold the same head of some layers, and different heads of others.
     "heads_that_differ_by_layer": Case("mimo", (TP2,)),
@@ -71,27 +49,14 @@ CASES = {
     "lightning_attention": Case("bailing", (), ("--block-size=256", "--mamba-block-size=256")),
     "sparse_indexer": Case("deepseek_v32", (), test_vllm_models.MLA[1:]),
     "sparse_indexer_on_two_ranks": Case("deepseek_v32", (TP2,), test_vllm_models.MLA[1:]),
-    "short_convolutions": Case("lfm2", (), ("--block-size=256", *test_vllm_models.MLA[1:])),
-    "short_convolutions_on_two_ranks": Case("lfm2", (TP2,), ("--block-size=256", *test_vllm_models.MLA[1:])),
-    "mistral_large_4": Case("mistral_large_4", (), (DRAWN,)),
-    "minimax_m3_on_two_ranks": Case("minimax_m3", (), (DRAWN, TP2)),
-    "deepseek_v4": Case("deepseek_v4", (), V4, hit=3072, same=bit_for_bit),
-    "deepseek_v4_on_two_ranks": Case("deepseek_v4", (), (*V4, TP2), hit=3072, same=bit_for_bit),
     "draft_model": Case("llama", draft="draft_model"),
     "eagle": Case("llama", draft="eagle"),
     "eagle_planned_ahead": Case("llama", (ASYNC,), draft="eagle"),
     "two_ranks_planned_ahead": Case("gemma3_text", (TP2, ASYNC)),
 }
-KERNELS = dict.fromkeys(["jamba", "bailing", "deepseek_v32", "mistral_large_4"], "missing_kernels")
-KERNELS |= {model: f"{model}_on_cpu" for model in ("deepseek_v4", "minimax_m3")}
-RECURRENT = ("granitemoehybrid", "jamba", "bailing", "lfm2")
-SAVERS = {
-    "mimo": tiny_models.save_mimo,
-    "bailing": tiny_models.save_bailing,
-    "deepseek_v4": tiny_models.save_deepseek_v4,
-    "minimax_m3": tiny_models.save_minimax_m3,
-    "mistral_large_4": tiny_models.save_mistral_large_4,
-}
+WITH_MISSING_KERNELS = ("jamba", "bailing", "deepseek_v32")
+RECURRENT = ("granitemoehybrid", "jamba", "bailing")
+SAVERS = {"mimo": tiny_models.save_mimo, "bailing": tiny_models.save_bailing}
 
 
 def settings(pool) -> dict:
@@ -118,17 +83,13 @@ def test_a_restored_prompt_is_answered_as_without_the_connector(name, tmp_path, 
         pytest.skip("later versions cannot run this on the kernels of 0.32")
     if name == "mamba_1" and not IS_OLD:
         pytest.skip("later versions have no Mamba-1")
-    if name == "mistral_large_4" and IS_OLD:
-        pytest.skip("0.32 lacks this model")
-    if case.model == "deepseek_v4" and not torch.cpu._is_avx512_bf16_supported():
-        pytest.skip("its kernels need AVX-512 with bfloat16")
     if case.model in SAVERS:
         SAVERS[case.model](model)
     else:
         tiny_models.save(tiny_models.build(case.model), model)
     # Unless this is set, to anything, each replica wants a NUMA node of its own.
     variables = AS_ON_A_GPU | {"VLLM_CPU_SIM_MULTI_NUMA": "0"}
-    kernels = plug_in(KERNELS[case.model], tmp_path) if case.model in KERNELS else {}
+    kernels = plug_in("missing_kernels", tmp_path) if case.model in WITH_MISSING_KERNELS else {}
     if ASYNC in case.flags:
         variables |= plug_in("async_on_cpu", tmp_path)
     if name == "ray":
@@ -144,13 +105,13 @@ def test_a_restored_prompt_is_answered_as_without_the_connector(name, tmp_path, 
         ):  # On a CPU it skips the warm-up, in which a stage makes its buffers.
             ours.post("/collective_rpc", method="execute_dummy_batch")
         for n in range(4):
-            prompt = new_prompt(case.hit + 6, f"{name} {n}")
+            prompt = new_prompt(1030, f"{name} {n}")
             assert agree(ours.ask(prompt), plain.ask(prompt))
             ours.forget()
             # The other server now hits in its own cache, and so rounds as a restore does.
             restored = ours.ask(prompt)
-            assert restored.cached_tokens == case.hit and case.same(restored, plain.ask(prompt))
-        assert ours.metric("external_prefix_cache_hits_total") == 4 * case.hit
+            assert restored.cached_tokens == 1024 and agree(restored, plain.ask(prompt))
+        assert ours.metric("external_prefix_cache_hits_total") == 4 * 1024
         if case.draft:
             guessed, taken = (ours.metric(f"spec_decode_num_{x}_tokens_total") for x in ("draft", "accepted"))
             # A model that is its own draft guesses right, unless the draft's state came back wrong.
@@ -165,7 +126,7 @@ def test_a_restored_prompt_is_answered_as_without_the_connector(name, tmp_path, 
         restored = ours.ask(history)
         assert restored.cached_tokens == (768 if case.model in RECURRENT else 1024)
         plain.ask(history[:1010], max_tokens=16)
-        assert case.same(restored, plain.ask(history))
+        assert agree(restored, plain.ask(history))
 
 
 # The kinds of layer beside attention, each with the model in tiny_models.py on which answers are compared.
@@ -176,18 +137,10 @@ COMPARED = {
     "GDN_ATTN": "qwen3_next",
     "MultiHeadLatentAttention": "deepseek_v2",
     "DeepseekV32IndexerCache": "deepseek_v32",
-    "DeepseekV4SWACache": "deepseek_v4",
-    "vllm.models.deepseek_v4.": "deepseek_v4",
-    "MistralIndexerCache": "mistral_large_4",
-    "MiniMaxM3SparseAttention": "minimax_m3",
-    "MiniMaxM3IndexerCache": "minimax_m3",
-    "ShortConv": "lfm2",
 }
 
 
-@pytest.mark.parametrize(
-    "kind", [*_reuse._RECURRENT_KINDS, *_reuse._OTHER_CAUSAL_LAYERS, *_reuse._CAUSAL_FAMILIES]
-)
+@pytest.mark.parametrize("kind", [*_reuse._RECURRENT_KINDS, *_reuse._OTHER_CAUSAL_LAYERS])
 def test_each_kind_of_layer_that_is_accepted_has_been_compared(kind):
     """LINEAR is MiniMax's linear attention."""
     assert COMPARED.get(kind) in {case.model for case in (*CASES.values(), *test_vllm_models.CASES.values())}
@@ -224,10 +177,6 @@ def test_ranks_that_each_have_a_scheduler_are_refused(tmp_path, shared_pool):
     host, port = free_address().split(":")
     variables = ENVIRONMENT | AS_ON_A_GPU | {"WORLD_SIZE": "2", "MASTER_ADDR": host, "MASTER_PORT": port}
     with contextlib.ExitStack() as stack:
-        # On a CPU, all such ranks give their shared memory one name, so this machine's tests take turns.
-        fcntl.flock(
-            stack.enter_context(open(f"/tmp/kvtarn-external-launcher.{os.getuid()}", "a")), fcntl.LOCK_EX
-        )
         ranks = {}
         for n in "01":
             output = stack.enter_context((log := tmp_path / f"{n}.log").open("w"))

@@ -1,5 +1,5 @@
-"""The rest of what docs/using/vllm.md says is refused or kept apart, on vLLM's own configurations,
-requests and layers. Most cannot be served on a CPU."""
+"""The rest of what docs/vllm.md says is refused or kept apart, on vLLM's own configurations, requests and
+layers. Most cannot be served on a CPU."""
 
 import contextlib
 import dataclasses
@@ -224,16 +224,8 @@ def test_a_layer_that_is_not_known_to_be_causal_is_refused_whatever_its_spec_say
 
 
 def test_a_kind_of_recurrent_layer_that_no_test_serves_is_refused():
-    """Other layers than LFM2's say that they are short convolutions."""
-    other = type("Other", (ShortConv,), {"__module__": "vllm.models.other"})
-    with pytest.raises(ValueError, match="kvtarn.*have not been tested: a Other"):
-        check_layers([object.__new__(other)])
-
-
-def test_a_later_family_with_the_names_of_deepseek_v4_is_refused():
-    later = type("DeepseekV4Attention", (), {"__module__": "vllm.models.deepseek_v41.attention"})
-    with pytest.raises(ValueError, match="kvtarn.*not known to be: a DeepseekV4Attention"):
-        check_layers([later()])
+    with pytest.raises(ValueError, match="kvtarn.*have not been tested: a ShortConv"):
+        check_layers([object.__new__(ShortConv)])
 
 
 def test_ranks_share_no_keys_for_a_layer_whose_heads_cannot_be_told(running_engine):

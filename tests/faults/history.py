@@ -40,14 +40,13 @@ class Process:
     client: str
     stalls: list[tuple[float, float]] = field(default_factory=list)
     last_alive: float = -math.inf
-    shared_bytes: int = 0  # That it had copied from shared buffers by then.
 
 
 @dataclass(slots=True)
 class Call:
     """`results` has an entry for each key, and is None if the call never ended.
 
-    A read's entry is the number of the write that it returned, "wrong", True for any other hit, or None.
+    A read's entry is the number of the write that it returned, "wrong", True for a lookup's hit, or None.
     """
 
     process: Process
@@ -103,7 +102,6 @@ class Fault:
     A node in a `split` has lost the clients and the other racks, but no metadata server.
     A node is `torn` from its restart on a torn disk until the pool's status finds nothing wrong with it.
     The targets of a `slow` share one link, which carries `mbit_per_s` each way.
-    A `loss` of packets has no targets. Nor has a `hold`, from a restore of etcd until the release.
     A `stall` is a pause that nobody intended.
     A fault is `allowed_by` the restart "gate" or a healthy "status" if that had just said that its targets
     could be spared, and by "drain" if that had emptied them.
@@ -188,7 +186,6 @@ class History:
     ssds_behind_at: list[float] = field(default_factory=list)  # When a node said so.
     machines: dict[str, bool] = field(default_factory=dict)  # If there were several: whether each finished.
     skew: float = 0  # How far their clocks may still differ, once corrected.
-    max_ages: dict[str, float] = field(default_factory=dict)  # By namespace, throughout the run.
     acts: list[Act] = field(default_factory=list)
     rolls: list[Roll] = field(default_factory=list)
     refusals: list[float] = field(default_factory=list)  # When the restart gate said no.
@@ -274,7 +271,7 @@ def _read_recording(path: Path, history: History, corrected: Callable[[float], f
         elif "stall" in line:
             process.stalls.append(tuple(map(corrected, line["stall"])))
         elif "alive" in line:
-            process.last_alive, process.shared_bytes = line["alive"], line["shared_bytes"]
+            process.last_alive = line["alive"]
         elif "whole" in line:
             history.whole_at.append(line["whole"])
         elif "act" in line:
@@ -283,8 +280,6 @@ def _read_recording(path: Path, history: History, corrected: Callable[[float], f
             history.rolls.append(Roll(line["rolled"], line["begin"], line["end"]))
         elif "refused" in line:
             history.refusals.append(line["refused"])
-        elif "max_ages" in line:
-            history.max_ages |= line["max_ages"]
         elif "labels" in line:
             history.labellings.append((line["begin"], line["labels"]))
         elif "fill" in line:

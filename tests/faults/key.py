@@ -16,7 +16,6 @@ class Key:
     clears: list[Call]
     drops: list[Drop]
     stores: list[Store]
-    max_age: float
     puts: dict[int, tuple[Call, str]] = field(default_factory=dict)
     hits: list[tuple[Call, int | str | bool]] = field(default_factory=list)
     misses: list[tuple[Call, str | None]] = field(default_factory=list)
@@ -74,7 +73,6 @@ def keys_of(history: History) -> dict[tuple[str, str], Key]:
                     clears[call.namespace],
                     drops[logged_as],
                     stores[logged_as],
-                    history.max_ages.get(call.namespace, math.inf),
                 )
             _file(call, i, keys[call.namespace, name])
     return keys
@@ -88,8 +86,6 @@ def _file(call: Call, i: int, key: Key) -> None:
         key.removes.append(call)
     elif call.results and call.results[i] is not None:
         key.hits.append((call, call.results[i]))
-    elif call.kind == "keep" and call.stopped_by == "overloaded":
-        return  # The wish was declined.
     elif call.results and i == call.results.index(None):
         key.misses.append((call, call.stopped_by))
     elif call.results and call.past_gaps:

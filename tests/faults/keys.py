@@ -19,8 +19,6 @@ HURRIED_S = 1  # A call with less time than this may simply run out of it.
 # How a read that could not ask may end. A get, and a restore past its first gap, give no reason.
 _NO_ANSWER = ("timeout", "unavailable", "overloaded", None)
 _NODES_FAILED = ("lost", "lost in a rebuild", "superseded", "too many holders out")
-# For how much of a hold a read of a held object may end so. No shard says "miss" while it is being rebuilt.
-_HELD_S = {"miss": math.inf, None: math.inf, "unavailable": REBUILD_S}
 _TOO_SLOW = ("timeout", "overloaded", None)
 
 Violation = tuple[str, str]
@@ -49,7 +47,6 @@ class KeyCheck:
         self._outlives_every_fault = outages.are_all_allowed and key.copies != 1
         self._key, self._outages, self._tally, self._skew, self._full = key, outages, tally, skew, full
         stored = [(call, write) for write, (call, result) in key.puts.items() if result == "stored"]
-        self._maybe_stored = [call for call, result in key.puts.values() if result in ("stored", "unknown")]
         read = [(call, write) for call, write in key.hits if write is not True and write in key.puts]
         # The calls during which the key is known to have held a certain write, and to have held any.
         self._sightings = sorted(stored + read, key=lambda sighting: sighting[0].end)
@@ -59,7 +56,7 @@ class KeyCheck:
         self._put_began = {id(call): key.puts[write][0].begin for call, write in self._sightings}
         self._present = _Latest([call for call, _ in self._sightings] + self._glimpses)
         self._stored = _Latest([call for call, _ in stored])
-        self._leased = _Latest([call for call, _ in key.hits if call.kind == "lookup"])
+        self._leased = _Latest([call for call, write in key.hits if write is True])
 
     def violations(self) -> Iterator[Violation]:
         for check in (
@@ -97,10 +94,10 @@ class KeyCheck:
             self._tally[f"objects stored: in {store.pieces} + {wanted - store.pieces}"] += 1
 
     def _sources(self) -> Iterator[Violation]:
-        """Whatever is seen was put, and has not been cleared or removed since, and has not expired."""
+        """Whatever is seen was put, and has not been cleared or removed since."""
         for call, write in self._sightings:
             if promise := self._forbids(write, call):
-                yield promise, f"{call}, returned a write that was {promise} before it began"
+                yield promise, f"{call}, returned a write that had been {promise} before it began"
         possible = [write for write, (_, result) in self._key.puts.items() if result in ("stored", "unknown")]
         for call in self._glimpses:
             begun = [write for write in possible if self._key.puts[write][0].begin <= call.end + self._skew]
@@ -122,8 +119,6 @@ class KeyCheck:
         # A Remove ends the key's claim too, so a Put that had said "unknown" cannot land after it.
         if confirmed_since(min(published, put.end), self._key.removes):
             return "removed"
-        if min(published, put.end) + self._key.max_age + self._skew < call.begin:
-            return "expired"
         return None
 
     def _winners(self) -> Iterator[Violation]:
@@ -301,8 +296,6 @@ class KeyCheck:
             return "cut off"
         if reason == "size":
             return None
-        if reason in _HELD_S and self._outages.holds(witness.begin, call.begin, call.end, _HELD_S[reason]):
-            return "held"
         if reason != "corrupt" and self._outages.rebuilding(call.begin, call.end):
             return "rebuilding"
         if reason != "corrupt" and self._outages.frozen(call.begin, call.end):
@@ -340,8 +333,6 @@ class KeyCheck:
                 late = late and put_began <= over
                 if call.begin <= end and (late or begin <= over):
                     return name
-        if any(d.reason == "superseded" and self._replaced_while_held(begin, d.time) for d in drops):
-            return "replaced while held"
         evictions = [drop.time for drop in drops if drop.reason == "evicted"]
         if not leased and any(self._full or self._outages.ssd_behind(time) for time in evictions):
             return "evicted"
@@ -349,8 +340,6 @@ class KeyCheck:
         own = all(witness.kind == "publish" and id(witness) in self._put_began for witness in witnesses)
         born = put_began if own else self._born(begin)
         since = self._held_since(born, begin, end)
-        if self._oldest(max(put_began, since), begin) + self._key.max_age <= end:
-            return "expired"
         # That each replica was given up for a reason is checked apart, in checker.py.
         if reasons & {"lost", "damaged"} and self._key.cannot_outlive(self._gone(born, end), end, since):
             return "lost"
@@ -361,17 +350,6 @@ class KeyCheck:
             if harmed and self._key.cannot_outlive(harmed | self._gone(born, end), end):
                 return "lost in a rebuild"
         return None
-
-    def _replaced_while_held(self, seen: float, time: float) -> bool:
-        """Only a Put that lands takes the place of a held object."""
-        return self._outages.holds(seen, time, time) and any(
-            put.begin - self._skew <= time <= put.end + TICKET_S for put in self._maybe_stored
-        )
-
-    def _oldest(self, since: float, seen: float) -> float:
-        """When the first Put from then on began whose object can have been there, unexpired, at `seen`."""
-        begins = (put.begin for put in self._maybe_stored if seen <= put.end + self._key.max_age)
-        return min((begin for begin in begins if begin >= since), default=math.inf) - self._skew
 
     def _born(self, time: float) -> float:
         """A time at which the object that the key held then had not yet lost a replica."""

@@ -56,18 +56,6 @@ def test_memory_is_kept_without_a_token_and_through_a_long_stop(load: Load, comm
     check_whole(pool)
 
 
-@pytest.mark.parametrize("commit", COMMITS)
-def test_what_has_no_date_is_too_old_for_any_greatest_age(load: Load, commit: str) -> None:
-    pool = load(f"{commit}-stopped")
-    pool.fleet.start(*NODES, *pool.fleet.metas)
-    check_whole(pool)
-    aged = next(item.namespace for item in pool.items if not item.gone)
-    pool.fleet.run("max-age", aged, "365d")
-    for item in pool.items:
-        item.gone |= item.namespace == aged
-    check_whole(pool)
-
-
 def await_writes(fleet: Fleet, revision: int) -> bool:
     """Whether etcd got that far before it fell quiet."""
     seen, quiet_at = 0, 0.0

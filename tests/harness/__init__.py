@@ -4,7 +4,6 @@ KVTARN_TEST_BINARY names the program under test, so any build can be tested, a s
 tests/conftest.py gives every suite the fixtures `make_pool` and `pool`.
 """
 
-from harness.marks import marked, marks_in
 from harness.outages import all_paused, all_stopped
 from harness.payload import KIB, MIB, missing, payload, save
 from harness.pool import PATIENCE_S, Pool, Server
@@ -38,8 +37,6 @@ __all__ = [
     "fetch",
     "free_address",
     "is_running",
-    "marked",
-    "marks_in",
     "missing",
     "pause",
     "payload",

@@ -21,7 +21,7 @@ NODE = {"memory": "128MiB", "ssd": "256MiB", "ssdFolders": ["/mnt/one"]}
 
 @contextlib.contextmanager
 def new_cluster(folder: Path, runtime):
-    """With the Secret that docs/operating/kubernetes.md has the user make."""
+    """With the Secret that docs/kubernetes.md has the user make."""
     token = {"KVTARN_TOKEN": run("token", "--new").stdout.strip()}
     secret = {
         "token": token["KVTARN_TOKEN"],

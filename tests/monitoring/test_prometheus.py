@@ -1,5 +1,4 @@
-"""deploy/monitoring and docs/operating/monitoring.md, against promtool and a Prometheus that
-scrapes a real pool."""
+"""deploy/monitoring and docs/monitoring.md, against promtool and a Prometheus that scrapes a real pool."""
 
 import json
 import re
@@ -9,7 +8,7 @@ from pathlib import Path
 from urllib.parse import urlencode
 
 import pytest
-from harness import MIB, fetch, free_address, missing, save, wait_until
+from harness import MIB, fetch, free_address, save, wait_until
 from harness.program import TREE
 
 DEPLOYED = TREE / "deploy/monitoring"
@@ -42,7 +41,7 @@ def test_the_metrics_are_clean_and_are_those_in_the_guide(make_pool):
 
     listed = set()
     for prefix, table in re.findall(
-        r"### `(kvtarn_\w+_)…`(.*?)(?=\n#|\Z)", (TREE / "docs/operating/monitoring.md").read_text(), re.S
+        r"### `(kvtarn_\w+_)…`(.*?)(?=\n#|\Z)", (TREE / "docs/monitoring.md").read_text(), re.S
     ):
         for cell in re.findall(r"^\|([^|]*)\|", table, re.M):
             listed.update(prefix + name for name in re.findall(r"`(\w+)", cell))
@@ -53,8 +52,6 @@ def test_the_metrics_are_clean_and_are_those_in_the_guide(make_pool):
 def query(make_pool, tmp_path):
     """Runs a query in a Prometheus that has the deployed settings, and scrapes a pool with a token."""
     pool = make_pool(nodes=2, ssd="64MiB", token="secret")
-    client = pool.client(namespace=f"chat/model/{'0' * 32}")
-    assert not missing(client, save(client, "key", 3, MIB))
     settings = (DEPLOYED / "prometheus.yml").read_text().replace("/etc/prometheus", str(tmp_path))
     (tmp_path / "prometheus.yml").write_text(settings.replace("15s", "1s"))
     shutil.copy(DEPLOYED / "alerts.yml", tmp_path)

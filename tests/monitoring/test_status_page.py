@@ -63,7 +63,6 @@ def test_it_follows_a_pool_through_the_death_of_a_node(make_pool, page, tmp_path
     with repeatedly(read_three_and_miss_one):
         wait_until(lambda: 73 < float(page.all("#hits b")[0].strip("%–") or 0) < 77, "a hit rate of 75%")
         page.wait_for("#sent b", "MB/s")
-        page.wait_for("#namespaces td", "iB")
         page.wait_for("#read_p99 b", "s")
         page.wait_for("#lookup_p99 b", "s")
         assert len(page.all("#plots .curve", "tagName")) >= 8
@@ -85,7 +84,7 @@ def test_it_follows_a_pool_through_the_death_of_a_node(make_pool, page, tmp_path
     page.wait_for("#verdict", "healthy")
 
 
-def test_over_tls_it_asks_for_a_token_and_shows_names_only_as_text(make_pool, page, tmp_path):
+def test_over_tls_it_asks_for_a_token_and_shows_names_only_as_text(make_pool, page):
     pool = make_pool(
         meta=1, nodes=1, token="secret", tls=True, node_flag=["--rack=<img src=x onerror=alert(1)>"]
     )
@@ -97,11 +96,6 @@ def test_over_tls_it_asks_for_a_token_and_shows_names_only_as_text(make_pool, pa
     page.log_in(pool.run("token", "--monitor").stdout.strip())
     page.wait_for("#map", "store-a")
     assert "<img src=x" in page.all("#map .node", "title")[0] and not page.all("img")
-    clients = [pool.client(namespace=f"<img src=x onerror=alert(1)>/{digit * 32}") for digit in "01"]
-    assert not any(client.get("key") for client in clients)
-    page.wait_for("#remarks", "<img src=x onerror=alert(1)>/*: 2 namespaces")
-    assert page.all("#namespaces td")[:3] == [clients[0].namespace, "yes", "0 B"] and not page.all("img")
-    page.browser.save_screenshot(str(tmp_path / "unshared.png"))
     page.browser.refresh()
     page.wait_for("#map", "store-a")
 

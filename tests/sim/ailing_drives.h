@@ -1,4 +1,4 @@
-// A run in which nothing may be evicted (docs/design/pieces.md#what-may-cause-an-eviction).
+// A run in which nothing may be evicted (docs/pieces.md#what-may-cause-an-eviction).
 //
 // Two nodes, in different racks, could each hold all that is put, and their drives at worst lag. The others'
 // drives fill, lag, fail or are missing, while nodes are drained, paused and lost, and Puts go on.

@@ -1,6 +1,5 @@
 #include "sim/disk.h"
 
-#include "node/replicas/erase_members.h"
 #include "sim/bytes.h"
 
 namespace kvtarn::sim {
@@ -12,11 +11,9 @@ class Buffer final : public node::DiskBuffer {
  public:
   Buffer(std::vector<std::byte> bytes, const Process& owner, std::shared_ptr<SimDisk::Pages> kept)
       : bytes_(std::move(bytes)), owner_(owner), kept_(std::move(kept)) {}
-  // The kernel may still read lent pages, as for a flow that its reader has closed. They keep their contents
-  // only if their process has given them up, or has died with them.
+  // The kernel keeps lent pages that their process has given up, or has died with.
   ~Buffer() override {
-    if (!exposed_ && owner_.running()) std::ranges::fill(bytes_, std::byte{0xdd});
-    kept_->push_back(std::move(bytes_));
+    if (exposed_ || !owner_.running()) kept_->push_back(std::move(bytes_));
   }
 
   std::span<const std::byte> bytes() const override { return bytes_; }
@@ -79,18 +76,6 @@ void SimDisk::Store(node::CatalogueEntry entry, ConstPieces payload, Done done) 
   });
 }
 
-void SimDisk::StoreErased(node::CatalogueEntry from, node::CatalogueEntry to, Summed summed) {
-  const auto bytes = std::make_shared<std::vector<std::byte>>(from.object.piece_bytes());
-  Load(from, {*bytes}, [=, this](Instant now, const absl::StatusOr<StrideSums>& loaded) mutable {
-    if (!loaded.ok()) return summed(now, loaded.status());
-    node::EraseMembers(to.object, to.erased, {*bytes});
-    to.payload_sum = PayloadSum({*bytes}, 0, to.object.grid());
-    Store(to, {*bytes}, [summed, bytes, sum = to.payload_sum](Instant then, const absl::Status& stored) {
-      stored.ok() ? summed(then, sum) : summed(then, stored);
-    });
-  });
-}
-
 void SimDisk::StoreNotebook(std::string notebook, Done done) {
   Step([=, this](Instant now, bool fails) {
     if (!fails || stage_.scheduler.Chance(0.5)) now_.notebook = notebook;
@@ -98,15 +83,14 @@ void SimDisk::StoreNotebook(std::string notebook, Done done) {
   });
 }
 
-void SimDisk::Load(node::CatalogueEntry entry, Pieces into, Loaded loaded) {
+void SimDisk::Load(node::CatalogueEntry entry, Pieces into, Done done) {
   Step([=, this](Instant now, bool fails) {
-    if (fails) return loaded(now, DiskError());
+    if (fails) return done(now, DiskError());
     const ConstPieces payload = AsConst(At(entry.extents, entry.object.piece_bytes()));
     CopyInto(into, 0, Gather(payload));
-    PayloadSummer summer(0, entry.object.piece_bytes(), entry.object.grid());
-    for (const auto piece : payload) summer.Add(piece);
-    if (summer.sum() != entry.payload_sum) return loaded(now, absl::DataLossError("wrong sum"));
-    loaded(now, summer.stride_sums());
+    done(now, PayloadSum(payload, 0, entry.object.grid()) == entry.payload_sum
+                  ? absl::OkStatus()
+                  : absl::DataLossError("wrong sum"));
   });
 }
 
@@ -115,28 +99,6 @@ void SimDisk::Erase(ReplicaId replica, Done done) {
     if (!fails) std::erase_if(now_.catalogue, [&](const auto& entry) { return entry.replica == replica; });
     done(now, fails ? DiskError() : absl::OkStatus());
   });
-}
-
-void SimDisk::Zero(node::Extents extents, Done done) {
-  Step([=, this](Instant now, bool fails) {
-    if (fails) return done(now, DiskError());
-    const auto corrupt = [this](const node::CatalogueEntry& entry) { return Corrupts(entry.replica); };
-    const auto corrupt_before = std::ranges::count_if(now_.catalogue, corrupt);
-    for (const node::Extent& extent : extents)
-      std::fill_n(&now_.bytes[extent.offset], extent.length, std::byte{});
-    if (std::ranges::count_if(now_.catalogue, corrupt) > corrupt_before)
-      stage_.scheduler.Fail("wiped", owner_.name(), " has wiped a replica that its drive lists");
-    done(now, absl::OkStatus());
-  });
-}
-
-bool SimDisk::IsWiped() const {
-  std::vector<std::byte> rest = now_.bytes;
-  for (const node::CatalogueEntry& entry : now_.catalogue) {
-    for (const node::Extent& extent : entry.extents)
-      std::fill_n(&rest[extent.offset], extent.length, std::byte{});
-  }
-  return rest == std::vector<std::byte>(rest.size());
 }
 
 void SimDisk::Read(ReplicaId, const node::Extents& extents, uint64_t offset, uint64_t length,

@@ -35,19 +35,6 @@ const std::vector<std::byte>& ReplicaFacts::RightBytes() const {
   return object->pieces[piece()];
 }
 
-bool ReplicaFacts::MayHave(uint64_t offset, std::span<const std::byte> bytes) const {
-  const std::vector<std::byte>& right = RightBytes();
-  if (offset + bytes.size() > right.size()) return false;
-  const uint64_t erased = object->erased & may_lack;
-  if (erased == 0) return std::memcmp(&right[offset], bytes.data(), bytes.size()) == 0;
-  const uint64_t stride = right.size() / object->puts.size();
-  for (uint64_t at = offset; const std::byte byte : bytes) {
-    if (byte != right[at] && (byte != std::byte{} || (erased & OnlyMember(at / stride)) == 0)) return false;
-    ++at;
-  }
-  return true;
-}
-
 PutFacts* ObjectFacts::PutOf(const Key& of) const {
   const auto place = static_cast<size_t>(std::ranges::find(keys, of) - keys.begin());
   return place < puts.size() && puts[place]->key.key == of ? puts[place] : nullptr;
@@ -110,21 +97,13 @@ void Ledger::Sent(const wire::Message& message, Process& to) {
     if (report.state() == wire::ReplicaReport::HELD && just_freed && facts.confirmed_at == kNotYet)
       facts.confirmed_at = scheduler_.now();
   }
-  for (const auto& order : message.copy_orders()) {
-    ObjectFacts& copied = object(order.object().id());
-    copied.erased |= order.erases();
-    replica(order.replica()).may_lack = copied.erased;
-    if (order.erases() != 0 && order.purpose() == wire::CopyOrder::CHANGE_TIER)
-      replica(order.replica()).replaces = &replica(order.source().replica());
-    AddReplica(copied, order.replica(), &to);
-  }
+  for (const auto& order : message.copy_orders())
+    AddReplica(object(order.object().id()), order.replica(), &to);
   for (const auto& answer : message.lookup_answers()) {
     wire::Plan plan;
     plan.ParseFromString(answer.plan().plan());
-    for (const wire::Plan::Place& relay : plan.relays()) {
+    for (const wire::Plan::Place& relay : plan.relays())
       AddReplica(object(plan.object().id()), relay.replica(), network_.Find(relay.node()));
-      replica(relay.replica()).may_lack = UINT64_MAX;  // It is fetched later.
-    }
   }
 }
 
@@ -153,16 +132,6 @@ void Ledger::AddReplica(ObjectFacts& object, uint64_t id, Process* node) {
   object.replicas.push_back(&facts);
 }
 
-// A replica may go once an erased copy of it exists, or from memory if its node has the run on SSD too.
-void Ledger::NoteErasure(const wire::CopyProgress& progress) {
-  ReplicaFacts* source = replica(progress.replica()).replaces;
-  if (source == nullptr) return;
-  source->moving |= progress.state() == wire::CopyProgress::SEALED;
-  if (progress.state() != wire::CopyProgress::IN_BOTH_TIERS) return;
-  for (ReplicaFacts* other : source->object->replicas)
-    other->moving |= other->node == source->node && !other->on_ssd;
-}
-
 void Ledger::Received(const wire::Message& message) {
   const Time now = scheduler_.now();
   for (const auto& publish : message.publishes()) object(publish.object().id()).published_at = now;
@@ -173,7 +142,6 @@ void Ledger::Received(const wire::Message& message) {
   for (const auto& report : message.replica_reports()) {
     if (report.has_verified_sum()) replica(report.replica()).verified_at = now;
   }
-  for (const auto& progress : message.copy_progress()) NoteErasure(progress);
   for (const auto& eviction : message.evictions()) {
     ReplicaFacts& facts = replica(eviction.replica());
     if (eviction.leaving() || eviction.spare() || eviction.demotion() == wire::Eviction::WANTED) {
@@ -192,7 +160,8 @@ void Ledger::CheckServed(const Process& node, const wire::Read& request, uint64_
   const ObjectFacts* facts = served.object;
   if (facts != nullptr && facts->garbled) return;
   const bool right = facts != nullptr && !facts->puts.empty() && facts->key == FromWire(request.key()) &&
-                     served.MayHave(offset, bytes);
+                     offset + bytes.size() <= served.RightBytes().size() &&
+                     std::memcmp(&served.RightBytes()[offset], bytes.data(), bytes.size()) == 0;
   if (!right) scheduler_.Fail("served", node.name(), " gave other bytes for replica ", request.replica());
 }
 

@@ -41,9 +41,6 @@ struct ReplicaFacts {
   uint32_t piece() const;
   // What it should hold, once its object's Put is known.
   const std::vector<std::byte>& RightBytes() const;
-  // Whether it may have these bytes at that offset: the right ones, or zeros for a member that a leader has
-  // had erased.
-  bool MayHave(uint64_t offset, std::span<const std::byte> bytes) const;
 
   ReplicaId id{};
   ObjectFacts* object = nullptr;
@@ -56,13 +53,11 @@ struct ReplicaFacts {
   Time freed_at = kNotYet;
   Time crashed_at = kNotYet;  // When its node first stopped while holding it.
   Time leased_until = kNotYet;
-  Time listed_at = kNotYet;          // The last time that a metadata server received it in an inventory.
-  Time verified_at = kNotYet;        // And a report that its node had just read it back.
-  bool lost = false;                 // To a crash or to damage.
-  bool torn = false;                 // Its bytes were wrong when its node last started on a torn disk.
-  bool moving = false;               // Its node wants to be rid of it, but not of the object.
-  uint64_t may_lack = 0;             // Of the members that have been erased. None, if its Put wrote it.
-  ReplicaFacts* replaces = nullptr;  // If it was made only to erase.
+  Time listed_at = kNotYet;    // The last time that a metadata server received it in an inventory.
+  Time verified_at = kNotYet;  // And a report that its node had just read it back.
+  bool lost = false;           // To a crash or to damage.
+  bool torn = false;           // Its bytes were wrong when its node last started on a torn disk.
+  bool moving = false;         // Its node wants to be rid of it, but not of the object.
 };
 
 struct ObjectFacts {
@@ -78,7 +73,6 @@ struct ObjectFacts {
   std::vector<ReplicaFacts*> replicas;
   bool stored = false;             // A leader has said so.
   bool garbled = false;            // Somewhere, on purpose.
-  uint64_t erased = 0;             // A bit for each member that a leader has ordered to be erased.
   std::map<Key, Time> removed_at;  // By a Remove whose leader listed all of its replicas.
   // The last time that a metadata server received each of these.
   Time published_at = kNotYet;
@@ -116,7 +110,6 @@ class Ledger {
   void Sent(const wire::Message& message, Process& to);
   void Received(const wire::Message& message);
   void CheckApart(const ObjectFacts& object);
-  void NoteErasure(const wire::CopyProgress& progress);
   void AddReplica(ObjectFacts& object, uint64_t id, Process* node);
 
   Scheduler& scheduler_;

@@ -19,7 +19,6 @@ class MetaHost final : public Process {
 
   // Otherwise a server that exits with an error fails the run.
   bool may_fail = false;
-  Duration wall_clock_error{};
 
  private:
   Actor& Boot() override {
@@ -30,11 +29,6 @@ class MetaHost final : public Process {
                     *random_, etcd_, etcd_);
     server_->Greeted("a client of the limited tenant", kLimitedNamespace, kLimitedName);
     return *server_;
-  }
-
-  Instant Poll(Instant now) override {
-    server_->ReadWallClock(now, meta::Date{ToMicros(50 * 365 * 24h + scheduler_.now() + wall_clock_error)});
-    return server_->Poll(now);
   }
 
   void Destroy() override { server_.reset(); }

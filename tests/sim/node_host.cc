@@ -169,7 +169,7 @@ void NodeHost::Scrub() {
         facts->object->garbled || facts->object->puts.empty())
       continue;
     const node::Pin pin(node_->table(), *replica);
-    if (!facts->MayHave(0, Gather(AsConst(pin.bytes(0, replica->object.piece_bytes()))))) {
+    if (Gather(AsConst(pin.bytes(0, replica->object.piece_bytes()))) != facts->RightBytes()) {
       scheduler_.Fail("overwritten", name(), " holds other bytes for replica ", Raw(facts->id));
     }
   }

@@ -1,4 +1,4 @@
-# docs/operating/kubernetes.md is the guide.
+# docs/kubernetes.md is the guide.
 
 image:
   # Where you have pushed the image of deploy/Dockerfile. Required.
@@ -28,9 +28,9 @@ meta:
   servers: 3
   # For an upgrade to another protocol, which cannot roll. True stops the metadata servers, so that every read misses,
   # and then restarts all the nodes at once, with their memory. Set it back once that revision's Job has ended.
-  # See docs/operating/kubernetes.md, and journal/one-protocol.md for the reasons.
+  # See docs/kubernetes.md, and journal/one-protocol.md for the reasons.
   stopped: false
-  # Any of docs/reference/settings.md, such as {shards: 128}.
+  # Any of docs/settings.md, such as {shards: 128}.
   settings: {}
   resources:
     requests: {cpu: "4", memory: 8Gi}
@@ -51,7 +51,7 @@ node:
   ssdFolders: [/var/lib/kvtarn]
   # On the machine's own network. HTTP uses the next port.
   port: 7101
-  # Any of docs/reference/settings.md, such as {max-rate: 5GB}.
+  # Any of docs/settings.md, such as {max-rate: 5GB}.
   settings: {}
   # Allow a few percent more memory than the node is given above.
   resources:

@@ -21,7 +21,7 @@ _SUCCESSES = ("found", "stored", "exists")
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
 class Settings:
-    """What an operator tells any adapter. docs/using/engines.md describes each."""
+    """What an operator tells any adapter. docs/engines.md describes each."""
 
     address: str
     revision: str
@@ -49,7 +49,7 @@ class Settings:
         if unknown := sorted(given.keys() - names):
             raise ValueError(f"kvtarn: unknown settings {unknown}; the settings are {names}")
         if missing := [f.name for f in fields if f.default is dataclasses.MISSING and not given.get(f.name)]:
-            raise ValueError(f"kvtarn: the settings {missing} are required; see docs/using/engines.md")
+            raise ValueError(f"kvtarn: the settings {missing} are required; see docs/engines.md")
         return cls(**given)
 
 
@@ -122,10 +122,6 @@ class Transfer:
         """Waits, and says for each key of a lookup whether it missed while its save was under way."""
         return self.call.result().being_written if "miss" in self.outcomes() else [False] * self.size
 
-    def needs_ssd(self) -> bool:
-        """Waits, and says whether any of the leading keys that a lookup found is on SSD."""
-        return "found" in self.outcomes() and self.call.result().in_memory < self.call.result().count
-
     def stopped_by(self) -> str | None:
         """Waits, and says why the first key that failed did."""
         return next((outcome for outcome in self.outcomes() if outcome not in _SUCCESSES), None)
@@ -189,29 +185,18 @@ class Cache:
         self._complaints: set[type] = set()
         self.namespace = namespace
 
-    def lookup(self, keys: Sequence[Key], *, read_ahead: bool = False) -> Transfer:
-        return self._start(
-            self._client.start_lookup, [keys], read_ahead=read_ahead, timeout=self._lookup_timeout
-        )
-
-    def keep(self, keys: Sequence[Key], seconds: float) -> Transfer:
-        return self._start(self._client.start_keep, [keys], guarded=False, seconds=seconds)
+    def lookup(self, keys: Sequence[Key]) -> Transfer:
+        return self._start(self._client.start_lookup, [keys], timeout=self._lookup_timeout)
 
     def load(self, keys: Sequence[Key], buffers: Sequence[Buffer], **options: Any) -> Transfer:
         """The options are those of the client's restore()."""
         return self._start(self._client.start_restore, [keys, buffers], **options)
 
-    def save(
-        self, keys: Sequence[Key], buffers: Sequence[Buffer], prefix: Sequence[Key] = (), keep_for: float = 0
-    ) -> Transfer:
+    def save(self, keys: Sequence[Key], buffers: Sequence[Buffer], prefix: Sequence[Key] = ()) -> Transfer:
         """`prefix` is the keys before these in the prompt. A key that someone else saved first counts as
         saved."""
         return self._start(
-            self._client.start_publish,
-            [keys, buffers],
-            guarded=False,
-            prefix=prefix[-MAX_KEYS_PER_CALL:],
-            keep_for=keep_for,
+            self._client.start_publish, [keys, buffers], guarded=False, prefix=prefix[-MAX_KEYS_PER_CALL:]
         )
 
     def refuse(self, size: int, reason: Exception) -> Transfer:

@@ -90,14 +90,10 @@ def environment(*prefixes: str) -> dict[str, str]:
     return {name: value for name, value in os.environ.items() if name.startswith(prefixes)}
 
 
-def namespace(settings: Settings, engine: str, model: str, facts: Facts, share: Sequence[str] = ()) -> str:
-    """Reads like "chat/Llama-3.1-8B/vllm/3f9c...". Only the tenant's part stays the same through upgrades.
-
-    The pool points out names that differ only in their digest. So if a server's ranks have namespaces of
-    their own, `share` must tell those apart.
-    """
+def namespace(settings: Settings, engine: str, model: str, facts: Facts) -> str:
+    """Reads like "chat/Llama-3.1-8B/vllm/3f9c...". Only the tenant's part stays the same through upgrades."""
     text = json.dumps(facts | {"model": model, "revision": str(settings.revision)}, sort_keys=True)
-    name = "/".join([settings.tenant, readable(model), engine, *share, _digest(text)])
+    name = "/".join([settings.tenant, readable(model), engine, _digest(text)])
     # A warning, because engines show nothing less from a logger that is not their own.
     log.warning("kvtarn: the namespace %s stands for %s", name, text)
     return name

@@ -5,7 +5,7 @@ import threading
 from collections.abc import Mapping
 from typing import Any
 
-# For each series: its label, and its description. docs/using/engines.md says what the labels' values mean.
+# For each series: its label, and its description. docs/engines.md says what the labels' values mean.
 COUNTERS = {
     "lookups": ("outcome", "Lookups in the kvtarn pool, by what ended the hit."),
     "loads": ("outcome", "Loads from the kvtarn pool, by how they ended."),

@@ -263,7 +263,6 @@ class Save:
     chunks: list[Chunk]
     prefix: list[bytes]  # The keys that come before these in the prompt.
     computed: Mark
-    keep_for: float = 0
 
     # Set once every chunk is in the pool, refused or dropped.
     ended: threading.Event = field(default_factory=threading.Event)
@@ -331,7 +330,7 @@ class Saver(_Thread[Save, Save]):
             self._ring.fill(slots[-1], chunk)
             keys += self._ring.keys(chunk)
             buffers += self._ring.objects(chunk, slots[-1])
-        transfer = self._cache.save(keys, buffers, save.prefix, save.keep_for)
+        transfer = self._cache.save(keys, buffers, save.prefix)
         self._calls.append((save, transfer, slots, [len(buffer) for buffer in buffers]))
         save.prefix += keys
         save.copied += len(chunks)

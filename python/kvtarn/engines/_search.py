@@ -56,14 +56,13 @@ class Search:
             None  # When the wait for those began, and the hit then.
         )
         self._warming: list[Transfer] = []  # Dropping a lookup would cancel it.
-        self._needs_ssd = False  # The pool tells that only of the leading keys that it has.
         self._rechecks = 0
         self._reaches: dict[int, Reach] = {}
 
         # A chunk of which the pool has the window or the state was saved whole.
         checkpoint = self._checkpoint(last, 0)
         covered = {part.chunk for part in checkpoint}
-        self._ask(self._wholes(chunk for chunk in range(chunks) if chunk not in covered) + sorted(checkpoint))
+        self._ask(checkpoint + self._wholes(chunk for chunk in range(chunks) if chunk not in covered))
 
     def is_answered(self, local_tokens: int, wait_until: float) -> bool:
         """Takes the search as far as it gets by then. The engine has `local_tokens` itself."""
@@ -110,23 +109,6 @@ class Search:
                     keys += self._all_keys(part)
         self._warming = self._look_up(keys)
 
-    def read_ahead(self) -> None:
-        """Has the pool bring what has been found so far into memory, if some of it is on SSD."""
-        if not self._has_ended(wait_until=0):
-            return
-        self._take_answers()
-        if self._needs_ssd:
-            self._warming = [
-                self._cache.lookup(some, read_ahead=True) for some in _batches(self._found_keys())
-            ]
-
-    def keep(self, seconds: float) -> list[Transfer]:
-        """Wishes what has been found kept."""
-        return [self._cache.keep(some, seconds) for some in _batches(self._found_keys())]
-
-    def _found_keys(self) -> list[bytes]:
-        return [key for part in sorted(self.found) for key in self._keys_of(part)]
-
     def reach(self, local_tokens: int) -> Reach:
         """The scheduler asks this in every step for a request that finds no room, so the answer is kept."""
         if local_tokens not in self._reaches:
@@ -168,7 +150,8 @@ class Search:
         self._rechecks += is_recheck
 
     def _look_up(self, keys: list[bytes]) -> list[Transfer]:
-        return [self._cache.lookup(some) for some in _batches(keys)]
+        batches = range(0, len(keys), MAX_KEYS_PER_CALL)
+        return [self._cache.lookup(keys[n : n + MAX_KEYS_PER_CALL]) for n in batches]
 
     def _all_keys(self, part: Part) -> list[bytes]:
         return [key for one in self._like(part) for key in self._keys_of(one)]
@@ -199,12 +182,7 @@ class Search:
         if self._is_recheck and "found" in outcomes:
             self._asked = set(self._asking)  # The older misses may have been saved with it.
         self.trouble = min(set(outcomes) - {"found", "miss"}, default=self.trouble)
-        self._needs_ssd |= any(lookup.needs_ssd() for lookup in self._lookups)
         self._lookups = []
-
-
-def _batches(keys: list[bytes]) -> list[list[bytes]]:
-    return [keys[n : n + MAX_KEYS_PER_CALL] for n in range(0, len(keys), MAX_KEYS_PER_CALL)]
 
 
 @dataclasses.dataclass

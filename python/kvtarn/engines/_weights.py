@@ -23,7 +23,7 @@ def note_change() -> None:
         _changed = True
         logging.getLogger("kvtarn").error(
             "kvtarn: the weights have changed, so the pool is not used until they have a new name. "
-            "See docs/using/engines.md"
+            "See docs/engines.md"
         )
 
 

@@ -1,4 +1,4 @@
-"""kvtarn as an L2 store for LMCache's multi-process mode, as a `native_plugin`. See docs/using/lmcache.md."""
+"""kvtarn as an L2 store for LMCache's multi-process mode, as a `native_plugin`. See docs/lmcache.md."""
 
 # Before the imports that another version would fail, with a less helpful message.
 import kvtarn.engines._lmcache_version  # noqa: F401
@@ -226,7 +226,7 @@ class KvtarnConnector:
             if not seal and not self._settings.trust_engine:
                 return LookupError(
                     f"the engine that runs {model} does not use GuardedLMCacheConnector, so its settings and "
-                    "weights cannot be seen, and its state is not shared. See docs/using/lmcache.md"
+                    "weights cannot be seen, and its state is not shared. See docs/lmcache.md"
                 )
             is_vouched_for = any(fnmatchcase(f"model.{model}", one) for one in self._settings.harmless)
             if not is_vouched_for and (reason := _doubt_about(model, self._settings.engine)):

@@ -1,4 +1,4 @@
-"""LMCache's connector for vLLM, made safe for a pool that a whole fleet reads. See docs/using/lmcache.md.
+"""LMCache's connector for vLLM, made safe for a pool that a whole fleet reads. See docs/lmcache.md.
 
 LMCache's keys name a model and its tokens, and the adapter in LMCache's server sees nothing else. This runs
 inside the engine, and sees the rest. It adds a *seal* to the model's name in every key, which is a hash of

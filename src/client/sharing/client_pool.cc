@@ -38,8 +38,7 @@ CallId ClientPool::Restore(Instant deadline, Read read) {
                          .optional = true,
                          .on_ready = on_ready,
                          .wait = read.wait,
-                         .objects = std::move(read.objects),
-                         .is_part = true};
+                         .objects = std::move(read.objects)};
   request.ReadInto(read.buffers);
   return client_.Start(deadline - Now(),
                        [request = std::move(request), report = OpenCall(std::move(read.done))](

@@ -1,4 +1,4 @@
-// What the processes that share buffers tell each other (docs/using/shared-buffers.md).
+// What the processes that share buffers tell each other (docs/shared-buffers.md).
 //
 // Each of them is a *rank*. One is also the *keeper*, which owns the buffers and fetches into them.
 #pragma once

@@ -56,10 +56,7 @@ class SharingThread::Impl {
   CallId Restore(Duration timeout, Read read) {
     const CallStart start = client_.NewCall(timeout);
     read.on_ready = OnClientThread(std::move(read.on_ready));
-    read.done = [this, start, done = OnClientThread(std::move(read.done))](ReadResult result) {
-      client_.CountRestore(start.now, result);
-      done(std::move(result));
-    };
+    read.done = OnClientThread(std::move(read.done));
     const std::lock_guard lock(mutex_);
     if (stopped_) {
       read.done({.stopped_by = StopReason::kTimeout, .found = std::vector<bool>(read.keys.size())});

@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "meta/control/max_ages.h"
 #include "meta/control/node_order.h"
 #include "meta/replicated.h"
 #include "wire/actor.h"
@@ -25,7 +24,7 @@ inline constexpr size_t kCopies = 3;
 // The room for what has been cleared: about 8,000 namespaces. It keeps a swap, which carries the record
 // twice, under etcd's limit on the size of a request.
 inline constexpr size_t kMaxClearedBytes = 256 << 10;
-// The same for quotas and greatest ages: about 4,000 of them together.
+// The same for quotas: about 4,000 of them.
 inline constexpr size_t kMaxQuotaBytes = 96 << 10;
 
 // One process. An id that has left the record is "gone": it will never acknowledge anything again, because
@@ -89,7 +88,6 @@ struct PoolRecord {
   uint64_t quotas_changed_in = 0;                 // A version.
   // The same for each pattern, and for those whose quotas were removed last.
   absl::btree_map<std::string, uint64_t> quota_changed_in;
-  MaxAges max_ages;                             // A change of these counts in `quotas_changed_in` too.
   std::vector<ClockRecovery> clock_recoveries;  // In order.
   Eras eras;
   // For each restore of etcd that has had its hold, the base of the first era that surely followed it.

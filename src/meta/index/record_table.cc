@@ -104,7 +104,6 @@ Record RecordTable::At(Position position) const {
                 .leased_until = LeasedUntil(position),
                 .uses = static_cast<uint8_t>(row.uses),
                 .dropped = DroppedOf(row)};
-  for (size_t i = 0; i < kInlineReplicas; ++i) record.depth |= row.places[i].of_depth << 2 * i;
   for (size_t i = 0; i < kInlineReplicas && row.places[i].bits != kNoPlace; ++i) {
     record.replicas.push_back(ReplicaAt(row.replicas[i], row.places[i].bits));
   }
@@ -155,7 +154,6 @@ void RecordTable::Drop(Position position, MemberSet members) {
   spaces_.Leave(row.space, Holdings::OfKeys(OutlineOf(row).object, members));
   members_.Drop(row.first_member, members);
   row.has_dropped = true;
-  has_dropped_ = true;
 }
 
 void RecordTable::Erase(Position position) {
@@ -174,7 +172,6 @@ void RecordTable::FillMembers(Position position, const Record& record) {
   const MemberSet dropped = record.dropped & FirstMembers(object.member_count);
   row.member_count = object.member_count;
   row.has_dropped = dropped != 0;
-  has_dropped_ |= dropped != 0;
   if (!object.is_run()) return;
   row.first_member = members_.Add(position, object.key.name_space, object.members.list());
   members_.Drop(row.first_member, dropped);
@@ -203,7 +200,6 @@ void RecordTable::Fill(Position position, const Record& record) {
   for (size_t i = 0; i < kInlineReplicas; ++i) {
     row.replicas[i] = i < replicas.size() ? replicas[i].id : ReplicaId{};
     row.places[i].bits = i < replicas.size() ? PlaceOf(replicas[i]) : kNoPlace;
-    row.places[i].of_depth = record.depth >> 2 * i;
   }
   row.first_extra = kNoExtra;
   for (size_t i = replicas.size(); i > kInlineReplicas; --i) {

@@ -24,8 +24,6 @@ class RecordTable {
 
   uint64_t size() const { return size_; }
   const Spaces& spaces() const { return spaces_; }
-  // Whether any of its runs has ever dropped a member.
-  bool has_dropped() const { return has_dropped_; }
 
   // By an object's own key.
   std::optional<Position> Locate(const Key& key) const;
@@ -67,11 +65,9 @@ class RecordTable {
   static constexpr size_t kInlineReplicas = kMaxDataPieces + 1;
   static constexpr uint32_t kNoExtra = (1 << 28) - 1;
 
-  // A replica's slot and tier. The row has no other room for the record's depth, so each place has two bits
-  // of that.
+  // A replica's slot and tier.
   struct [[gnu::packed]] PackedPlace {
-    uint32_t bits : 22;
-    uint32_t of_depth : 2;
+    uint32_t bits : 24;
   };
   static constexpr uint32_t kNoPlace = 2 * kMaxSlots;
 
@@ -125,7 +121,6 @@ class RecordTable {
   uint32_t vacant_extra_ = kNoExtra;
   Spaces spaces_;
   uint64_t size_ = 0;
-  bool has_dropped_ = false;
 };
 
 // Brings into the cache what will be read to find a batch of keys. Each key needs its bucket, then a row,

@@ -49,7 +49,6 @@ namespace kvtarn::meta {
   X(replicas_over_quota)                                                                          \
   X(replicas_removed)                                                                             \
   X(replicas_cleared)                                                                             \
-  X(replicas_expired)                                                                             \
   X(replicas_lost)                                                                                \
   X(replicas_damaged)                                                                             \
   X(replicas_drained)                                                                             \
@@ -60,7 +59,6 @@ namespace kvtarn::meta {
   X(slow_transfers)                                                                               \
   X(repairs)                                                                                      \
   X(tier_changes)                                                                                 \
-  X(erasures) /* Replicas replaced by copies without their runs' dropped members. */              \
   X(fan_out_copies)                                                                               \
   X(fan_out_reads) /* Readers sent to a fan-out copy. */                                          \
   X(copies_failed)                                                                                \

@@ -6,7 +6,6 @@
 #include "meta/leader/copies/repairs.h"
 #include "meta/leader/nodes/inventories.h"
 #include "meta/leader/reads/fan_out.h"
-#include "meta/leader/removal/erasures.h"
 #include "meta/leader/removal/sweeper.h"
 #include "meta/leader/removal/wishes.h"
 #include "meta/leader/writes/claims.h"
@@ -24,7 +23,7 @@ struct Leader {
   Instant Poll() {
     leadership.racks().FollowLabels();
     return std::min({bars.Poll(), rebuild.Poll(), claims.Poll(), confirmations.Poll(), copies.Poll(),
-                     inventories.Poll(), removals.Poll(), wishes.Poll(), erasures.Poll(), fan_out.Poll()});
+                     inventories.Poll(), removals.Poll(), wishes.Poll(), fan_out.Poll()});
   }
 
   // Chores are the work that grows with the index: walking it to sweep, count and repair it. They are done in
@@ -58,7 +57,6 @@ struct Leader {
   Repairs repairs{leadership, sessions, removals, copies, confirmations, rechecks, surplus};
   Inventories inventories{leadership, sessions, removals, claims, bars, rebuild};
   Sweeper sweeper{leadership, sessions, removals};
-  Erasures erasures{leadership, sessions, removals, copies};
   FanOut fan_out{leadership, sessions};
   absl::btree_map<ReplicaId, Instant> complaints;  // Until when further ones are ignored.
 };

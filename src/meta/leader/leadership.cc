@@ -64,13 +64,11 @@ void Leadership::Commit(const Entry& entry) {
     }
   } else if (const auto* set = std::get_if<SetRecord>(&entry)) {
     MoveInSpread(set->record);
-    if (set->record.dropped != 0) unerased_runs_.try_emplace(set->record.object.key);
   } else if (const auto* ended = std::get_if<EraseWish>(&entry)) {
     ReleaseWish(ended->key);
   } else if (const auto* drop = std::get_if<DropMembers>(&entry)) {
     const Object object = index_.Find(drop->key).value().object;
     namespaces().Subtract(object.key.name_space, object.generation, Holdings::OfKeys(object, drop->members));
-    unerased_runs_.try_emplace(drop->key);
   }
   const uint64_t records = index_.records().size();
   racks_.Before(entry);
@@ -88,7 +86,6 @@ void Leadership::Commit(const Entry& entry) {
 void Leadership::CommitLastReplica(const Record& record) {
   const Key& key = record.object.key;
   MoveInSpread(record);
-  if (record.dropped != 0) unerased_runs_.try_emplace(key);
   Commit(ListReplica{key, record.replicas.back()});
   KVTARN_INVARIANT(index_.Find(key)->replicas == record.replicas &&
                    index_.Find(key)->leased_until == record.leased_until);
@@ -106,30 +103,16 @@ void Leadership::LogName(NamespaceId id) {
   if (!name.empty() && index_.records().spaces().Has(id)) Commit(SetName{id, std::string(name)});
 }
 
-bool Leadership::IsExpired(const Object& object) const {
-  const Duration max_age = namespaces().MaxAgeOf(object.key.name_space);
-  return max_age != kNoMaxAge && AgeOf(object).value_or(max_age) >= max_age &&
-         !KVTARN_MUTANT("max_age_ignored");
-}
-
 // A writer, or whoever waited for it, gets a moment in which to look the object up. A rebuilt index does not
 // know what is leased.
 Instant Leadership::EvictableAt(const Record& record) const {
   return std::max({record.used_at + timing().resend, record.leased_until, RebuiltAt()});
 }
 
-// One hole wastes all that follows it. The step outweighs how far apart the lookups of one call arrive.
-// Leases do not count, since a restore's tail has the latest.
-Instant Leadership::RankUnderQuota(const Record& record, Instant not_before) const {
-  constexpr Duration kAgePerDepth = 2ms;
-  return std::max({record.used_at + timing().resend, not_before, RebuiltAt()}) -
-         kAgePerDepth * (KVTARN_MUTANT("quota_ignores_depth") ? 0 : record.depth);
-}
-
 bool Leadership::FileUnderQuota(RecordTable::Position position, const Record& record) {
   Quota* quota = namespaces().QuotaCharged(record.object);
   if (quota == nullptr || quota->ordered() || quotas().IsFiled(*quota, shard_, position)) return false;
-  quotas().File(*quota, shard_, position, RankUnderQuota(record));
+  quotas().File(*quota, shard_, position, EvictableAt(record));
   CountInSpread(*quota, record, +1);
   return true;
 }

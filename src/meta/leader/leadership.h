@@ -6,7 +6,6 @@
 #include "meta/index/index.h"
 #include "meta/leader/held_answers.h"
 #include "meta/leader/nodes/racks.h"
-#include "meta/leader/removal/unerased_runs.h"
 #include "meta/leader/shared_state.h"
 
 namespace kvtarn::meta {
@@ -34,12 +33,9 @@ class Leadership {
   Fleet& fleet() const { return shared_state_.fleet; }
   Racks& racks() { return racks_; }
   const Racks& racks() const { return racks_; }
-  UnerasedRuns& unerased_runs() { return unerased_runs_; }
-  const UnerasedRuns& unerased_runs() const { return unerased_runs_; }
   TenantView& namespaces() const { return shared_state_.namespaces; }
   Quotas& quotas() const { return shared_state_.namespaces.quotas(); }
   Counters& counters() const { return shared_state_.counters; }
-  ObjectId NextObjectId() const { return shared_state_.server.NextObjectId(shard_); }
 
   // Until the grace period of a rebuild is over, the index may lack objects and leases that exist (R10).
   // Time alone does not end it: see nodes/rebuild.h.
@@ -59,21 +55,15 @@ class Leadership {
   bool IsCleared(NamespaceId name_space, Generation generation, Epoch epoch) const {
     return namespaces().IsCleared(name_space, shared_state_.log.GenerationForClears(generation, epoch));
   }
-  std::optional<Duration> AgeOf(const Object& object) const {
-    return meta::AgeOf(object.id, shared_state_.server.calendar.At(now()));
-  }
-  // Whether its namespace has a greatest age, and it is not known to be younger.
-  bool IsExpired(const Object& object) const;
   // A held object may have been taken by a call that etcd has lost (R12). It stays in the index, where it is
   // repaired and evicted as usual.
   bool IsHeld(const Object& object) const { return shared_state_.log.IsHeld(object.epoch); }
   // Whether its key is a miss all the same, and so may be put again.
   bool Hides(const Record& record) const { return IsFragment(record) || IsHeld(record.object); }
 
-  // From when a quota may evict it, if it is not used again.
+  // From when a quota may evict it, if it is not used again. This is also its rank among the tenant's
+  // objects.
   Instant EvictableAt(const Record& record) const;
-  // Its place among the tenant's objects: a little earlier, the deeper it lies in its prompt.
-  Instant RankUnderQuota(const Record& record, Instant not_before = kLongAgo) const;
   // Enters the record at that position in the eviction order of its quota, if it has one and is not there
   // yet. Returns whether it did.
   bool FileUnderQuota(RecordTable::Position position, const Record& record);
@@ -134,7 +124,6 @@ class Leadership {
   ShardId shard_;
   Epoch epoch_;
   Racks racks_{index_, shared_state_.fleet};
-  UnerasedRuns unerased_runs_;
   bool old_leases_ended_ = false;
   HeldAnswers answers_;
   std::deque<std::pair<Round, ObjectId>> unsent_tickets_;

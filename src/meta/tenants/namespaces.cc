@@ -99,9 +99,6 @@ void Namespaces::SetName(Namespace& name_space, const std::string& name) {
   for (const auto& [pattern, cleared] : prefixes_) {
     if (Covers(pattern, name)) name_space.by_prefix.Raise(cleared, log_.eras());
   }
-  for (const auto& [pattern, max_age] : max_ages_) {
-    if (Covers(pattern, name)) name_space.max_age = std::min(name_space.max_age, max_age.age);
-  }
   if (Quota* quota = quotas_.Covering(name)) PutUnder(*quota, name_space);
   if (nameless_.erase(name_space.id) == 0) return;
   ++name_space.tenant->with_objects;
@@ -191,7 +188,6 @@ void Namespaces::FollowQuotas(const PoolRecord& record, Incarnation self) {
     ForEachMatch(quota.pattern, [&](Namespace& name_space) { PutUnder(quota, name_space); });
   };
   quotas_.Follow(record, self, removed, added);
-  FollowMaxAges(record.max_ages);
   for (const NamespaceId id : std::exchange(partly_charged_, {})) {
     if (QuotaOf(id) != nullptr) ExtendCharge(*Find(id));
   }
@@ -229,33 +225,6 @@ Quota* Namespaces::QuotaCharged(const Object& object) {
 Quota* Namespaces::QuotaOf(NamespaceId id) {
   const Namespace* name_space = quotas_.empty() ? nullptr : Find(id);
   return name_space == nullptr ? nullptr : name_space->quota;
-}
-
-// ---- Greatest ages ----
-
-void Namespaces::FollowMaxAges(MaxAges max_ages) {
-  absl::erase_if(max_ages, [](const auto& entry) { return entry.second.removed(); });
-  if (max_ages == max_ages_) return;
-  max_ages_ = std::move(max_ages);
-  for (const auto& [name, name_space] : by_name_) name_space->max_age = kNoMaxAge;
-  for (const auto& entry : max_ages_)
-    ForEachMatch(entry.first,
-                 [&](Namespace& each) { each.max_age = std::min(each.max_age, entry.second.age); });
-}
-
-Duration Namespaces::MaxAgeOf(NamespaceId id) {
-  const Namespace* name_space = Find(id);
-  return name_space == nullptr ? kNoMaxAge : name_space->max_age;
-}
-
-void Namespaces::ListMaxAges(std::string_view pattern,
-                             google::protobuf::RepeatedPtrField<wire::MaxAge>& out) const {
-  for (const auto& [other, max_age] : max_ages_) {
-    if (!Covers(pattern, other) && !Covers(other, pattern)) continue;
-    wire::MaxAge& listed = *out.Add();
-    listed.set_pattern(other);
-    listed.set_age_us(max_age.stored());
-  }
 }
 
 // ---- Counts ----
@@ -329,14 +298,16 @@ void Namespaces::List(Instant now, const wire::NamespacesRequest& request, wire:
   answer.set_quotas_version(quotas_.version());
   size_t listing_bytes = 0;
   const auto list = [&](const Namespace& name_space) {
-    listing_bytes += name_space.name.size() + name_space.restores.ByteSizeLong() + 100;
+    listing_bytes += name_space.name.size() + 100;
     if (listing_bytes > kMaxListingBytes) return answer.set_truncated(true);
-    Describe(name_space, *answer.add_namespaces());
+    wire::Usage& usage = *answer.add_namespaces();
+    usage.set_name(name_space.name);
+    usage.set_id(Raw(name_space.id));
+    AddUsage(name_space, usage);
   };
   for (const std::string& pattern : request.patterns()) {
     ForEachMatch(pattern, list);
     quotas_.List(pattern, *answer.mutable_quotas());
-    ListMaxAges(pattern, *answer.mutable_max_ages());
     if (pattern != "*") continue;
     for (const NamespaceId id : nameless_) list(*Find(id));
   }

@@ -106,7 +106,6 @@ function showVerdict(tone, verdict, remarks) {
 function showHealth(pool) {
   const allWell = "Every shard is led and in sync, every node is up, and every object has its replicas.";
   showVerdict(...VERDICTS[pool.state], pool.problems.length > 0 ? pool.problems : [allWell]);
-  byId("remarks").replaceChildren(...pool.remarks.map((remark) => make("li", { class: "dot warn" }, remark)));
   const up = pool.nodes.filter((node) => node.state !== "absent");
   const fill = (tier) => {
     const capacity = sum(up, (node) => node[tier]);
@@ -126,7 +125,7 @@ function showHealth(pool) {
 // Plots.
 
 const PLOTS = [
-  { title: "Lookups that hit", format: percent, top: 1, series: { hits: "read or not", ssd_hits: "on SSD" } },
+  { title: "Hit rate", format: percent, top: 1, series: { hits: "of lookups", ssd_hits: "on SSD" } },
   { title: "Throughput", format: byteRate, series: { sent: "sent by nodes", received: "received" } },
   { title: "Read latency, at the nodes", format: duration, series: { read_p99: "p99", read_p50: "median" } },
   { title: "Lookup latency, at the leaders", format: duration, series: { lookup_p99: "p99", lookup_p50: "median" } },
@@ -256,15 +255,6 @@ function showTenants(pool) {
   }));
 }
 
-function showNamespaces(pool) {
-  const wait = (seconds) => (seconds === null ? "–" : duration(seconds * 1e6));
-  byId("namespace-note").textContent = pool.more_namespaces ? `the busiest ${pool.namespaces.length} namespaces` : "";
-  byId("namespaces").replaceChildren(...pool.namespaces.map(({ name, in_use, restores }) => {
-    const cells = [name, in_use ? "yes" : "no", bytes(restores.bytes), count(restores.count), wait(restores.mean_wait_s), wait(restores.p99_within_s)];
-    return make("tr", {}, ...cells.map((cell) => make("td", {}, cell)));
-  }));
-}
-
 function showServers(pool) {
   byId("servers").replaceChildren(...pool.meta.map((server) => {
     const [tone, state] = !server.up ? ["bad", "not answering"] : server.etcd_reachable ? ["good", "up"] : ["warn", "without etcd"];
@@ -290,7 +280,6 @@ function accept(pool) {
   showHealth(pool);
   showPlots(samples);
   showMap(pool);
-  showNamespaces(pool);
   showTenants(pool);
   showServers(pool);
 }

@@ -2,9 +2,6 @@
 // the leader publish it. Repair and draining fetch from another node, and demotion and promotion from this
 // node's other tier. A lost piece is rebuilt: the others are fetched one after another, each XORed into the
 // same space. Fan-out copies, which are never published, belong to Relays.
-//
-// A replica never changes. So a run's dropped members are erased by a copy too, which has zeros in their
-// place.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -48,26 +45,20 @@ class Copier {
     // Until it is sealed, or has failed and its transfer has ended.
     std::unique_ptr<Reservation> reservation;
     std::optional<WatchedTransfer> transfer;
-    bool on_disk = false;                         // The disk is at work on it, and pins both ends for itself.
-    std::vector<Checksum> fetched_sums;           // One for each source that has arrived.
-    std::vector<StrideSums> fetched_stride_sums;  // Likewise.
+    bool on_disk = false;                // The disk is at work on it, and pins both ends for itself.
+    std::vector<Checksum> fetched_sums;  // One for each source that has arrived.
     Instant next_report;
   };
 
   // Returns whether there is more to do.
   bool Step(Instant now, Copy& copy, bool routine_waits);
   std::unique_ptr<Reservation> Reserve(Instant now, const wire::CopyOrder& order);
-  // Why a copy that would only erase is not to be made, if there is such a reason.
-  std::optional<wire::CopyProgress::State> ObjectionToErasing(const wire::CopyOrder& order) const;
-  bool HasRoomToErase(const Replica& source) const;
   Replica* LocalSource(const wire::CopyOrder& order) const;
-  // Returns false if its source has gone.
-  bool CopyLocally(Instant now, Copy& copy);
-  void EraseInMemory(Instant now, Replica& source, Copy& copy);
+  void ChangeTier(Copy& copy);
   void TierChanged(Instant now, ReplicaId id, bool copied);
   void Fetch(Copy& copy);
   void Fetched(Instant now, ReplicaId id, const PartResult& result);
-  bool AddsUp(const Copy& copy, const PartResult& last) const;
+  bool AddsUp(const Copy& copy, const Checksum& rebuilt_sum) const;
   void Complain(const wire::CopyOrder& order, const wire::Location& source, bool wrong_object);
   void Report(const wire::CopyOrder& order, wire::CopyProgress::State state);
   bool TicketHolds(const wire::CopyOrder& order) const;

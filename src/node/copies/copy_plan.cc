@@ -32,9 +32,6 @@ std::optional<CopyPlan> PlanOf(const wire::Read& read, Instant now, uint64_t sta
     source.set_replica(place.replica());
     source.set_relay(relay);
   };
-  if (own != plan.relays().begin() &&
-      object.PieceOf(ReplicaId{std::prev(own)->replica()}) == object.PieceOf(ReplicaId{read.replica()}))
-    copy.child = *std::prev(own);
   for (auto above = std::next(own); above != plan.relays().end(); ++above) add(*above, /*relay=*/true);
   copy.relays_above = copy.sources.size();
   for (const wire::Plan::Place& holder : plan.holders()) add(holder, /*relay=*/false);

@@ -10,9 +10,6 @@ namespace {
 constexpr uint64_t kPiecesAtOnce = 8;
 // A crowd's step is what its reader takes in this time, which is many round trips.
 constexpr Duration kStepTime = 40ms;
-// A copy that other nodes wait for is this far ahead of the rest, which covers its way down the tree. A
-// restore that is a third as long as the crowd's still goes before it.
-constexpr Duration kHeadStart = 300ms;
 
 }  // namespace
 
@@ -45,16 +42,14 @@ uint64_t RelayFetch::NextStepBytes() const {
   return object.grid().Floor(fetched_bytes_ + step) - fetched_bytes_;
 }
 
-// How much later than its reader's restore a step is due: the time for all that comes before it in the
-// prompt.
-Duration RelayFetch::DelayOf(uint64_t offset, bool passes_on) const {
+// How long the reader needs for all that comes before the next step in its prompt.
+Duration RelayFetch::TimeToReach() const {
   if (plan_.bytes_per_s == 0) return 0s;
   const Object& object = reservation_->replica().object;
-  const uint64_t before =
-      uint64_t{cause_.depth()} * (object.size_bytes / object.key_count()) + offset * object.data_pieces;
+  const uint64_t before = uint64_t{cause_.depth()} * (object.size_bytes / object.key_count()) +
+                          fetched_bytes_ * object.data_pieces;
   return std::min(order::TimeToCarry(before, static_cast<double>(plan_.bytes_per_s)),
-                  context_.timing.LongestPlan()) -
-         (passes_on ? kHeadStart : 0s);
+                  context_.timing.LongestPlan());
 }
 
 void RelayFetch::Ask(Instant now) {
@@ -91,19 +86,17 @@ void RelayFetch::Ask(Instant now) {
       [this](Instant then, std::vector<PartResult> results) { Answered(then, results.front()); });
 }
 
-// Every level of a tree counts from the reader's due time. If delays added up, siblings would be seconds
-// apart by who had first asked each, and their source would serve one after another.
+// A copy that others wait for goes first on this node's link, where it is a small part of the whole, and at
+// its source, whose other readers it will relieve.
 Job RelayFetch::JobFor(uint64_t bytes) const {
   const Timing& timing = context_.timing;
+  const Duration head_start = plan_.passes_on ? timing.max_lease : 0s;
   const auto bound_us = static_cast<int64_t>(ToMicros(timing.longest_restart));
   const std::chrono::microseconds due_in(std::clamp(cause_.job().due_us(), -bound_us, bound_us));
-  const Duration childs_delay = plan_.child && !KVTARN_MUTANT("delays_add_up_along_a_tree")
-                                    ? DelayOf(cause_.offset(), plan_.child->passes_on())
-                                    : 0s;
   return {.id = cause_.replica(),
           .began_at = caused_at_ - std::min(FromMicros(cause_.job().waited_us()), timing.longest_restart),
           .lacking_bytes = bytes,
-          .due = caused_at_ + due_in + DelayOf(fetched_bytes_, plan_.passes_on) - childs_delay};
+          .due = caused_at_ + due_in + TimeToReach() - head_start};
 }
 
 void RelayFetch::Watch(Instant now) {

@@ -51,7 +51,7 @@ class RelayFetch {
   const wire::Location& source() const { return plan_.sources[next_source_]; }
   void Ask(Instant now);
   uint64_t NextStepBytes() const;
-  Duration DelayOf(uint64_t offset, bool passes_on) const;
+  Duration TimeToReach() const;
   Job JobFor(uint64_t bytes) const;
   void Answered(Instant now, const PartResult& result);
   void Verify(const Checksum& stored_sum);

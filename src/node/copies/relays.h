@@ -1,5 +1,5 @@
 // Fan-out copies: fetched when they are first read, read while they are still arriving, and dropped once
-// nobody reads them (docs/design/fan-out.md).
+// nobody reads them (docs/fan-out.md).
 //
 // Each read carries a leader's *plan*, which names the copy and its sources. Since readers cause the fetches,
 // bytes come in the order of the prompt and no faster than they are wanted. A copy that has made room for

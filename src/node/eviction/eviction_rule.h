@@ -1,4 +1,4 @@
-// What may cause an eviction (docs/design/pieces.md#what-may-cause-an-eviction).
+// What may cause an eviction (docs/pieces.md#what-may-cause-an-eviction).
 //
 // A leader evicts only for a quota, or on a node's proposal, and every such proposal comes from WishFor. That
 // a node is short of space is no cause by itself, since the pool may have room elsewhere, which only the

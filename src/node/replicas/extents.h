@@ -28,8 +28,6 @@ class ExtentAllocator {
   std::optional<Extents> Allocate(uint64_t size_bytes);
   // Takes these very extents, for a tier that outlives the process. All of them or, if false, none.
   bool Claim(const Extents& extents);
-  // Takes the first free stretch of the range, or `most_bytes` of it. Both must be whole granules.
-  std::optional<Extent> ClaimWithin(Extent range, uint64_t most_bytes);
   void Free(const Extents& extents);
 
   uint64_t Footprint(uint64_t size_bytes) const { return (size_bytes + granule_ - 1) / granule_ * granule_; }

@@ -27,7 +27,6 @@ struct Replica {
   ReplicaId id{};
   Object object;
   Checksum payload_sum;  // Set once any byte is readable.
-  MemberSet erased = 0;  // The members of its run in whose place it has zeros. The sum is of those too.
   wire::Tier tier = wire::MEMORY;
   DriveId drive{};  // If it is on SSD.
   Extents extents;  // In memory, or on that drive.
@@ -45,8 +44,7 @@ struct Replica {
   bool found_no_ssd_space = false;  // For its demotion, which is not tried again unless it is read.
   bool demotion_skipped = false;    // When it was last proposed, the disk had no time for it.
   bool displaced = false;           // It is proposed to make room for a repair, and so is demoted on loan.
-  bool exposed = false;     // The kernel may still refer to its pages, so they must be replaced before reuse.
-  bool superseded = false;  // An erased copy has taken its place. Set through the table.
+  bool exposed = false;  // The kernel may still refer to its pages, so they must be replaced before reuse.
   uint32_t pins = 0;
   // Leading bytes that will not change. All of them once sealed; before that, only a relay has any.
   uint32_t readable_bytes = 0;

@@ -9,25 +9,17 @@ namespace kvtarn::node {
 namespace {
 
 // A record with its share of every index, and of the allocator's and malloc's own tables.
-constexpr uint64_t kRecordBytes = 384;
-// With larger granules than this gives, the memory that an earlier release kept might not fit.
 constexpr uint64_t kTableBytesPerGranule = 320;
 static_assert(kTableBytesPerGranule * 1000 / 15 < kLargestGranuleBytes);  // See LimitsFor.
 
 constexpr uint64_t kLoanBytes = 2 << 20;
-constexpr uint64_t kPageBytes = 4096;
 
 // How many records its list is worth.
 uint64_t RecordsOfList(const Object& object) {
   constexpr uint64_t kHeadBytes = 64;
   if (!object.is_run()) return 0;
-  return (kHeadBytes + object.member_count * sizeof(RunMember) + kRecordBytes - 1) / kRecordBytes;
-}
-
-uint64_t LengthOf(const Extents& extents) {
-  uint64_t bytes = 0;
-  for (const Extent& extent : extents) bytes += extent.length;
-  return bytes;
+  return (kHeadBytes + object.member_count * sizeof(RunMember) + kTableBytesPerGranule - 1) /
+         kTableBytesPerGranule;
 }
 
 // The deliberate bugs that reuse space from under a reader or a writer.
@@ -39,16 +31,12 @@ bool FreesUnderPins([[maybe_unused]] const Replica& replica) {
 }  // namespace
 
 TableLimits LimitsFor(uint64_t memory_bytes, size_t drives) {
-  const auto share = [&](uint64_t per_thousand, uint64_t mebibytes) {
-    return memory_bytes / 1000 * per_thousand + (mebibytes << 20);
+  const auto records = [&](uint64_t per_thousand, uint64_t mebibytes) {
+    return (memory_bytes / 1000 * per_thousand + (mebibytes << 20)) / kTableBytesPerGranule;
   };
-  const uint64_t most_granules = (drives > 0 ? share(15, 6) : share(25, 48)) / kTableBytesPerGranule;
-  const uint64_t granule_bytes = std::bit_ceil(memory_bytes / most_granules + 1);
-  if (drives == 0) return {granule_bytes};
-  // Only whole pages can be lent. A node that has none must still list all that an earlier release stored on
-  // it.
-  if (granule_bytes < kPageBytes) return {granule_bytes, drives, share(10, 38) / kTableBytesPerGranule};
-  return {granule_bytes, drives, share(10, 38) / kRecordBytes, share(375, 0) / kRecordBytes};
+  const uint64_t most_granules = drives > 0 ? records(15, 6) : records(25, 48);
+  return {std::bit_ceil(memory_bytes / most_granules + 1), drives, drives > 0 ? records(10, 38) : 0,
+          drives > 0 ? records(375, 0) : 0};
 }
 
 Pin::~Pin() {
@@ -135,21 +123,10 @@ void ReplicaTable::SetUnchecked(Replica& replica, bool unchecked) {
   drives_[Raw(replica.drive)].unchecked_bytes += change * replica.object.piece_bytes();
 }
 
-void ReplicaTable::Supersede(Replica& replica) {
-  if (!std::exchange(replica.superseded, true)) CountSuperseded(replica, 1);
-}
-
-void ReplicaTable::CountSuperseded(const Replica& replica, int64_t count) {
-  uint64_t& bytes =
-      replica.tier == wire::SSD ? drives_[Raw(replica.drive)].superseded_bytes : superseded_in_memory_;
-  bytes += count * replica.object.piece_bytes();
-}
-
 void ReplicaTable::Erase(Replica& replica) {
   KVTARN_INVARIANT(replica.state == ReplicaState::kFreeing && replica.pins == 0);
   if (replica.catalogued) return drives_[Raw(replica.drive)].erasable.push_back(replica.id);
   SetUnchecked(replica, false);
-  if (replica.superseded) CountSuperseded(replica, -1);
   if (replica.exposed && !KVTARN_MUTANT("lent_pages_reused")) {
     for (const Extent& extent : replica.extents) replace_(memory_.subspan(extent.offset, extent.length));
   }
@@ -163,9 +140,10 @@ Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& obje
                                const Checksum& payload_sum, const Extents& extents, DriveId drive) {
   const bool on_ssd = tier == wire::SSD;
   ExtentAllocator& space = on_ssd ? drives_[Raw(drive)].space : allocator_;
-  if (id == ReplicaId{} || !object.HasValidSize() ||
-      LengthOf(extents) != space.Footprint(object.piece_bytes()) || replicas_.contains(id) ||
-      !space.Claim(extents)) {
+  uint64_t bytes = 0;
+  for (const Extent& extent : extents) bytes += extent.length;
+  if (id == ReplicaId{} || !object.HasValidSize() || bytes != space.Footprint(object.piece_bytes()) ||
+      replicas_.contains(id) || !space.Claim(extents)) {
     return nullptr;
   }
   Replica& replica = *Add(id, object, tier, drive);
@@ -178,16 +156,14 @@ Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& obje
   return &replica;
 }
 
-Extents ReplicaTable::Uncatalogued(DriveId drive, ReplicaId id) {
+void ReplicaTable::Uncatalogued(DriveId drive, ReplicaId id) {
   const auto it = replicas_.find(id);
   // It was never restored from this drive, or has been abandoned.
-  if (it == replicas_.end() || !it->second->IsOn(drive)) return {};
+  if (it == replicas_.end() || !it->second->IsOn(drive)) return;
   Replica& replica = *it->second;
   KVTARN_CHECK(replica.state == ReplicaState::kFreeing && replica.pins == 0);
   replica.catalogued = false;
-  Extents freed = replica.extents;
   Erase(replica);
-  return freed;
 }
 
 void ReplicaTable::AbandonEntry(Replica& replica) {
@@ -217,19 +193,14 @@ void ReplicaTable::CountRecords(const Replica& replica, int64_t count) {
 void ReplicaTable::SettleLoan() {
   const uint64_t records =
       lists_in_memory_ + std::clamp<int64_t>(lendable_replicas_ - spare_ssd_replicas_, 0, lendable_replicas_);
-  const uint64_t wanted = records * kRecordBytes / kLoanBytes;
+  const uint64_t wanted = records * kTableBytesPerGranule / kLoanBytes;
   // One is kept over, so that a count which wavers does not cost page faults.
   for (; loans_.size() > wanted + (records > 0 ? 1 : 0); loans_.pop_back()) allocator_.Free(loans_.back());
-  if (loans_.size() < wanted && (loans_.empty() || LengthOf(loans_.back()) == kLoanBytes))
-    loans_.emplace_back();
-  if (loans_.empty()) return;
-  // It is gathered bit by bit, since writers of tiny objects never leave so much free.
-  Extents& loan = loans_.back();
-  const uint64_t more = std::min(kLoanBytes - LengthOf(loan), allocator_.free_bytes());
-  if (more == 0) return;
-  const Extents lent = allocator_.Allocate(more).value();
-  for (const Extent& extent : lent) replace_(memory_.subspan(extent.offset, extent.length));
-  loan.insert(loan.end(), lent.begin(), lent.end());
+  if (loans_.size() >= wanted) return;
+  std::optional<Extents> loan = allocator_.Allocate(kLoanBytes);
+  if (!loan) return;
+  for (const Extent& extent : *loan) replace_(memory_.subspan(extent.offset, extent.length));
+  loans_.push_back(*std::move(loan));
 }
 
 // Each drive evicts to keep a share of its own capacity free. So when the records run short, the drive that

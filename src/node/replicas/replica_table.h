@@ -76,7 +76,6 @@ class ReplicaTable {
     uint64_t records = 0;   // What they count as, with their lists.
     uint64_t unchecked_replicas = 0;
     uint64_t unchecked_bytes = 0;
-    uint64_t superseded_bytes = 0;
     std::vector<ReplicaId> erasable;
   };
 
@@ -102,13 +101,6 @@ class ReplicaTable {
   // For a replica on SSD. One that is dropped stays unchecked for as long as a restart could bring it back.
   void SetUnchecked(Replica& replica, bool unchecked);
 
-  // A copy has taken the replica's place, so its space will come back once its leases have ended.
-  void Supersede(Replica& replica);
-  // The bytes of such replicas, in memory or on one drive.
-  uint64_t SupersededBytes(wire::Tier tier, DriveId drive) const {
-    return tier == wire::SSD ? drives_[Raw(drive)].superseded_bytes : superseded_in_memory_;
-  }
-
   // The SSDs. A catalogued replica keeps its space until its entry has been erased too. Otherwise:
   //   1. Replica A is dropped, and the erasure of its entry is queued.
   //   2. Replica B is given A's sectors, and its payload reaches the disk.
@@ -121,14 +113,9 @@ class ReplicaTable {
   std::vector<ReplicaId> TakeErasable(DriveId drive) {
     return std::exchange(drives_[Raw(drive)].erasable, {});
   }
-  // Returns the space that this has freed.
-  Extents Uncatalogued(DriveId drive, ReplicaId id);
+  void Uncatalogued(DriveId drive, ReplicaId id);
   // One free granule of a drive, which no replica gets until it has been given back.
   std::optional<Extents> LendGranule(DriveId drive) { return drives_[Raw(drive)].space.Allocate(1); }
-  // Likewise, as ExtentAllocator::ClaimWithin.
-  std::optional<Extent> LendWithin(DriveId drive, Extent range, uint64_t most_bytes) {
-    return drives_[Raw(drive)].space.ClaimWithin(range, most_bytes);
-  }
   void TakeBack(DriveId drive, const Extents& lent) { drives_[Raw(drive)].space.Free(lent); }
   // The replica's drive has failed: its entry will not be erased, nor its space used again. If it had been
   // dropped, the record may be gone after this.
@@ -187,7 +174,6 @@ class ReplicaTable {
   uint64_t HashOfGroup(const Key& key) const { return hasher_(Key{key.name_space, key.high & kShardBits}); }
   Position PositionOf(const Replica& replica) const;
   void CountRecords(const Replica& replica, int64_t count);
-  void CountSuperseded(const Replica& replica, int64_t count);
   void Erase(Replica& replica);
 
   KeyHasher hasher_;
@@ -198,7 +184,6 @@ class ReplicaTable {
   std::vector<ShardIndex> by_shard_{1};
   Owners owners_;
   uint64_t reserved_bytes_ = 0;
-  uint64_t superseded_in_memory_ = 0;
   std::vector<Drive> drives_;
   // Negative if the drives hold more than the limit, as after a start with less memory.
   int64_t spare_ssd_replicas_;

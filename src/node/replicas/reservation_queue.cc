@@ -41,12 +41,6 @@ std::unique_ptr<Reservation> ReservationQueue::Begin(Instant now, ReplicaId id, 
   return reservation;
 }
 
-std::unique_ptr<Reservation> ReservationQueue::BeginAtOnce(Instant now, ReplicaId id, const Object& object) {
-  std::unique_ptr<Reservation> reservation = Begin(now, id, object, Urgency::kBackground, {});
-  if (reservation && reservation->state() != Reservation::State::kOpen) reservation.reset();
-  return reservation;
-}
-
 void ReservationQueue::JoinPublish(Reservation& reservation, const Reservation::Publish& publish) {
   reservation.publish_ = publish;
   if (line_.contains(reservation.place_in_line_)) PassLaterPublishes(reservation);

@@ -63,8 +63,6 @@ class ReservationQueue {
   // when the queue has changed its state.
   std::unique_ptr<Reservation> Begin(Instant now, ReplicaId id, const Object& object, Urgency urgency,
                                      Store::Wake wake, bool held_back = false);
-  // Null unless there is room now, so nothing is evicted to make it.
-  std::unique_ptr<Reservation> BeginAtOnce(Instant now, ReplicaId id, const Object& object);
   // For a Put that has just begun. A piece holds its space until the rest of its object has some on other
   // nodes. So every node takes a token's oldest publish first, or each could fill up with pieces that wait
   // for the others.

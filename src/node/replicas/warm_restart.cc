@@ -25,7 +25,6 @@ std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now) {
                     .depth = replica->depth,
                     .merit = replica->merit,
                     .was_read = replica->was_read});
-    kept.back().entry.erased = replica->erased;
     // With the first of its replicas, so that any head of the list has all the names that it needs.
     if (named.insert(replica->object.key.name_space).second)
       kept.back().entry.name_space = table.OwnerOf(*replica).name;
@@ -54,7 +53,6 @@ void TakeUpSome(std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor
     if (replica == nullptr) continue;
     KVTARN_REACHED("memory_taken_up");
     table.owners().Learn(entry.object.key.name_space, entry.name_space);
-    replica->erased = entry.erased;
     replica->counterpart = kept->counterpart;
     replica->depth = kept->depth;
     replica->merit = std::min(kept->merit, Recency::kMostMerit);

@@ -10,8 +10,8 @@
 
 namespace kvtarn::node {
 
-// As drives and kept memory hold one: docs/reference/formats.md. Nothing if the bytes are damaged, or of a
-// later format.
+// As drives and kept memory hold one: docs/formats.md. Nothing if the bytes are damaged, or of a later
+// format.
 std::string EncodeNotebook(const wire::Notebook& notebook);
 std::optional<wire::Notebook> DecodeNotebook(std::string_view stored);
 

@@ -78,7 +78,6 @@ void Sessions::SendPage(ShardId id, uint32_t page, InDoubt in_doubt) {
     auto& listed = *inventory.add_replicas();
     listed.set_id(Raw(replica->id));
     listed.set_tier(replica->tier);
-    listed.set_erased(replica->erased);
     listed.set_in_doubt(in_doubt(*replica));
     ToWire(replica->object, listed.mutable_object());
   }

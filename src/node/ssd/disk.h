@@ -53,7 +53,6 @@ struct CatalogueEntry {
   Checksum payload_sum;
   Extents extents;
   std::string name_space = {};  // The name of the object's, or empty (replicas/owners.h).
-  MemberSet erased = 0;         // As in Replica.
   Horizons horizons{};
   std::string notebook = {};  // Only in entries that a Disk makes for itself, and does not list.
 };
@@ -88,8 +87,6 @@ class Disk {
   using Opened = std::function<void(Instant now, absl::StatusOr<DiskContents> contents)>;
   // DataLoss means that the bytes did not match the entry's sum, and ResourceExhausted that the disk is full.
   using Done = std::function<void(Instant now, absl::Status status)>;
-  using Summed = std::function<void(Instant now, const absl::StatusOr<Checksum>& payload_sum)>;
-  using Loaded = std::function<void(Instant now, const absl::StatusOr<StrideSums>& sums)>;
   using Fetched = std::function<void(Instant now, const absl::StatusOr<DiskBuffer::Shared>& buffer)>;
 
   virtual ~Disk() = default;
@@ -104,18 +101,13 @@ class Disk {
 
   // Makes the payload durable, and only then its entry. After a failure the entry may exist all the same.
   virtual void Store(CatalogueEntry entry, ConstPieces payload, Done done) = 0;
-  // As Store, of the payload of `from`, which it verifies, without the members in `to.erased`. It makes the
-  // new sum itself.
-  virtual void StoreErased(CatalogueEntry from, CatalogueEntry to, Summed summed) = 0;
   // Durably replaces the node's notebook. It is kept in the catalogue, so it goes back in time only if the
   // entries do. After a failure the disk has the old notebook or the new. One call at a time.
   virtual void StoreNotebook(std::string notebook, Done done) = 0;
   // Reads and verifies a payload. With no pieces, only verifies.
-  virtual void Load(CatalogueEntry entry, Pieces into, Loaded loaded) = 0;
+  virtual void Load(CatalogueEntry entry, Pieces into, Done done) = 0;
   // Durably deletes an entry, if it exists. Its extents must not be rewritten before this has succeeded.
   virtual void Erase(ReplicaId replica, Done done) = 0;
-  // Makes the extents read as zeros. No entry may list them. A crash may undo it.
-  virtual void Zero(Extents extents, Done done) = 0;
   // Reads the sector at `offset`, writes the same bytes back and makes them durable. Nobody else may write it
   // meanwhile.
   // One that is free is not read, and gets zeros: a drive mends a bad sector only when it is written.

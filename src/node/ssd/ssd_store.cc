@@ -10,12 +10,6 @@ constexpr size_t kMostWaitingChecks = 4096;
 constexpr int kMostChecks = 2;  // At once.
 constexpr int64_t kNotebookBytesPerSecond = 64 << 10;
 
-Disk::Done WithoutSums(Disk::Loaded loaded) {
-  return [loaded = std::move(loaded)](Instant now, const absl::Status& status) {
-    status.ok() ? loaded(now, StrideSums{}) : loaded(now, status);
-  };
-}
-
 }  // namespace
 
 SsdStore::SsdStore(ReplicaTable& table, DriveId drive, Disk& disk, const Timing& timing,
@@ -44,8 +38,6 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents,
   if (contents->entries.empty()) MakeHorizonsFinal();
   found_notebook_ = std::move(contents->notebook);
   table_.OpenDrive(drive_, contents->capacity_bytes, kSectorBytes);
-  if (!KVTARN_MUTANT("restart_forgets_wipes"))
-    wiper_.Freed(now, {{0, table_.drive(drive_).space.capacity_bytes()}});
   restoring_ = {
       .contents = *std::move(contents), .standings = std::move(standings), .began = now, .used = now};
   walked_ = ReplicaId{};
@@ -66,7 +58,6 @@ void SsdStore::Restore(const CatalogueEntry& entry) {
     return;
   }
   table_.owners().Learn(entry.object.key.name_space, entry.name_space);
-  replica->erased = entry.erased;
   replica->last_used = replica->rank = restoring_.used -= 1us;
   if (const auto kept = restoring_.standings->find(replica->id); kept != restoring_.standings->end()) {
     replica->last_used = restoring_.began - kept->second.idle;
@@ -109,27 +100,15 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
   scrubber_.NoteOtherWork();
   const uint64_t size = from.object.piece_bytes();
   const Pin in_memory(table_, from.tier == wire::MEMORY ? from : to);
-  Disk::Loaded done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
+  Disk::Done done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
   if (to.tier == wire::SSD) {
     to.catalogued = true;
-    disk_.Store({to.id, to.object, from.payload_sum, to.extents, table_.OwnerOf(to).name, to.erased},
-                AsConst(in_memory.bytes(0, size)), WithoutSums(std::move(done)));
+    disk_.Store({to.id, to.object, from.payload_sum, to.extents, table_.OwnerOf(to).name},
+                AsConst(in_memory.bytes(0, size)), std::move(done));
   } else {
     disk_.Load({from.id, from.object, from.payload_sum, from.extents}, in_memory.bytes(0, size),
                std::move(done));
   }
-}
-
-void SsdStore::CopyErasing(Replica& from, Replica& to, Copied copied) {
-  KVTARN_INVARIANT(from.IsOn(drive_) && to.IsOn(drive_) && to.state == ReplicaState::kReserved);
-  to.catalogued = true;
-  disk_.StoreErased({from.id, from.object, from.payload_sum, from.extents},
-                    {to.id, to.object, {}, to.extents, table_.OwnerOf(to).name, to.erased},
-                    [&to, done = WithoutSums(Begin({Pin(table_, from), Pin(table_, to), std::move(copied)}))](
-                        Instant now, const absl::StatusOr<Checksum>& sum) {
-                      to.payload_sum = sum.value_or(Checksum{});
-                      done(now, sum.status());
-                    });
 }
 
 std::unique_ptr<Source> SsdStore::Read(Instant now, Replica& replica, const wire::Read& request, Party reader,
@@ -183,24 +162,15 @@ void SsdStore::CheckRoom() {
   });
 }
 
-Disk::Loaded SsdStore::Begin(Work work) {
+Disk::Done SsdStore::Begin(Work work) {
   const DiskHealth::Operation operation = health_.Begin();
   work_.emplace(operation, std::move(work));
-  return [this, operation](Instant now, const absl::StatusOr<StrideSums>& sums) {
-    Finish(now, operation, sums);
-  };
+  return [this, operation](Instant now, const absl::Status& status) { Finish(now, operation, status); };
 }
 
-void SsdStore::Finish(Instant now, DiskHealth::Operation operation, const absl::StatusOr<StrideSums>& sums) {
-  const absl::Status& status = sums.status();
+void SsdStore::Finish(Instant now, DiskHealth::Operation operation, const absl::Status& status) {
   const Work work = std::move(work_.extract(operation).mapped());
   Replica& from = work.from.replica();
-  if (work.to && work.to->replica().tier == from.tier) {
-    // It has both read and written, so only a check can tell whether the source is at fault.
-    health_.Forget(operation);
-    if (!status.ok()) Recheck(from.id);
-    return work.copied(now, status.ok());
-  }
   const bool wrote = from.tier == wire::MEMORY;
   health_.End(operation, wrote ? DiskHealth::Kind::kWrite : DiskHealth::Kind::kRead, status);
 
@@ -209,7 +179,7 @@ void SsdStore::Finish(Instant now, DiskHealth::Operation operation, const absl::
     if (!wrote) Verified(from, sound);
     if (!sound && !from.damaged) from.unreadable = !absl::IsDataLoss(status);
     const bool asked = !work.to && !work.scrubs && !work.probes;
-    if (!sound || asked) events_.checked(now, from, sound, sums.value_or(StrideSums{}));
+    if (!sound || asked) events_.checked(now, from, sound);
   }
   if (work.to) {
     work.copied(now, status.ok());
@@ -237,24 +207,10 @@ void SsdStore::Check(Replica& replica, bool scrubs) {
 }
 
 void SsdStore::Erase(ReplicaId id) {
-  if (KVTARN_MUTANT("ssd_entry_outlives_space")) return void(table_.Uncatalogued(drive_, id));
-  disk_.Erase(id, [this, id, operation = health_.Begin()](Instant now, const absl::Status& status) {
+  if (KVTARN_MUTANT("ssd_entry_outlives_space")) return table_.Uncatalogued(drive_, id);
+  disk_.Erase(id, [this, id, operation = health_.Begin()](Instant, const absl::Status& status) {
     health_.End(operation, DiskHealth::Kind::kErase, status);
-    status.ok() ? wiper_.Freed(now, table_.Uncatalogued(drive_, id)) : erase_again_.push_back(id);
-  });
-}
-
-// It does not count toward the drive's health: a fault in free space must not cost replicas that can still be
-// read.
-void SsdStore::WipeSome(Instant now) {
-  const Extents extents = wiper_.Next(now);
-  if (extents.empty()) return;
-  KVTARN_REACHED("free_space_wiped");
-  disk_.Zero(extents, [this, extents](Instant then, const absl::Status& status) {
-    wiper_.Finished(then, extents, status.ok());
-    if (status.ok()) return;
-    KVTARN_LOG(kWarn, "SSD's free space could not be wiped; trying again",
-               {"error", std::string(status.message())});
+    status.ok() ? table_.Uncatalogued(drive_, id) : erase_again_.push_back(id);
   });
 }
 
@@ -289,8 +245,7 @@ Instant SsdStore::Poll(Instant now) {
   if (!usable()) return walked_ ? now : kNever;
   if (storing_horizons_ == Storing::kWanted) StoreHorizons(kSpareHorizonsEntry);
   for (Replica* replica : scrubber_.Next(now)) Check(*replica, /*scrubs=*/true);
-  WipeSome(now);
-  return scrubber_.doubting() ? now : std::min(scrubber_.due(), wiper_.due());
+  return scrubber_.doubting() ? now : scrubber_.due();
 }
 
 void SsdStore::KeepNotebook(Instant now, const std::shared_ptr<const std::string>& notebook) {

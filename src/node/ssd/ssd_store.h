@@ -14,7 +14,6 @@
 #include "node/ssd/disk_health.h"
 #include "node/ssd/scrubber.h"
 #include "node/ssd/ssd_reads.h"
-#include "node/ssd/wiper.h"
 
 namespace kvtarn::node {
 
@@ -24,8 +23,8 @@ class SsdStore {
   struct Events {
     // A replica from before the restart, already in the table and published.
     std::function<void(Replica& replica)> restored;
-    // A replica, in either tier, has been read in full. One that is sound comes with its strides' sums.
-    std::function<void(Instant now, Replica& replica, bool sound, const StrideSums& sums)> checked;
+    // A replica, in either tier, has been read in full.
+    std::function<void(Instant now, Replica& replica, bool sound)> checked;
     // The drive has failed, and this replica on it must be dropped.
     std::function<void(Replica& replica)> lost;
     // That has been done for all of them.
@@ -58,7 +57,6 @@ class SsdStore {
   size_t CountStranded() const;
   Duration longest_wait() const { return health_.longest_wait(); }
   uint64_t bytes_scrubbed() const { return scrubber_.bytes_read(); }
-  uint64_t bytes_to_wipe() const { return wiper_.bytes_left(); }
   // As ReadQueue::Sheds.
   bool Sheds(Duration waited, Party reader) { return reads_.Sheds(waited, reader); }
   const ReadQueue& read_queue() const { return reads_.queue(); }
@@ -66,9 +64,6 @@ class SsdStore {
   // Copies and verifies between a sealed replica and the reserved space of another, in the other tier. Both
   // stay pinned until the disk has let go of them. Does not seal.
   void Copy(Replica& from, Replica& to, Copied copied);
-  // The same between two replicas on this drive, but for the members in `to.erased`. It gives `to` its sum.
-  void CopyErasing(Replica& from, Replica& to, Copied copied);
-
   // These two are for a sealed replica on the SSD. Neither touches the outbox.
   std::unique_ptr<Source> Read(Instant now, Replica& replica, const wire::Read& request, Party reader,
                                Store::Wake wake);
@@ -117,14 +112,13 @@ class SsdStore {
   void RestoreSome();
   void Restore(const CatalogueEntry& entry);
   void GiveUpSome();
-  Disk::Loaded Begin(Work work);
-  void Finish(Instant now, DiskHealth::Operation operation, const absl::StatusOr<StrideSums>& sums);
+  Disk::Done Begin(Work work);
+  void Finish(Instant now, DiskHealth::Operation operation, const absl::Status& status);
   void Check(Replica& replica, bool scrubs);
   void CheckRoom();
   void ProbeWrite(Replica* replica);
   void Verified(Replica& replica, bool sound);
   void Erase(ReplicaId id);
-  void WipeSome(Instant now);
   void StoreHorizons(ReplicaId entry);
   void Fail(const absl::Status& why);
 
@@ -140,7 +134,6 @@ class SsdStore {
   DiskHealth health_;
   SsdReads reads_;
   Scrubber scrubber_;
-  Wiper wiper_{table_, drive_, timing_};
   absl::btree_map<DiskHealth::Operation, Work> work_;
   std::vector<ReplicaId> erase_again_;
   std::optional<Horizons> horizons_;

@@ -202,18 +202,6 @@ std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const R
   return reservation;
 }
 
-std::unique_ptr<Reservation> SsdTier::ReserveBeside(Instant now, ReplicaId id, const Replica& source) {
-  Drive& drive = drives_[Raw(source.drive)];
-  auto reservation =
-      drive.store.takes_writes() ? drive.reservation_queue.BeginAtOnce(now, id, source.object) : nullptr;
-  if (!reservation) return nullptr;
-  const uint64_t bytes = table_.drive(drive.id).space.Footprint(source.object.piece_bytes());
-  drive.budget = Budget(drive.id, now);
-  drive.budget->Borrow(bytes, now);
-  bytes_written_ += bytes;
-  return reservation;
-}
-
 bool SsdTier::TakesRepair(const wire::CopyOrder& order, uint64_t waiting_bytes, Instant now) const {
   const ExtentAllocator& memory = table_.memory();
   wire::NodeStats stats;
@@ -237,18 +225,8 @@ void SsdTier::RepairFailed(uint64_t size_bytes) {
   repaired_bytes_ -= std::min(repaired_bytes_, table_.memory().Footprint(size_bytes));
 }
 
-void SsdTier::Succeeds(Replica& replica, Replica& source) {
-  replica.counterpart = source.counterpart = {};
-  table_.Supersede(source);
-  replica.depth = source.depth;
-  replica.merit = source.merit;
-  replica.was_read = source.was_read;
-  (replica.tier == wire::SSD ? evictor(replica.drive) : memory_evictor_).Published(replica, source.last_used);
-}
-
 void SsdTier::Published(Replica& replica, Instant now) {
   Replica* source = table_.Find(replica.counterpart);
-  if (source != nullptr && source->tier == replica.tier) return Succeeds(replica, *source);
   if (source != nullptr) {
     replica.depth = source->depth;
     replica.merit = source->merit;
@@ -330,7 +308,8 @@ void SsdTier::Prefetch(const Replica& replica, bool only_if_cheap, Instant now) 
   const bool cheap = admits_all_ && !store(replica.drive).read_queue().behind();
   if (only_if_cheap && !cheap && !KVTARN_MUTANT("read_ahead_ignores_budget")) return;
   KVTARN_REACHED("replica_prefetched");
-  promoter_.Prefetch(replica.id, now);
+  promoter_.Add(replica.id);
+  prefetching_until_ = now + timing_.lookup_lease;
 }
 
 bool SsdTier::Sheds(const Replica& replica, const wire::Read& read, Party reader) {
@@ -421,7 +400,6 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
     stats.set_ssd_loan_bytes(stats.ssd_loan_bytes() + Budget(drive.id, now).LoanBytes(now));
     stats.set_ssd_behind(stats.ssd_behind() || behind() || store.read_queue().behind());
     stats.set_ssd_bytes(stats.ssd_bytes() + held.space.capacity_bytes());
-    stats.set_ssd_bytes_to_wipe(stats.ssd_bytes_to_wipe() + store.bytes_to_wipe());
     stats.set_ssd_used_bytes(stats.ssd_used_bytes() + held.bytes);
     stats.set_unchecked_replicas(stats.unchecked_replicas() + store.unchecked_replicas());
     stats.set_unchecked_bytes(stats.unchecked_bytes() + held.unchecked_bytes);

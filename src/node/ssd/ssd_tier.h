@@ -58,9 +58,6 @@ class SsdTier {
   Admission Admit(Replica& replica, Instant now);
   // Space for a demotion, charged to the budget. Null if the SSD cannot take it.
   std::unique_ptr<Reservation> Reserve(Instant now, ReplicaId id, const Replica& source);
-  // Space on the source's own drive, for a copy that is to replace it. It is written on loan. Null unless
-  // there is room now.
-  std::unique_ptr<Reservation> ReserveBeside(Instant now, ReplicaId id, const Replica& source);
   // How much may be on its way to the disk at once. It stays pinned even if the disk hangs.
   uint64_t DemotionWindow() const;
   // How much of the memory's headroom need not be restored yet (promoter.h).
@@ -88,7 +85,7 @@ class SsdTier {
   // push out of memory would be admitted, and no reader is being turned away.
   void Prefetch(const Replica& replica, bool only_if_cheap, Instant now);
   // Whether a reader may be waiting for promotions, which are then not routine.
-  bool prefetching(Instant now) const { return promoter_.prefetching(now); }
+  bool prefetching(Instant now) const { return now < prefetching_until_; }
   // Whether to turn a client's read away (read_queue.h).
   bool Sheds(const Replica& replica, const wire::Read& read, Party reader);
 
@@ -120,8 +117,6 @@ class SsdTier {
     std::optional<WriteBudget> budget;  // From the first write on.
   };
 
-  // For a copy that has been published in its source's own tier.
-  void Succeeds(Replica& replica, Replica& source);
   // For a replica on SSD whose counterpart is to stay in memory.
   void GiveUp(Replica& spare, Instant now);
   uint64_t RoomOn(DriveId drive) const { return table_.CapacityOf(drive) - table_.drive(drive).bytes; }
@@ -158,6 +153,7 @@ class SsdTier {
   bool admits_all_ = true;       // As of the last Poll.
   uint64_t repaired_bytes_ = 0;  // That have entered memory, and for which nothing has been displaced yet.
   std::optional<Instant> last_repair_;  // When it arrived, unless a Put has since.
+  Instant prefetching_until_ = Instant::min();
   uint64_t bytes_written_ = 0;
   uint64_t demotions_skipped_ = 0;
 };

@@ -110,7 +110,7 @@ void ReadCall::OnGrant(Instant now, uint64_t until) {
   if (landing() == nullptr)
     LandIn(std::move(read.into), read.grid, read.request.offset(), std::move(read.xor_with));
   Pull(now, until);
-  connection()->OfferPing(now, schedule());
+  connection()->OfferPing(now);
 }
 
 std::shared_ptr<Landing> ReadCall::OnData(Instant now, const wire::Data& data) {
@@ -150,7 +150,6 @@ void ReadCall::Finish(Instant now, wire::TransferStatus status) {
     result.sum = landing()->summer().sum();
     result.xored_sum = landing()->xored_sum();
     result.stride_sums = landing()->landed_sums();
-    if (landing()->xors()) result.arrived_stride_sums = landing()->summer().stride_sums();
   }
   // Its last byte may have come in a frame that broke off later.
   result.status = result.bytes == size() ? wire::OK : status;
@@ -205,7 +204,6 @@ void WriteCall::PrepareSums() {
 // do not match the writer's sum, so no seal comes of them.
 void WriteCall::OnGrant(Instant now, uint64_t until) {
   if (until <= framed()) return;
-  connection()->OfferPing(now, schedule());
   if (framed() == 0) PrepareSums();
   const uint64_t bytes = until - framed();
   ConstPieces slice = Slice(part_.write().from, framed(), bytes);

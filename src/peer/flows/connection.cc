@@ -39,10 +39,9 @@ void Connection::Detach(Flow& flow) {
   Touch();
 }
 
-void Connection::OfferPing(Instant now, LinkSchedule& schedule) {
-  if (same_host() || pinged_at_ != kNever || !schedule.TakePing(now)) return;
+void Connection::OfferPing(Instant now) {
+  if (same_host() || pinged_at_ != kNever || !hub_.fetcher->TakePing(now)) return;
   pinged_at_ = now;
-  pinged_for_ = &schedule;
   Out().Frame().set_ping(++pings_);
 }
 
@@ -104,7 +103,7 @@ void Connection::ReceiveSignsOfLife(Instant now, const wire::NodeMessage& frame)
   }
   if (frame.ping() != 0) Out().Frame().set_pong(frame.ping());
   if (pinged_at_ != kNever && frame.pong() == pings_)
-    pinged_for_->NoteRoundTrip(now, now - std::exchange(pinged_at_, kNever));
+    hub_.fetcher->NoteRoundTrip(now, now - std::exchange(pinged_at_, kNever));
 }
 
 void Connection::Landed(Instant now, const FrameIntake& intake) {

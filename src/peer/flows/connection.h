@@ -30,8 +30,8 @@ class Connection {
   Outbound& Out();
   void Attach(uint64_t number, Flow& flow);
   virtual void Detach(Flow& flow);
-  // Measures the round trip, if `schedule` wants that.
-  void OfferPing(Instant now, LinkSchedule& schedule);
+  // Measures the round trip, if the fetcher wants that.
+  void OfferPing(Instant now);
   void HangUp();
   void ReviewBy(Instant time);
 
@@ -90,7 +90,6 @@ class Connection {
   Instant payload_at_ = Instant::min();
   Instant payload_awaited_since_ = kNever;
   Instant pinged_at_ = kNever;  // Until the pong comes.
-  LinkSchedule* pinged_for_ = nullptr;
   uint64_t pings_ = 0;
 };
 

@@ -24,7 +24,6 @@ class Landing {
   // These are for after Stop, or between intakes.
   const PayloadSummer& summer() const { return summer_; }
   Checksum xored_sum() const { return filter_ ? filter_->sum() : Checksum{}; }
-  bool xors() const { return filter_.has_value(); }
   const StrideSums& landed_sums() const { return filter_ ? filter_->stride_sums() : summer_.stride_sums(); }
 
  private:

@@ -13,11 +13,6 @@ Store::Wake WakeFor(Hub& hub, FlowId flow) {
   return [&hub, flow] { hub.woken.push_back(flow); };
 }
 
-// A narrow token could delay its pong, and so widen everybody's window.
-void PingIfTrusted(Instant now, Visit& visit, LinkSchedule& schedule) {
-  if (!visit.visitor().narrow()) visit.OfferPing(now, schedule);
-}
-
 }  // namespace
 
 wire::End& AddEnd(Connection& connection, uint64_t number) {
@@ -51,7 +46,6 @@ void ServedRead::Resume(Instant /*now*/) {
 
 void ServedRead::OnGrant(Instant now, uint64_t until) {
   if (starved_) return;  // This grant has been given back, with an earlier one.
-  PingIfTrusted(now, visit_, schedule());
   while (framed() < until) {
     Store::Source::Slice slice = source_->Next(now, until - framed());
     if (slice.status != wire::OK) {
@@ -129,7 +123,8 @@ void ServedWrite::OnGrant(Instant now, uint64_t until) {
   if (landing() == nullptr) LandIn(space_->bytes(), GridOf(request_));
   if (!awaits_peer()) space_->Advanced(now);
   Pull(now, until);
-  PingIfTrusted(now, visit_, schedule());
+  // A narrow token could delay its pong, and so widen everybody's window.
+  if (!visit_.visitor().narrow()) visit_.OfferPing(now);
 }
 
 void ServedWrite::Heard(Instant now, const wire::Reminder* /*reminder*/) {

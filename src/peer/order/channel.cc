@@ -258,8 +258,7 @@ bool Channel::TakePing(Instant now) {
 InboundLink Channel::link() const {
   return {.bytes_per_s = static_cast<uint64_t>(WithinCap(gauge_.known_rate())),
           .horizon = Measure().horizon[kRestores],
-          .backlog_bytes = lines_[kRestores].backlog(),
-          .carried_bytes = gauge_.carried_bytes()};
+          .backlog_bytes = lines_[kRestores].backlog()};
 }
 
 }  // namespace kvtarn::order

@@ -1,5 +1,5 @@
 // One direction of a link, or of the loopback: a window in bytes, and the two lines that wait for it
-// (docs/design/transfers.md).
+// (docs/transfers.md).
 #pragma once
 
 #include <absl/container/node_hash_map.h>

@@ -68,7 +68,7 @@ void Gauge::EndSample(Instant now) {
     period_ = {};
     best_ = {0, best_[0]};
   }
-  // A probe lengthens the pool's own queues, so it takes a sign of somebody else's, if pings can give one.
+  // A probe lengthens the pool's own queues, so it takes a sign of somebody else's. A sender has no pings.
   const bool queued = round_trip() >= kLeastForeignQueue || pings_[0].count + pings_[1].count == 0;
   Probe(background_gain_, seen, pressed && !sample.met_restores && queued);
   Probe(gain_, seen, sample.pressed_by_restores > took * 3 / 4 && (queued || seen < kSqueezed * peak_));

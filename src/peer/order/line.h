@@ -1,4 +1,4 @@
-// The order in which the flows of one priority get a link (docs/design/transfers.md).
+// The order in which the flows of one priority get a link (docs/transfers.md).
 //
 // Tenants share by bytes, and so do the tokens of a tenant. One token's jobs go by due time. A job's bytes
 // come from the peer that owes least, and of that peer's flows from the one that was added first. Each level

@@ -1,4 +1,4 @@
-// How large a channel's ranges and windows are (docs/design/transfers.md#the-window).
+// How large a channel's ranges and windows are (docs/transfers.md#the-window).
 #include <cmath>
 
 #include "peer/order/channel.h"
@@ -49,9 +49,7 @@ Channel::Sizes Channel::Measure() const {
   const double hoped = WithinCap(gauge_.rate());
   sizes.range_time =
       hoped == 0 ? kRangeTime : std::clamp(TimeToCarry(least, hoped), kRangeTime, kLongestRangeTime);
-  // A sender needs the round trip too: bytes wait in a socket until earlier ones have been acknowledged.
-  // Its pings wait there as well, so their delay is no sign of a full link.
-  const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range, inbound() ? gauge_.queue() : 0s);
+  const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range, gauge_.queue());
   for (const Priority priority : {kRestores, kBackground}) {
     const double slack = SlackInRanges(priority);
     const auto part = [&](double share) { return bytes_in(round_trip, inbound() ? slack * share : slack); };

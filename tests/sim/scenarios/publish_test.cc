@@ -190,34 +190,6 @@ TEST_F(Publish, ARestoreWaitsOnlyForAPutThatIsUnderWayAndOnlyAsLongAsItMay) {
   EXPECT_EQ(leader().Status().counters().at("lookup_misses_writing"), 2u);
 }
 
-TEST_F(Publish, ARestoreTakesAChunkWhosePutEndsMeanwhileButDoesNotWaitForIt) {
-  Boot({.replicas = 1});
-  const Item head = Saved();
-  const Item tail = NewItem();
-  Hold([](const Packet& packet) { return !packet.message->publishes().empty(); });
-  BeginPut(tail, 5s, 1);
-  RunFor(20ms);
-  std::optional<ReadResult> result;
-  // So that the tail's answer comes while the head is being read.
-  for (NodeHost& node : world().nodes) node.step_pause = 5ms;
-  client().Restore({head, tail}, 5s, [&](const ReadResult& ended) { result = ended; });
-  RunFor(kTiming.resend / 4);
-  EXPECT_TRUE(result);
-  ASSERT_TRUE(RunUntil([&] { return result.has_value(); }));
-  EXPECT_EQ(result->count, 1u);
-  EXPECT_EQ(result->stopped_by, StopReason::kMiss);
-
-  result.reset();
-  for (NodeHost& node : world().nodes) node.step_pause = 400ms;
-  client().Restore({head, tail}, 5s, [&](const ReadResult& ended) { result = ended; });
-  RunFor(kTiming.resend);
-  for (NodeHost& node : world().nodes) node.step_pause = 0s;
-  Release();
-  ASSERT_TRUE(RunUntil([&] { return result.has_value(); }));
-  EXPECT_EQ(result->count, 2u);
-  EXPECT_EQ(leader().Status().counters().at("lookup_misses_writing"), 2u);
-}
-
 TEST_F(Publish, ADiskThatCannotKeepUpIsSparedUntilItHasCaughtUp) {
   Boot({.nodes = 1, .replicas = 1, .ssd_bytes = 4 << 20, .disk_latency = 100ms});
   for (int put = 0; put < 400; ++put, RunFor(10ms)) BeginPut(world().NewItem());

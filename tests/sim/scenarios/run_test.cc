@@ -1,7 +1,6 @@
-// Runs: every promise is still one about each key (docs/design/runs.md).
+// Runs: every promise is still one about each key (docs/runs.md).
 #include <gmock/gmock.h>
 
-#include "sim/bytes.h"
 #include "sim/scenarios/scenario.h"
 #include "wire/convert.h"
 
@@ -66,22 +65,6 @@ class Runs : public Scenario {
     ASSERT_TRUE(AwaitReady());
   }
 
-  // Whether some drive, or some replica in memory, has a piece of that member.
-  bool IsStored(const ObjectFacts& run, size_t member) {
-    return std::ranges::any_of(run.replicas, [&](const ReplicaFacts* facts) {
-      const size_t stride = facts->RightBytes().size() / run.keys.size();
-      const auto has_it = [&](std::span<const std::byte> bytes) {
-        return !std::ranges::search(bytes, std::span(facts->RightBytes()).subspan(member * stride, stride))
-                    .empty();
-      };
-      if (std::ranges::any_of(HostOf(*facts).disks(), has_it, &SimDisk::bytes)) return true;
-      if (!facts->held || facts->on_ssd) return false;
-      node::ReplicaTable& table = HostOf(*facts).node().table();
-      const node::Pin pin(table, *table.Find(facts->id));
-      return has_it(Gather(AsConst(pin.bytes(0, pin.replica().object.piece_bytes()))));
-    });
-  }
-
   static void Damage(ReplicaFacts& facts, uint64_t member) {
     facts.lost = facts.object->garbled = true;
     node::ReplicaTable& table = HostOf(facts).node().table();
@@ -99,55 +82,6 @@ TEST_F(Runs, AnyOfItsKeysAreReadInAnyOrder) {
   EXPECT_EQ(ObjectOf(run[0]).data_pieces, 4U);
   for (const Items& wanted : {run, {run[2]}, {run[3], run[0]}, {run[0], run[2], run[2], Saved(), run[1]}})
     EXPECT_THAT(Restore(wanted, /*past_gaps=*/false), Each(true));
-}
-
-TEST_F(Runs, ARemovedKeyIsErasedAndTheRestCanStillBeRepaired) {
-  Boot(kPieces);
-  const Items run = SavedRun();
-  const ObjectFacts& object = ObjectOf(run[0]);
-  ASSERT_TRUE(IsStored(object, 1));
-  Remove(run[1]);
-  RunFor(2s);
-  EXPECT_FALSE(IsStored(object, 1));
-  for (const size_t piece : {0, 1}) {
-    object.replicas[piece]->node->Kill();
-    RunFor(20s);
-    EXPECT_EQ(world().UnderReplicated(), 0);
-  }
-  EXPECT_FALSE(IsStored(object, 1));
-  EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
-}
-
-TEST_F(Runs, AnHeirErasesARemovedKeyAndTheRestStayOnSsd) {
-  Boot({.nodes = 2, .ssd_bytes = 64 * node::kSectorBytes});
-  const Items run = SavedRun();
-  const ObjectFacts& object = ObjectOf(run[0]);
-  for (int filler = 0; filler < 12; ++filler) Saved();
-  Hold([](const Packet& packet) { return !packet.message->copy_orders().empty(); });
-  Remove(run[2]);
-  leader().Kill();
-  StopHolding();
-  ASSERT_TRUE(IsStored(object, 2));
-  RunFor(15s);
-  EXPECT_FALSE(IsStored(object, 2));
-  Restart(Nodes());
-  RunFor(3s);
-  EXPECT_THAT(Restore(run), ElementsAre(true, true, false, true));
-}
-
-// Its bar never reaches etcd.
-TEST_F(Runs, AKeyThatWasErasedForAFailedRemoveMissesAfterARebuild) {
-  Boot(kPieces);
-  const Items run = SavedRun();
-  for (MetaHost& server : world().metas) world().etcd.Cut(server);
-  EXPECT_FALSE(world().ConfirmsRemove(client(), run[1], 2s));
-  ASSERT_FALSE(IsStored(ObjectOf(run[0]), 1));
-  for (MetaHost& server : world().metas) server.Kill();
-  RunFor(30s);
-  for (MetaHost& server : world().metas) world().etcd.Mend(server);
-  Rebuild();
-  EXPECT_EQ(Lookup(run[1]), StopReason::kMiss);
-  EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
 }
 
 TEST_F(Runs, OneThatPartlyExistsStoresTheRest) {
@@ -206,21 +140,6 @@ TEST_F(Runs, ARemovedKeyStaysAwayAfterARebuild) {
   Rebuild();
   EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
   EXPECT_THAT(Restore(run, /*past_gaps=*/false), ElementsAre(true, false, false, false));
-}
-
-TEST_F(Runs, AKeyThatWasPutAgainAndThenRemovedDoesNotReturnWithItsFirstRun) {
-  Boot(kPieces);
-  const Items run = SavedRun();
-  const Processes holders = HoldersOf(run[0]);
-  for (Process* holder : std::span(holders).first(2)) holder->Pause();
-  RunFor(2 * kTiming.grace);
-  ASSERT_THAT(Publish({run[1], run[2]}), Each(kStored));
-  world().Heal();
-  RunFor(5s);
-  ASSERT_THAT(Restore(run), Each(true));
-  Remove(run[1]);
-  Rebuild();
-  EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
 }
 
 TEST_F(Runs, APromptThatPartsInMidRunFetchesOnlyItsOwnKeys) {
@@ -335,43 +254,6 @@ TEST_F(Runs, AListThatIsNotTheTicketsIsNotPublished) {
   EXPECT_THAT(Publish({group[0], group[1]}), Each(testing::Ne(kStored)));
   StopHolding();
   EXPECT_THAT(Restore(group), ElementsAre(false, false, false, true));
-}
-
-class WrongChecksum : public Runs {
- protected:
-  // A writer gives two keys of its run wrong checksums.
-  void ExpectOnlyThoseKeysToGo() {
-    const Items run = NewGroup();
-    world().network.filter = [](Packet& packet) {
-      packet.message = std::make_shared<wire::Message>(*packet.message);
-      for (wire::Publish& publish : *packet.message->mutable_publishes()) {
-        const RunMembers members = MembersFromWire(publish.object().members());
-        std::vector list(members.list().begin(), members.list().end());
-        for (const size_t place : {1, 2}) ++list.at(place).checksum.high;
-        publish.mutable_object()->set_members(MembersToWire(RunMembers(list)));
-      }
-      return true;
-    };
-    ASSERT_THAT(Publish(run), Each(kStored));
-    StopHolding();
-    for (ReplicaFacts* replica : ReplicasOf(run[1])) replica->lost = replica->object->garbled = true;
-    for (const Item& wrong : {run[1], run[2]}) {
-      EXPECT_THAT(Restore({run[0], wrong}), ElementsAre(true, false));
-      RunFor(5s);
-    }
-    EXPECT_THAT(Publish(run), ElementsAre(kExists, kStored, kStored, kExists));
-    EXPECT_THAT(Restore(run), Each(true));
-  }
-};
-
-TEST_F(WrongChecksum, DoesNotPoisonAKeyOfARunInPieces) {
-  Boot(kPieces);
-  ExpectOnlyThoseKeysToGo();
-}
-
-TEST_F(WrongChecksum, DoesNotPoisonAKeyOfARunInCopies) {
-  Boot(kCopies);
-  ExpectOnlyThoseKeysToGo();
 }
 
 }  // namespace

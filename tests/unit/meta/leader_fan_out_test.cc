@@ -367,35 +367,6 @@ class SplitTreesTest : public FanOutTest {
   }
 };
 
-TEST_F(SplitTreesTest, ANodeWhoseLinkIsTakenByOtherWorkRelaysOnlyToItsOwnServer) {
-  std::set<std::string> holders;
-  for (uint64_t key = 1; key <= kChunks; ++key) holders.merge(Readable(key));
-  std::vector<std::string> busy;
-  for (int i = kWide / 2; busy.size() < 8; ++i) {
-    if (!holders.contains(Name(i))) nodes_[busy.emplace_back(Name(i))].sends_per_beat = 3'000'000;
-  }
-  Pass(2s);
-  auto sent = Crowd(kWide, /*with_nodes=*/true);
-  for (const std::string& name : busy) {
-    EXPECT_EQ(sent[name], 0) << name;
-    EXPECT_EQ(CopiesAt(name).size(), 4 * kChunks) << name;
-  }
-  for (const auto& [name, prompts] : sent) EXPECT_LE(prompts, holders.contains(name) ? 2 : 1.25) << name;
-}
-
-TEST_F(SplitTreesTest, RelaysKeepTheirPlacesThoughTheirOwnCrowdMakesThemBusy) {
-  const auto relays = Crowd(20, /*with_nodes=*/false);
-  for (const auto& [name, prompts] : relays) nodes_[name].sends_per_beat = 3'000'000;
-  const auto copies_at_the_top = [&] {
-    return std::ranges::count_if(Parents(), [&](const auto& copy) { return !copies_.contains(copy.second); });
-  };
-  for (int i = 0; i < 6; ++i) {
-    Crowd(kWide, /*with_nodes=*/false);
-    Pass(300ms);
-    EXPECT_EQ(copies_at_the_top(), 4 * 4 * kChunks);
-  }
-}
-
 TEST_F(SplitTreesTest, RelaysSendOnePromptEachAndNoneIsFarFromAReplica) {
   std::set<std::string> holders;
   for (uint64_t key = 1; key <= kChunks; ++key) holders.merge(Readable(key));

@@ -37,7 +37,6 @@ class NamespacesTest : public testing::Test, ShardLog {
   wire::MetaStatus Status() {
     wire::MetaStatus status;
     namespaces_.ReportTenants(status);
-    namespaces_.ReportActive(status);
     return status;
   }
 
@@ -58,26 +57,6 @@ class NamespacesTest : public testing::Test, ShardLog {
   ClearedPrefixes prefixes_;
   uint64_t version_ = 0;
 };
-
-TEST_F(NamespacesTest, OneTenantCannotCrowdAnotherOutOfTheStatus) {
-  for (int i = 0; i < 1000; ++i) Connect(absl::StrCat("flood/", i));
-  Connect("quiet/model");
-  const wire::MetaStatus status = Status();
-  EXPECT_EQ(status.namespaces_size(), 128);
-  EXPECT_EQ(status.unlisted_namespaces(), 1001U - 128);
-  EXPECT_EQ(std::ranges::count(status.namespaces(), "quiet/model", &wire::Usage::name), 1);
-}
-
-TEST_F(NamespacesTest, ReportsOfRestoresKeepNoNamespaceAlive) {
-  wire::RestoreReport report;
-  report.mutable_restores()->set_bytes(1);
-  for (int i = 0; i < 10'000; ++i) {
-    report.set_name_space(Raw(Connect(absl::StrCat("flood/", i))));
-    Disconnect(absl::StrCat("flood/", i));
-    namespaces_.Hear(report);
-  }
-  EXPECT_EQ(Status().unlisted_namespaces(), 4096U - 128);
-}
 
 TEST(Patterns, CoverNamesAndNarrowerPatterns) {
   for (const char* within : {"chat/", "chat/a", "chat/*", "chat/a*", "chat/**"})

@@ -36,7 +36,6 @@ class RelayTest : public NodeTest {
     *read.mutable_plan() = plans_[n];
     read.set_length(bytes);
     read.set_local(local);
-    read.set_depth(depth_);
     std::unique_ptr<Source> reading = Open(read);
     EXPECT_TRUE(Pull(reading).awaits_source);
     Poll();
@@ -62,7 +61,6 @@ class RelayTest : public NodeTest {
   }
 
   std::map<uint64_t, wire::SignedPlan> plans_;
-  uint32_t depth_ = 0;
 };
 
 TEST_F(RelayTest, FetchesOnlyWhatIsReadAndOnceForAllItsReaders) {
@@ -77,22 +75,6 @@ TEST_F(RelayTest, FetchesOnlyWhatIsReadAndOnceForAllItsReaders) {
   End(wire::OK, 1, kQuarter);
   EXPECT_EQ(SizeOf(Pull(early).bytes), kQuarter);
   EXPECT_EQ(SizeOf(Pull(late).bytes), kQuarter);
-}
-
-TEST_F(RelayTest, AStepThatAChildAsksForIsDueWhenTheChildsIs) {
-  Plan(1, [](wire::Plan& plan) {
-    plan.set_bytes_per_s(kQuarter);
-    plan.mutable_relays(0)->set_passes_on(true);
-    plan.mutable_relays(1)->set_passes_on(true);
-    plan.mutable_relays(1)->set_replica(77);
-    plan.mutable_relays()->SwapElements(0, 1);
-  });
-  Plan(2, [](wire::Plan& plan) { plan.set_bytes_per_s(kQuarter); });
-  depth_ = 3;
-  const auto child = Ask(1);
-  EXPECT_EQ(Latest().transfer.job.due, now_);
-  const auto reader = Ask(2);
-  EXPECT_EQ(Latest().transfer.job.due, now_ + 3s);
 }
 
 TEST_F(RelayTest, PassesOnWholeBlocksAsTheyArriveAndTheLastOnlyOnceItIsVerified) {

@@ -1,5 +1,5 @@
 # shellcheck shell=sh
-# Starts one member of the chart's etcd, and trusts its disk only if etcd cannot do without it (R12 in docs/design/rules.md).
+# Starts one member of the chart's etcd, and trusts its disk only if etcd cannot do without it (R12 in docs/rules.md).
 #
 #   The other members are a quorum:  it erases its disk, and joins them as a learner.
 #   Otherwise, if it has a disk:     it starts on that, as every member must after a power cut.

@@ -1,4 +1,4 @@
-"""kvtarn as a `dynamic` storage backend for SGLang's HiCache. See docs/using/sglang.md."""
+"""kvtarn as a `dynamic` storage backend for SGLang's HiCache. See docs/sglang.md."""
 
 import sglang
 

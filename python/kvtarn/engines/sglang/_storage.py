@@ -32,7 +32,7 @@ from kvtarn.engines.sglang._reuse import check_server
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
 class SGLangSettings(Settings):
-    """docs/using/sglang.md describes it."""
+    """docs/sglang.md describes it."""
 
     # Cuts each page by KV head into this many objects, so that servers whose tensor-parallel sizes divide it
     # share state; the gain was not measured. Off, since it needs --hicache-mem-layout page_head and can make
@@ -221,9 +221,7 @@ class KvtarnStorage(HiCacheStorage):
         facts = _identity.facts_of(
             settings, _identity.harmless(__package__, self._settings.harmless), aliases
         )
-        places = zip(settings["rank"], settings["ranks"], strict=True)
-        share = [f"{rank}of{ranks}" for rank, ranks in places if ranks > 1]
-        return _identity.namespace(self._settings, "sglang", config.model_name or "", facts, share)
+        return _identity.namespace(self._settings, "sglang", config.model_name or "", facts)
 
 
 def _prefix_in(extra_info: Any) -> list[str]:

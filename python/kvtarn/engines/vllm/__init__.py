@@ -1,4 +1,4 @@
-"""kvtarn as a KV connector for vLLM. See docs/using/vllm.md."""
+"""kvtarn as a KV connector for vLLM. See docs/vllm.md."""
 
 import vllm
 

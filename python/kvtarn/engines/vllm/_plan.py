@@ -35,7 +35,6 @@ class PlannedSave:
     request: str
     chunks: list[Chunk]
     prefix: list[bytes]
-    keep_for: float
 
 
 @dataclass

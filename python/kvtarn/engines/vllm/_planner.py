@@ -1,19 +1,17 @@
 """The scheduler's half: follows each request, decides what to load, and makes each step's plan."""
 
-import collections
 import time
 
 from vllm.config import KVTransferConfig
 from vllm.v1.core.sched.output import SchedulerOutput
 from vllm.v1.request import Request, RequestStatus
 
-from kvtarn.engines._cache import Cache, Transfer, log
+from kvtarn.engines._cache import Cache, log
 from kvtarn.engines._metrics import Tally
 from kvtarn.engines._paged import Chunk
 from kvtarn.engines._parts import Keeps, Layout, Part
 from kvtarn.engines._search import GRACE_S, Search
 from kvtarn.engines.vllm._costs import Costs
-from kvtarn.engines.vllm._hints import keep_for
 from kvtarn.engines.vllm._names import Namer, Names
 from kvtarn.engines.vllm._plan import Plan, PlannedLoad, Prefill, Report, Share
 from kvtarn.engines.vllm._reuse import evict_false_states, takes_remote_state
@@ -25,9 +23,6 @@ from kvtarn.engines.vllm._visit import Visit
 # is.
 _PROBE_INTERVAL_S = 2.0
 _PROBE_CHUNKS = 4
-# A request that has queued for this long has its hit brought from SSD into memory. With less notice, that
-# only competes with the load (journal/retention.md).
-_READ_AHEAD_AFTER_S = 0.1
 
 
 class Planner:
@@ -54,8 +49,6 @@ class Planner:
         self._next_probe = 0.0
         self._requests: dict[str, Request] = {}
         self._visits: dict[str, Visit] = {}  # Of those that may use the pool.
-        self._arrivals: collections.deque[tuple[float, str]] = collections.deque()  # The latest few.
-        self._wishes: list[Transfer] = []  # Dropping one would cancel it.
         self._new_loads: list[PlannedLoad] = []
         self._loading: dict[str, int] = {}  # Each load's bytes.
         self._wait_until: float | None = None  # For all the lookups of the step that is being scheduled.
@@ -67,7 +60,6 @@ class Planner:
             self._requests[name] = request
             if names := self._namer.names_of(request):
                 self._visits[name] = self._begin(request, names)
-                self._arrivals.append((time.monotonic(), name))
             elif request.num_prompt_tokens >= self._layout.chunk_tokens:
                 self._tally.add("lookups", "bypassed")
         elif name in self._visits and self._visits[name].is_over():
@@ -128,8 +120,6 @@ class Planner:
             self._tally.add("lookups", "slower" if visit.declined else visit.outcome)
         unread = visit.local_tokens // self._layout.chunk_tokens if tokens_to_load > 0 else visit.chunks
         visit.search.keep_warm(unread)
-        if self._may_save and (seconds := keep_for(request)):
-            self._wishes = [wish for wish in self._wishes if not wish.done()] + visit.search.keep(seconds)
         if tokens_to_load > 0:
             self._load(visit, blocks, visit.local_tokens + tokens_to_load)
         elif visit.declined and time.monotonic() >= self._next_probe:
@@ -143,12 +133,6 @@ class Planner:
         self._loading[name] = self._size_of(parts)
         chunks = [self._chunk_to_load(visit, part, blocks[part.group]) for part in parts]
         self._new_loads.append(PlannedLoad(name, chunks, self._recompute_s(visit)))
-
-    def _read_ahead(self) -> None:
-        while self._arrivals and self._arrivals[0][0] <= time.monotonic() - _READ_AHEAD_AFTER_S:
-            visit = self._visits.get(self._arrivals.popleft()[1])
-            if self._may_load and visit is not None and not visit.admitted:
-                visit.search.read_ahead()
 
     def _probe(self, visit: Visit) -> None:
         self._next_probe = time.monotonic() + _PROBE_INTERVAL_S
@@ -253,7 +237,6 @@ class Planner:
     def plan_step(self, step: SchedulerOutput) -> Plan:
         plan = Plan(self._cache.namespace, self._new_loads, prefill=self._prefill_in(step))
         self._new_loads, self._wait_until = [], None
-        self._read_ahead()
         block_tokens = [group.block_tokens for group in self._layout.groups]
         for name, scheduled in step.num_scheduled_tokens.items():
             first = self._requests[name].num_computed_tokens

@@ -26,17 +26,7 @@ from kvtarn.engines._vllm_media import is_named_by_contents
 # By exact name. The other subclasses of Attention change what a token attends to.
 _CAUSAL_ATTENTION = ("Attention", "ChunkedLocalAttention")
 # The other layers with a cache, besides the latent and the recurrent ones, that are known to be causal.
-_OTHER_CAUSAL_LAYERS = (
-    "MultiHeadLatentAttention",
-    "DeepseekV32IndexerCache",
-    "DeepseekV4SWACache",
-    "MistralIndexerCache",
-    "MiniMaxM3SparseAttention",
-    "MiniMaxM3IndexerCache",
-    "ShortConv",
-)
-# Packages whose layers are all causal. They have a class for each kernel, and V4.1 uses the same names.
-_CAUSAL_FAMILIES = ("vllm.models.deepseek_v4.",)
+_OTHER_CAUSAL_LAYERS = ("MultiHeadLatentAttention", "DeepseekV32IndexerCache")
 # Mamba, and linear attention.
 _RECURRENT_KINDS = ("MAMBA1", "MAMBA2", "LINEAR", "GDN_ATTN")
 # Those of a request's free-form arguments that never reach the model. Not all of kv_transfer_params is
@@ -105,16 +95,15 @@ def _is_plain(model: ModelConfig) -> bool:
 def check_layers(layers: Iterable[Any]) -> None:
     """Refuses by the layers that have a cache, which only a worker sees. Their specs need not say."""
     for layer in layers:
-        kind, module = type(layer).__name__, type(layer).__module__
-        is_listed = kind in _OTHER_CAUSAL_LAYERS or module.startswith(_CAUSAL_FAMILIES)
+        kind = type(layer).__name__
         if isinstance(layer, Attention):
             causal = kind in _CAUSAL_ATTENTION and layer.attn_type == "decoder"
         else:
-            causal = isinstance(layer, MLAAttention | MambaBase) or is_listed
-        if isinstance(layer, MambaBase) and not is_listed and layer.mamba_type.name not in _RECURRENT_KINDS:
+            causal = isinstance(layer, MLAAttention | MambaBase) or kind in _OTHER_CAUSAL_LAYERS
+        if isinstance(layer, MambaBase) and layer.mamba_type.name not in _RECURRENT_KINDS:
             _refuse(f"has a kind of recurrent layer whose answers after a hit have not been tested: a {kind}")
         # A plug-in's layer may have the name or the base class of one of vLLM's, and keep other state.
-        if not (causal and module.startswith("vllm.")):
+        if not (causal and type(layer).__module__.startswith("vllm.")):
             _refuse(f"has attention that is not causal, or not known to be: a {kind}")
 
 

@@ -7,7 +7,6 @@ from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.core.sched.output import SchedulerOutput
 
 from kvtarn.engines._parts import Keeps, Layout, Part
-from kvtarn.engines.vllm._hints import keep_for
 from kvtarn.engines.vllm._plan import Plan, PlannedSave, Report
 from kvtarn.engines.vllm._visit import Visit
 
@@ -72,8 +71,7 @@ class Saves:
         self._held[number] = [block for part in new for block in parts[part]]
         self.block_pool.touch([self.block_pool.blocks[block] for block in self._held[number]])
         to_copy, prefix = [visit.chunk(part, parts[part]) for part in new], visit.names.prefix(new[0].chunk)
-        save = PlannedSave(number, visit.request.request_id, to_copy, prefix, keep_for(visit.request))
-        self._new.append((visit, save))
+        self._new.append((visit, PlannedSave(number, visit.request.request_id, to_copy, prefix)))
 
     def _attention_in(self, visit: Visit, chunks: range, with_states: set[int]) -> list[Part]:
         """Full attention for each of these chunks, and the windows of those that end at a checkpoint.

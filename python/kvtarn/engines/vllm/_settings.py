@@ -19,7 +19,7 @@ _WORKERS = ("vllm.v1.worker.gpu_worker.Worker", "vllm.v1.worker.cpu_worker.CPUWo
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
 class VllmSettings(Settings):
-    """docs/using/vllm.md describes each."""
+    """docs/vllm.md describes each."""
 
     chunk_tokens: int = 256
     head_shards: int = 8

@@ -200,7 +200,7 @@ class Worker:
         """One with no chunks only lets go of its blocks."""
         _, planned, computed = self._unconfirmed.popleft()
         chunks = list(filter(self._is_ours, planned.chunks)) if is_sound else []
-        save = Save(planned.number, chunks, planned.prefix, computed, planned.keep_for)
+        save = Save(planned.number, chunks, planned.prefix, computed)
         self._saver.start(save)
         self._saving.append((planned.request, save))
         self._next_save = planned.number + 1

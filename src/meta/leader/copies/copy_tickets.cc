@@ -40,7 +40,6 @@ void CopyTickets::Order(const Object& object, const Replicas& sources, Slot targ
                     .purpose = purpose,
                     .protects = protects,
                     .into_room = into_room,
-                    .dropped = object.is_run() ? leadership_.index().Find(object.key).value().dropped : 0,
                     .ordered_at = leadership_.now()};
   for (const Replica& source : sources) ticket.sources.push_back({source, sessions_.NodeIdOf(source.slot)});
   std::vector<CopyTicket>& tickets = tickets_[object.key];
@@ -55,8 +54,6 @@ void CopyTickets::Order(const Object& object, const Replicas& sources, Slot targ
 void CopyTickets::Request(Slot from, const wire::CopyRequest& request) {
   if (leadership_.shared_state().overwhelmed()) return;
   const Key key = FromWire(request.key());
-  const UnerasedRuns& unerased = leadership_.unerased_runs();
-  if (unerased.contains(key) && unerased.at(key).stays_on_ssd) return;
   const std::optional<Record> record = removals_.Find(key);
   const Replica* source = record ? record->Find(ReplicaId{request.source()}) : nullptr;
   if (source == nullptr || source->slot != from || source->tier != Tier::kSsd) return;
@@ -83,28 +80,6 @@ bool CopyTickets::ChangeTier(const Object& object, const Replica& source) {
   Order(object, {source}, source.slot, source.tier == Tier::kSsd ? Tier::kMemory : Tier::kSsd,
         wire::CopyOrder::CHANGE_TIER);
   return true;
-}
-
-void CopyTickets::OrderErasure(const Object& run, const Replica& source) {
-  const auto reads_it = [&](const CopyTicket& ticket) { return ticket.Reads(source.id); };
-  if (size_ < kMaxTickets && Find(run.key, reads_it) == nullptr && !confirmations_.IsAwaiting(run.key))
-    Order(run, {source}, source.slot, source.tier, wire::CopyOrder::CHANGE_TIER);
-}
-
-void CopyTickets::HearObjection(const Key& key, const CopyTicket& ticket,
-                                wire::CopyProgress::State objection) {
-  const Replica source = ticket.sources.front().replica;
-  std::optional<Record> record = removals_.Find(key);
-  if (!record || record->Find(source.id) == nullptr || !ticket.only_erases()) return;
-  UnerasedRun& run = leadership_.unerased_runs()[key];
-  if (objection == wire::CopyProgress::ERASED_ALREADY) return void(run.erased[source.id] = ticket.dropped);
-  run.stays_on_ssd = true;
-  const auto in = [&](Tier tier) {
-    return [&source, tier](const Replica& each) { return each.slot == source.slot && each.tier == tier; };
-  };
-  if (std::ranges::none_of(record->replicas, in(Tier::kSsd)) || confirmations_.IsAwaiting(key)) return;
-  KVTARN_REACHED("run_left_memory_to_be_erased");
-  removals_.Drop(*record, Cause::kRemoved, in(Tier::kMemory));
 }
 
 bool CopyTickets::IsDemoting(const Key& key) const {
@@ -135,15 +110,7 @@ bool CopyTickets::Progress(Slot from, const wire::CopyProgress& progress) {
     case wire::CopyProgress::SEALED:
       JudgeTarget(*ticket, /*sealed=*/true);
       return Publish(name, End(name), from);
-    case wire::CopyProgress::ERASED_ALREADY:
-    case wire::CopyProgress::IN_BOTH_TIERS:
-      HearObjection(name.first, End(name), progress.state());
-      return true;
     case wire::CopyProgress::NO_ROOM:
-      if (ticket->only_erases()) {
-        End(name);
-        return true;
-      }
       KVTARN_REACHED("repair_declined_for_lack_of_room");
       leadership_.fleet()[End(name).target_node].lacked_room = true;
       return true;
@@ -201,7 +168,6 @@ void CopyTickets::Send(const Object& object, Slot target, const CopyTicket& tick
   order.set_purpose(ticket.purpose);
   order.set_protects(ticket.protects);
   order.set_into_room(ticket.into_room);
-  if (ticket.purpose == wire::CopyOrder::REPAIR || ticket.only_erases()) order.set_erases(ticket.dropped);
   TenantView& namespaces = leadership_.namespaces();
   if (ticket.purpose == wire::CopyOrder::REPAIR && namespaces.QuotaOf(object.key.name_space) != nullptr)
     order.set_name_space(std::string(namespaces.NameOf(object.key.name_space)));
@@ -231,12 +197,6 @@ bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot targe
   // a miss, and only an inventory may take that back. The pieces that a fragment has may still move.
   const bool revives = record && IsFragment(*record) && !ListsPieceOf(*record, replica.id) &&
                        !KVTARN_MUTANT("repair_revives_fragment");
-  // A run that has been dropped and adopted again meanwhile may have members that the copy lacks.
-  if (record && (ticket.dropped & ~record->dropped) != 0) return false;
-  const ReplicaId source = ticket.sources.front().replica.id;
-  if (record && ticket.only_erases() &&
-      (record->Find(source) == nullptr || confirmations_.IsAwaiting(name.first)))
-    return false;
   if (record && !stale && !revives && record->object.has_parity()) ReplaceDuplicate(*record, replica);
   if (!record || stale || revives || !sessions_.MayAdd(*record, replica)) {
     KVTARN_REACHED("copy_of_unpublished_object");
@@ -254,16 +214,12 @@ bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot targe
     return true;
   }
 
-  ++(ticket.only_erases() ? leadership_.counters().erasures : leadership_.counters().tier_changes);
+  ++leadership_.counters().tier_changes;
   sessions_.TellVerdict(target, record->object, replica.id, wire::Verdict::PUBLISHED)
       .set_needs_no_answer(true);
-  if (ticket.only_erases()) {
-    KVTARN_REACHED("members_erased");
-    removals_.DropOne(*record, Cause::kRemoved, source);
-    return true;
-  }
   // A demotion answered a proposal to evict its source. If nothing has happened since that would make the
   // leader decline that proposal, it is granted now, in the same entry and the same frame.
+  const ReplicaId source = ticket.sources.front().replica.id;
   const bool still_cold = std::max(record->used_at, record->leased_until) < ticket.ordered_at;
   if (ticket.tier == Tier::kSsd && still_cold && record->Find(source) != nullptr &&
       !IsSource(name.first, source) && !confirmations_.IsAwaiting(name.first)) {
@@ -291,7 +247,7 @@ void CopyTickets::Fail(const Name& name, const CopyTicket& ticket) {
   KVTARN_REACHED("copy_failed");
   ++leadership_.counters().copies_failed;
   JudgeTarget(ticket, /*sealed=*/false);
-  if (ticket.purpose != wire::CopyOrder::REPAIR && !ticket.only_erases()) return;
+  if (ticket.purpose != wire::CopyOrder::REPAIR) return;
   const std::optional<Record> record = removals_.Find(name.first);
   if (!record || confirmations_.IsAwaiting(name.first)) return;
   for (const Replica& source : record->replicas) {

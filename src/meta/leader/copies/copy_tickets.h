@@ -29,9 +29,6 @@ class CopyTickets {
   // Has the source's node copy it to its other tier, or repeats that order. False if too much is being
   // copied.
   bool ChangeTier(const Object& object, const Replica& source);
-  // Has the source's node replace it by a copy without the run's dropped members, unless it is busy with the
-  // run.
-  void OrderErasure(const Object& run, const Replica& source);
   // A node asks to promote a replica.
   void Request(Slot from, const wire::CopyRequest& request);
   // For a key that is being removed. Its copies to SSD are then freed without their nodes having to ask.
@@ -67,13 +64,9 @@ class CopyTickets {
     Purpose purpose;
     bool protects;
     bool into_room = false;
-    MemberSet dropped = 0;  // When it was ordered. No other member is erased in its sources.
     Instant ordered_at;
     Instant lapses_at;
 
-    bool only_erases() const {
-      return purpose == wire::CopyOrder::CHANGE_TIER && tier == sources.front().replica.tier;
-    }
     bool Reads(ReplicaId id) const {
       return std::ranges::any_of(sources, [&](const Source& source) { return source.replica.id == id; });
     }
@@ -86,7 +79,6 @@ class CopyTickets {
   void Send(const Object& object, Slot target, const CopyTicket& ticket);
   void Renew(const Name& name);
   bool Publish(const Name& name, const CopyTicket& ticket, Slot target);
-  void HearObjection(const Key& key, const CopyTicket& ticket, wire::CopyProgress::State objection);
   void ReplaceDuplicate(Record& record, const Replica& rebuilt);
   void Fail(const Name& name, const CopyTicket& ticket);
   CopyTicket End(const Name& name);

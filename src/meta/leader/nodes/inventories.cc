@@ -93,14 +93,13 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
   Review(node);  // It may have restarted again.
 }
 
-// One that a bar or a Clear covers, or that is too old, is refused for good, and so need not wait.
+// One that a bar or a Clear covers is refused for good, and so need not wait.
 bool Inventories::Withholds(const wire::Inventory::Replica& offered) {
   if (!offered.in_doubt()) return false;
   const Object object = FromWire(offered.object());
   const std::optional<Record> record = removals_.Find(object.key);
   return (!record || record->object.birth() != object.birth()) && object.has_list() &&
-         Barred(object) != FirstMembers(object.key_count()) && !leadership_.IsCleared(object) &&
-         !leadership_.IsExpired(object);
+         Barred(object) != FirstMembers(object.key_count()) && !leadership_.IsCleared(object);
 }
 
 // What a node offers may be old news, since it may have been away for any length of time. The first of these
@@ -109,8 +108,9 @@ bool Inventories::Withholds(const wire::Inventory::Replica& offered) {
 //      one. But if a drive has changed nodes, this inventory may have offered another piece of the object
 //      too. Then it is dropped, and repaired elsewhere. The node that it was listed on is told to free it,
 //      since the drive may have been copied.
-//   2. It is damaged, or condemned on this node, or its object has been removed or cleared, or is too old.
-//      It is refused: a FREE may be on its way, or a client may have been told that the key is gone.
+//   2. It is damaged, or condemned on this node, or its object has been removed or cleared. It is refused: a
+//   FREE may be on its way,
+//      or a client may have been told that the key is gone.
 //   3. The key holds another object. The younger stays, since its writer is the last that can have been told
 //      "stored".
 //   4. The record has no room for it, or its node holds another piece of the object. It is refused.
@@ -122,9 +122,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   const Object object = FromWire(offered.object());
   const Replica replica{ReplicaId{offered.id()}, slot, FromWire(offered.tier())};
   if (ShardOf(object.key, leadership_.shared_state().shard_count) != leadership_.shard()) return;
-  const MemberSet erased =
-      KVTARN_MUTANT("erased_member_adopted") ? 0 : offered.erased() & FirstMembers(object.member_count);
-  std::optional<Record> record = FindWithout(object, erased);
+  std::optional<Record> record = removals_.Find(object.key);
   const std::string& node = sessions_.NodeOf(slot).name;
 
   if (const Replica* listed = record ? record->Find(replica.id) : nullptr) {
@@ -157,7 +155,6 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   }
   if (tombstone.stays == Tombstone::Until::kFreed) return refuse(Cause::kDamaged);
   if (tombstone.IsCondemnedOn(node) || leadership_.IsCleared(object)) return refuse(Cause::kSuperseded);
-  if (leadership_.IsExpired(object)) return refuse(Cause::kExpired);
 
   if (record && record->object.id != object.id && Supersedes(object, record->object)) {
     removals_.DropAll(*record, Cause::kSuperseded);
@@ -165,8 +162,8 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   }
   const bool foreign = record && leadership_.index().WithList(record->object) != object &&
                        !(object.has_parity() && KVTARN_MUTANT("pieces_of_two_puts"));
-  const bool fits = record ? !foreign && sessions_.MayAdd(*record, replica)
-                           : (record = MakeWayFor(object, erased)).has_value();
+  const bool fits =
+      record ? !foreign && sessions_.MayAdd(*record, replica) : (record = MakeWayFor(object)).has_value();
   if (!fits) {
     KVTARN_REACHED("offered_replica_displaced");
     return refuse(Cause::kSuperseded);
@@ -182,16 +179,6 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
     leadership_.Commit(SetRecord{*record});
   }
   EndClaimsOn(object, record->live());
-}
-
-// No listed replica lacks a live member. But a rebuild forgets that a member was dropped, unless that left a
-// bar.
-std::optional<Record> Inventories::FindWithout(const Object& object, MemberSet erased) {
-  std::optional<Record> record = removals_.Find(object.key);
-  if (erased == 0 || !record || record->object.id != object.id) return record;
-  ForEachPlace(erased & record->live(),
-               [&](uint32_t place) { removals_.DropKey(*record, Cause::kRemoved, place); });
-  return removals_.Find(object.key);
 }
 
 MemberSet Inventories::Barred(const Object& object) const {
@@ -212,10 +199,10 @@ bool Inventories::Supersedes(const Object& offered, const Object& listed) const 
 
 // Takes the keys of an object that the index lacks from the older objects that have them. Returns its record,
 // without replicas, unless none of its keys is left to it.
-std::optional<Record> Inventories::MakeWayFor(const Object& object, MemberSet erased) {
+std::optional<Record> Inventories::MakeWayFor(const Object& object) {
   if (!HasSoundList(object, leadership_.shared_state().shard_count)) return std::nullopt;
   leadership_.index().records().PrefetchHomes(object);
-  Record record{.object = object, .dropped = Barred(object) | erased};
+  Record record{.object = object, .dropped = Barred(object)};
   ForEachPlace(record.live(), [&](uint32_t place) {
     std::optional<Removals::Found> other = removals_.FindKey(object.KeyAt(place));
     if (!other) return;
@@ -289,13 +276,7 @@ void Inventories::Ask(Slot slot, Taking& taking) {
   request.set_page(taking.page);
   if (bars_.horizon() != Birth{}) ToWire(bars_.horizon(), request.mutable_horizon());
   request.set_first_rebuild(bars_.in_first_rebuild());
-  // A page queues behind those of all the nodes that are answering, and each late one adds a node to those.
-  // With a fixed patience, one delay would make every later page late, and so be sent several times.
-  // But a lost page must be asked for again long before a rebuild stops waiting for it (rebuild.h).
-  const auto answering = std::ranges::count_if(taking_, [](const Taking& each) { return each.page > 0; });
-  const Duration least = 3 * leadership_.timing().resend;
-  const Duration queued = std::min(least * answering / int{kPagesAwaited}, leadership_.timing().grace / 5);
-  taking.ask_at = leadership_.now() + std::max(least, queued);
+  taking.ask_at = leadership_.now() + 3 * leadership_.timing().resend;
   ++taking.asks;
 }
 

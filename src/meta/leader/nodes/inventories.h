@@ -57,8 +57,7 @@ class Inventories {
   void Adopt(Slot slot, const wire::Inventory::Replica& offered);
   MemberSet Barred(const Object& object) const;
   bool Supersedes(const Object& offered, const Object& listed) const;
-  std::optional<Record> MakeWayFor(const Object& object, MemberSet erased);
-  std::optional<Record> FindWithout(const Object& object, MemberSet erased);
+  std::optional<Record> MakeWayFor(const Object& object);
   void EndClaimsOn(const Object& object, MemberSet keys);
 
   Leadership& leadership_;

@@ -13,10 +13,9 @@ namespace kvtarn::meta {
 
 class Rechecks {
  public:
-  using Reports = std::vector<wire::ReplicaReport>;
-  // Gets the report on each replica, in the order in which they were given. Anything
+  // Gets the sum of each replica, in the order in which they were given. Anything
   // may have happened to the record since.
-  using Sound = std::function<void(const Reports& reports)>;
+  using Sound = std::function<void(const std::vector<Checksum>& sums)>;
 
   Rechecks(Leadership& leadership, Sessions& sessions) : leadership_(leadership), sessions_(sessions) {}
 
@@ -31,7 +30,7 @@ class Rechecks {
  private:
   struct Check {
     std::vector<ReplicaId> unanswered;  // Each is cleared in its place.
-    Reports reports;
+    std::vector<Checksum> sums;
     Sound sound;
     Instant ends_at;
   };

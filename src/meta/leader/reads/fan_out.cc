@@ -22,31 +22,6 @@ bool CanRelay(const Fleet& fleet, NodeId id) {
          !IsSlowBeside(node.stats.link_bytes_per_s(), fleet.usual_link_bytes_per_s());
 }
 
-// A relay sends as much as it receives, so one that gives a quarter of its link to other work holds up its
-// whole branch. Such a node is only a leaf, unless most nodes are as busy, or it was on the prompt's `former`
-// roster and may be busy with this very crowd. The last node takes its place, so servers that disagree about
-// one node agree about the other places.
-void SpareBusyNodes(const Fleet& fleet, const Roster* former, std::vector<NodeId>& nodes) {
-  if (nodes.empty()) return;
-  const auto sending = [&](NodeId id) { return fleet[id].sending_bytes_per_s; };
-  std::vector<NodeId> by_load = nodes;
-  const auto median = by_load.begin() + std::ssize(by_load) / 2;
-  std::ranges::nth_element(by_load, median, {}, sending);
-  const uint64_t most = sending(*median) + CrowdBytesPerSecond(fleet) / 2;
-  for (size_t rank = nodes.size(); rank-- > 0;) {
-    if (sending(nodes[rank]) <= most || (former != nullptr && former->ranks.contains(nodes[rank]))) continue;
-    nodes[rank] = nodes.back();
-    nodes.pop_back();
-  }
-}
-
-Roster MakeRoster(const SharedState& shared_state, const Object& object, const Roster* former) {
-  std::vector<NodeId> nodes = shared_state.placement.OthersFirst(object);
-  std::erase_if(nodes, [&](NodeId id) { return !CanRelay(shared_state.fleet, id); });
-  if (!KVTARN_MUTANT("busy_node_relays")) SpareBusyNodes(shared_state.fleet, former, nodes);
-  return {std::move(nodes), shared_state.now};
-}
-
 }  // namespace
 
 void FanOut::Direct(const Record& record, const wire::Lookup& request, std::optional<NodeId> readers_node,
@@ -61,12 +36,6 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, std::opti
   // A reader that is under way gains only if its server is to receive the chunk anyway.
   if (hot != nullptr && (request.will_read() || readers_node))
     SendThroughRelays(record, request, readers_node, *hot, answer);
-}
-
-bool FanOut::CrowdMayReadSsd(const Object& object) const {
-  const auto found = hot_.find(object.id);
-  return found != hot_.end() && leadership_.now() < found->second.reads_ssd_until &&
-         !KVTARN_MUTANT("crowd_loses_its_ssd_replica");
 }
 
 FanOut::HotObject* FanOut::CrowdOf(const Object& object) {
@@ -119,11 +88,7 @@ void FanOut::SendThroughRelays(const Record& record, const wire::Lookup& request
   wire::Plan& plan = leadership_.shared_state().plan;
   BeginPlan(object, request, answer, plan);
   plan.set_for_one_server(leadership_.now() >= hot.crowd_until);
-  if (!plan.for_one_server()) {
-    plan.set_bytes_per_s(CrowdBytesPerSecond(leadership_.fleet()));
-    if (std::ranges::count(answer.locations(), wire::SSD, &wire::Location::tier) > 0)
-      hot.reads_ssd_until = leadership_.now() + FromMicros(plan.term_us());
-  }
+  if (!plan.for_one_server()) plan.set_bytes_per_s(CrowdBytesPerSecond(leadership_.fleet()));
   const auto& replicas = plan.holders();
   const auto piece_of = [&](const wire::Plan::Place& each) {
     return object.PieceOf(ReplicaId{each.replica()});
@@ -171,15 +136,13 @@ void FanOut::Alternate(Demand& demand, const Record& record, wire::LookupAnswer&
 const Roster& FanOut::RosterOf(const Object& object) const {
   SharedState& shared_state = leadership_.shared_state();
   auto& rosters = shared_state.rosters;
-  const Instant long_ago = shared_state.now - leadership_.timing().fan_out_idle;
+  const auto is_old = [&](const auto& entry) {
+    return shared_state.now - entry.second.made_at >= leadership_.timing().fan_out_idle;
+  };
   const PromptId prompt{object.key.name_space, object.group};
-  if (const auto found = rosters.find(prompt); found != rosters.end() && found->second.used_at > long_ago) {
-    Roster& roster = found->second;
-    if (roster.made_at <= long_ago) roster = MakeRoster(shared_state, object, &roster);
-    roster.used_at = shared_state.now;
-    return roster;
-  }
-  absl::erase_if(rosters, [&](const auto& entry) { return entry.second.used_at <= long_ago; });
+  const auto found = rosters.find(prompt);
+  if (found != rosters.end() && !is_old(*found)) return found->second;
+  absl::erase_if(rosters, is_old);
   if (rosters.size() >= kMostRosters) {
     // Another prompt's will do, though it may give this one's holders more work. But its order tells of its
     // group, so it must be of the same namespace.
@@ -190,7 +153,10 @@ const Roster& FanOut::RosterOf(const Object& object) const {
     rosters.erase(
         std::ranges::min_element(rosters, {}, [](const auto& each) { return each.second.made_at; }));
   }
-  return rosters.try_emplace(prompt, MakeRoster(shared_state, object, /*former=*/nullptr)).first->second;
+
+  std::vector<NodeId> nodes = shared_state.placement.OthersFirst(object);
+  std::erase_if(nodes, [&](NodeId id) { return !CanRelay(shared_state.fleet, id); });
+  return rosters.try_emplace(prompt, std::move(nodes), shared_state.now).first->second;
 }
 
 // Puts the relay that the reader is to use ahead of the other locations of its piece.

@@ -1,5 +1,4 @@
-// Spreads the readers of an object that is wanted faster than its replicas can send it
-// (docs/design/fan-out.md).
+// Spreads the readers of an object that is wanted faster than its replicas can send it (docs/fan-out.md).
 //
 // While there is too much demand, a reader is sent through relays: through its own server's node if it has
 // one. Its answer carries a wire::Plan, which tells each relay on its way (tree_plan.h) where its copy can be
@@ -31,9 +30,6 @@ class FanOut {
   void Direct(const Record& record, const wire::Lookup& request, std::optional<NodeId> readers_node,
               wire::LookupAnswer& answer);
 
-  // Whether a crowd's plans name a replica on SSD. Relays cannot ask where else its bytes have gone.
-  bool CrowdMayReadSsd(const Object& object) const;
-
   // Forgets the copies that no reader has been sent to lately.
   Instant Poll();
 
@@ -57,7 +53,6 @@ class FanOut {
     uint64_t tenant;                     // Of the lookup that made it hot.
     absl::InlinedVector<Tree, 1> trees;  // By piece.
     Instant crowd_until = {};            // Until then it has had too many readers for its replicas.
-    Instant reads_ssd_until = {};
   };
   // One reader's way to one piece.
   struct Way {

@@ -1,4 +1,4 @@
-// Which node passes a hot prompt's bytes to which (docs/design/fan-out.md).
+// Which node passes a hot prompt's bytes to which (docs/fan-out.md).
 //
 // A chunk in k pieces is spread over k trees, one for each *stripe*. Every node has an inner place in exactly
 // one of them, where it feeds k others, and is a leaf in the rest. So it sends one piece k times for each k
@@ -28,7 +28,6 @@ struct Roster {
   std::vector<NodeId> nodes;
   absl::flat_hash_map<NodeId, uint32_t> ranks;
   Instant made_at;
-  Instant used_at = made_at;
 };
 
 // One stripe's tree. Its places are numbered level by level, and the replica above them all has no number.

@@ -26,17 +26,7 @@
 
 namespace kvtarn::meta {
 
-enum class Cause {
-  kEvicted,
-  kRemoved,
-  kCleared,
-  kLost,
-  kDamaged,
-  kDrained,
-  kSuperseded,
-  kOverQuota,
-  kExpired
-};
+enum class Cause { kEvicted, kRemoved, kCleared, kLost, kDamaged, kDrained, kSuperseded, kOverQuota };
 
 std::string_view NameOf(Cause cause);
 
@@ -45,7 +35,7 @@ class Removals {
   Removals(Leadership& leadership, Sessions& sessions);
 
   // The key's record, once what is dead in it has been dropped: replicas of ended sessions, or all of an
-  // object that has been cleared or is too old. Every decision starts here.
+  // object whose namespace has been cleared. Every decision starts here.
   std::optional<Record> Find(const Key& key);
   // The same by a key that a client has put, which may be that of a run's member.
   struct Found {

@@ -8,8 +8,6 @@ namespace {
 constexpr uint32_t kRowsPerStep = 1'024;
 constexpr uint32_t kChangesPerStep = 64;
 constexpr uint32_t kFilingsPerStep = 512;
-// A walk for old objects reads every record, so a larger shard rests for longer after one.
-constexpr Duration kRestPerRecord = 50us;
 
 }  // namespace
 
@@ -20,23 +18,10 @@ bool Sweeper::HasWork() {
   const Quotas& quotas = leadership_.quotas();
   const bool unfiled = std::exchange(unfiled_seen_, quotas.unfiled_version()) != quotas.unfiled_version() &&
                        quotas.HasUnfiled();
-  pass_wanted_ |= TakeTurnForAges() || cleared || lost || unfiled;
+  pass_wanted_ |= cleared || lost || unfiled;
   const bool has_work = pass_wanted_ || cursor_ > 0;
   has_losses_ = has_work && (has_losses_ || lost);
   return has_work;
-}
-
-bool Sweeper::TakeTurnForAges() {
-  TenantView& namespaces = leadership_.namespaces();
-  if (!namespaces.has_max_ages() || leadership_.now() < ages_due_ || KVTARN_MUTANT("old_objects_not_swept"))
-    return false;
-  const RecordTable& records = leadership_.index().records();
-  ages_due_ = leadership_.now() + leadership_.timing().max_lease / 2 + kRestPerRecord * records.end();
-  bool limited = false;
-  records.spaces().ForEach([&](const Spaces::Name& name, const Holdings&) {
-    limited = limited || namespaces.MaxAgeOf(name.name_space) != kNoMaxAge;
-  });
-  return limited;
 }
 
 void Sweeper::Step() {
@@ -47,7 +32,6 @@ void Sweeper::Step() {
        ++rows, ++cursor_) {
     if (cursor_ >= records.end()) {
       cursor_ = 0;
-      walked_once_ = true;
       return;
     }
     if (!records.Holds(cursor_)) continue;
@@ -56,7 +40,6 @@ void Sweeper::Step() {
       ++filings;
       leadership_.LogName(record.object.key.name_space);  // It may have been learned since the record was.
     }
-    if (record.dropped != 0 && !walked_once_) leadership_.unerased_runs().try_emplace(record.object.key);
     if (removals_.IsTidy(record)) continue;
     KVTARN_REACHED("record_swept");
     removals_.Tidy(record);

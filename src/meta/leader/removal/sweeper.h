@@ -1,8 +1,7 @@
-// Drops, a little at a time, what a lost node, a Clear or a greatest age has left in the index. No answer
-// depends on its speed, since Removals::Find drops the same when it comes across it.
+// Drops, a little at a time, what a lost node or a cleared namespace has left in the index. No answer depends
+// on its speed, since Removals::Find drops the same when it comes across it.
 //
-// The same walk enters objects in the eviction order of their quota, when the quota or the leader is new. It
-// also finds a new leader the runs that have dropped members.
+// The same walk enters objects in the eviction order of their quota, when the quota or the leader is new.
 #pragma once
 
 #include "meta/leader/removal/removals.h"
@@ -23,21 +22,15 @@ class Sweeper {
   uint64_t ClearedRecords() const;
 
  private:
-  // Whether it is time to look for objects that are too old. Asking counts as having looked.
-  bool TakeTurnForAges();
-
   Leadership& leadership_;
   Sessions& sessions_;
   Removals& removals_;
   uint64_t losses_seen_ = 0;
   std::optional<uint64_t> generations_seen_;
   std::optional<uint64_t> unfiled_seen_;
-  Instant ages_due_{};
   RecordTable::Position cursor_ = 0;
-  bool walked_once_ = false;
   bool has_losses_ = false;
-  bool pass_wanted_ =
-      leadership_.index().records().has_dropped();  // A whole one, after any that is under way.
+  bool pass_wanted_ = false;  // A whole one, after any that is under way.
 };
 
 }  // namespace kvtarn::meta

@@ -1,4 +1,4 @@
-// Clients' wishes that objects be kept (docs/using/retention.md): granting them, and ending them on time.
+// Clients' wishes that objects be kept (docs/retention.md): granting them, and ending them on time.
 //
 // A wish is in the shard's log, so it outlives a failover. Nodes know nothing of it until they propose to
 // evict its object. Each server gives out its shards' share of the room, so none has to ask another.

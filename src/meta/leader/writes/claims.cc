@@ -54,7 +54,7 @@ void Claims::Claim(const Address& from, const wire::Claim& request, uint64_t sen
        .wanted = std::move(wanted),
        .replicas = request.replicas() == 0 ? leadership_.shared_state().default_replicas : request.replicas(),
        .group = GroupId{request.group()},
-       .own_node = leadership_.fleet().FindOn(sender_host, request.machine()),
+       .own_node = leadership_.fleet().FindOn(sender_host, /*machine=*/0),
        .avoid_nodes = NodesAt(leadership_.fleet(), request.avoid_nodes()),
        .unreachable_nodes = NodesAt(leadership_.fleet(), request.unreachable_nodes()),
        .in_doubt = request.has_in_doubt() ? std::optional(FromWire(request.in_doubt())) : std::nullopt,
@@ -316,11 +316,10 @@ void Claims::Grant(LiveClaim& claim, const Caller& caller) {
   claim.lapses_at = leadership_.now() + leadership_.timing().claim_term;
   lapses_.Set(claim.lapses_at, claim.ticket.object.key);
   // At a renewal too, since the quota may be newer than the claim.
-  Quota* quota = leadership_.namespaces().QuotaOf(claim.ticket.object.key.name_space);
-  if (quota != nullptr) leadership_.ChargeTicket(*quota, claim.ticket.object);
+  if (Quota* quota = leadership_.namespaces().QuotaOf(claim.ticket.object.key.name_space))
+    leadership_.ChargeTicket(*quota, claim.ticket.object);
   wire::ClaimAnswer& answer = Answer(caller, wire::ClaimAnswer::GRANTED);
   ToWire(claim.ticket.object, answer.mutable_object());
-  answer.set_under_quota(quota != nullptr);
   answer.set_unhurried(std::ranges::all_of(claim.ticket.targets, [&](const Ticket::Target& target) {
     return leadership_.fleet()[target.node].unhurried;
   }));

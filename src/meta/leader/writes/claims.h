@@ -61,7 +61,7 @@ class Claims {
   void Close() { closed_ = true; }
 
   // Later than every ticket so far, this leader's or another's.
-  Birth NextBirth() { return {leadership_.epoch(), leadership_.NextObjectId()}; }
+  Birth NextBirth() { return {leadership_.epoch(), leadership_.shared_state().NextObjectId()}; }
 
   // A Remove of the key has been given this cutoff. A writer in doubt about an earlier ticket for the key may
   // not try again (R3). The log does not say which key it was, so later leaders must refuse every such

@@ -108,17 +108,14 @@ void Publish(Leader& leader, const Address& from, const wire::Publish& request) 
 
   const std::optional<Replicas> replicas = SealedReplicas(leader, *ticket, request);
   if (!replicas || !IsOfTicket(claimed, ticket->object) || IsTaken(leader, claimed) ||
-      leader.leadership.IsCleared(claimed) || leader.leadership.IsHeld(claimed) ||
-      leader.leadership.IsExpired(claimed)) {
+      leader.leadership.IsCleared(claimed) || leader.leadership.IsHeld(claimed)) {
     leader.claims.EndUnpublished(key);
     return Reject(leader, caller, /*never_published=*/true);
   }
   Displace(leader, claimed);
   leader.leadership.counters().publishes += claimed.key_count();
-  leader.leadership.Commit(SetRecord{{.object = claimed,
-                                      .replicas = *replicas,
-                                      .used_at = leader.leadership.now(),
-                                      .depth = static_cast<uint16_t>(std::min(request.depth(), kDeepest))}});
+  leader.leadership.Commit(
+      SetRecord{{.object = claimed, .replicas = *replicas, .used_at = leader.leadership.now()}});
   leader.confirmations.Await(claimed, *replicas, caller);
   leader.claims.EndPublished(key);
 }

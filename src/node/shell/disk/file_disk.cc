@@ -142,19 +142,6 @@ void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
   });
 }
 
-void FileDisk::StoreErased(CatalogueEntry from, CatalogueEntry to, Summed summed) {
-  Enqueue([this, from = std::move(from), to = std::move(to),
-           summed = std::move(summed)](const Buffers& buffers) mutable {
-    const uint64_t failed_flushes = committer_->failed_flushes();
-    const absl::StatusOr<Checksum> sum = CopyErasing(*segments_, buffers.for_reads, from, to);
-    const Committer::Done done = OnActor(
-        [summed, sum](Instant now, const absl::Status& status) { summed(now, status.ok() ? sum : status); });
-    if (!sum.ok()) return done(sum.status());
-    to.payload_sum = *sum;
-    committer_->Add(to, failed_flushes, done);
-  });
-}
-
 void FileDisk::StoreNotebook(std::string notebook, Done done) {
   const uint64_t failed_flushes = committer_->failed_flushes();
   committer_->Add(CatalogueEntry{.replica = kSpareNotebookEntry, .notebook = notebook}, failed_flushes,
@@ -163,22 +150,14 @@ void FileDisk::StoreNotebook(std::string notebook, Done done) {
                   OnActor(std::move(done)));
 }
 
-void FileDisk::Load(CatalogueEntry entry, Pieces into, Loaded loaded) {
+void FileDisk::Load(CatalogueEntry entry, Pieces into, Done done) {
   Enqueue([this, entry = std::move(entry), into = std::move(into),
-           loaded = std::move(loaded)](const Buffers& buffers) {
-    absl::StatusOr<StrideSums> sums =
-        ReadPayload(*segments_, buffers.for_reads, *serving_buffers_, entry, into);
-    logic_.post([loaded, sums = std::move(sums)](Instant now) { loaded(now, sums); });
+           done = OnActor(std::move(done))](const Buffers& buffers) {
+    done(ReadPayload(*segments_, buffers.for_reads, *serving_buffers_, entry, into));
   });
 }
 
 void FileDisk::Erase(ReplicaId replica, Done done) { committer_->Erase(replica, OnActor(std::move(done))); }
-
-void FileDisk::Zero(Extents extents, Done done) {
-  Enqueue([this, extents = std::move(extents), done = OnActor(std::move(done))](const Buffers& buffers) {
-    done(segments_->Zero(extents, buffers.for_writes));
-  });
-}
 
 void FileDisk::Rewrite(uint64_t offset, bool is_free, Done done) {
   Enqueue([this, offset, is_free, done = OnActor(std::move(done))](const Buffers&) {

@@ -31,11 +31,9 @@ class FileDisk final : public Disk {
   void Open(PoolId pool, Opened opened) override;
   uint64_t progress() const override { return progress_; }
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
-  void StoreErased(CatalogueEntry from, CatalogueEntry to, Summed summed) override;
   void StoreNotebook(std::string notebook, Done done) override;
-  void Load(CatalogueEntry entry, Pieces into, Loaded loaded) override;
+  void Load(CatalogueEntry entry, Pieces into, Done done) override;
   void Erase(ReplicaId replica, Done done) override;
-  void Zero(Extents extents, Done done) override;
   void Rewrite(uint64_t offset, bool is_free, Done done) override;
   void Read(ReplicaId replica, const Extents& extents, uint64_t offset, uint64_t length,
             Fetched fetched) override;

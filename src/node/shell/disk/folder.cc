@@ -29,7 +29,7 @@ constexpr char kCleanFile[] = "clean";
 // This must never change: releases up to 0.3.0 erase a drive whose label they do not know.
 constexpr std::string_view kLabelPrefix = "kvtarn ssd v1 ";
 constexpr char kFormat[] = "2";
-// Also that of a folder which states none. It lacks only runs (docs/reference/formats.md).
+// Also that of a folder which states none. It lacks only runs (docs/formats.md).
 constexpr char kFirstFormat[] = "1";
 
 // The id is followed by its complement, so that a damaged label does not pass for another pool's.

@@ -64,7 +64,6 @@ void ToRow(const CatalogueEntry& entry, CatalogueRow* row) {
     row->add_extents(extent.offset);
     row->add_extents(extent.length);
   }
-  row->set_erased(entry.erased);
   ToRow(entry.horizons, row->mutable_horizons());
   if (!entry.notebook.empty()) row->set_notebook(entry.notebook);
 }
@@ -75,7 +74,6 @@ CatalogueEntry FromRow(ReplicaId replica, const CatalogueRow& row) {
   for (int i = 0; i + 1 < row.extents_size(); i += 2) {
     entry.extents.push_back({row.extents(i), row.extents(i + 1)});
   }
-  entry.erased = row.erased();
   entry.horizons = FromRow(row.horizons());
   entry.notebook = row.notebook();
   return entry;

@@ -13,7 +13,6 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "node/shell/disk/folder.h"
-#include "node/shell/disk/zeroing.h"
 
 namespace kvtarn::node {
 namespace {
@@ -163,32 +162,16 @@ void Segments::Move(IoDirection direction, const Extents& extents, uint64_t offs
   }
 }
 
-absl::Status Segments::MoveNow(IoDirection direction, const Extents& extents, uint64_t offset,
-                               std::span<std::byte> bytes) {
-  const bool writes = direction == IoDirection::kWrite;
+absl::Status Segments::Write(const Extents& extents, uint64_t offset, std::span<std::byte> bytes) {
   for (const Part& part : PartsOf(extents, offset, bytes.size())) {
     int error = 0;
-    Perform({direction, files_[part.file].fd.get(), part.position, bytes.first(part.length),
+    Perform({IoDirection::kWrite, files_[part.file].fd.get(), part.position, bytes.first(part.length),
              [&error](int result) { error = result; }});
-    if (writes) unsynced_[part.file] = true;
-    if (error != 0) return FileError(writes ? "write" : "read", files_[part.file].path, error);
+    unsynced_[part.file] = true;
+    if (error != 0) return FileError("write", files_[part.file].path, error);
     bytes = bytes.subspan(part.length);
   }
   return absl::OkStatus();
-}
-
-// One bad sector must not keep the rest from being wiped.
-absl::Status Segments::Zero(const Extents& extents, std::span<std::byte> buffer) {
-  absl::Status status;
-  for (const Extent& extent : extents) {
-    for (const Part& part : PartsOf({extent}, 0, extent.length)) {
-      const File& file = files_[part.file];
-      if (const int error = ZeroRange(file.fd.get(), {part.position, part.length}, buffer))
-        status.Update(FileError("wipe", file.path, error));
-      unsynced_[part.file] = true;
-    }
-  }
-  return status;
 }
 
 std::vector<Segments::Part> Segments::PartsOf(const Extents& extents, uint64_t offset, uint64_t bytes) const {

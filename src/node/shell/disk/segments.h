@@ -34,13 +34,8 @@ class Segments {
   // kSectorBytes. `done` is called on any thread, once no part is in flight.
   void Move(IoDirection direction, const Extents& extents, uint64_t offset, std::span<std::byte> bytes,
             std::function<void(absl::Status)> done);
-  // As Move, but on this thread, which saves three wake-ups. Blocks.
-  absl::Status MoveNow(IoDirection direction, const Extents& extents, uint64_t offset,
-                       std::span<std::byte> bytes);
-  // Makes the extents read as zeros, and keeps their space. `buffer` is aligned, and may be overwritten.
-  // Blocks.
-  absl::Status Zero(const Extents& extents, std::span<std::byte> buffer);
-
+  // Writes as Move does, but on this thread, which saves three wake-ups. Blocks.
+  absl::Status Write(const Extents& extents, uint64_t offset, std::span<std::byte> bytes);
   // Makes every finished write durable. Blocks.
   absl::Status Sync();
 

@@ -6,7 +6,6 @@
 
 #include "base/status.h"
 #include "net/clock.h"
-#include "node/replicas/erase_members.h"
 
 namespace kvtarn::node {
 namespace {
@@ -55,13 +54,13 @@ absl::Status WritePayload(Segments& segments, std::span<std::byte> buffer, const
   PayloadSummer summer(0, size, entry.object.grid());
   for (uint64_t offset = 0; offset < size; offset += buffer.size()) {
     const std::span<std::byte> staged = Stage(Slice(payload, offset, buffer.size()), buffer.data(), summer);
-    KVTARN_TRY(segments.MoveNow(IoDirection::kWrite, entry.extents, offset, staged));
+    KVTARN_TRY(segments.Write(entry.extents, offset, staged));
   }
   return Compare(summer, entry);
 }
 
-absl::StatusOr<StrideSums> ReadPayload(Segments& segments, Staging& buffers, Staging& shared,
-                                       const CatalogueEntry& entry, const Pieces& into) {
+absl::Status ReadPayload(Segments& segments, Staging& buffers, Staging& shared, const CatalogueEntry& entry,
+                         const Pieces& into) {
   const uint64_t size = entry.object.piece_bytes();
   if (into.empty()) {
     shared.Forget(entry.replica);
@@ -83,27 +82,7 @@ absl::StatusOr<StrideSums> ReadPayload(Segments& segments, Staging& buffers, Sta
       from += piece.size();
     }
   }
-  KVTARN_TRY(Compare(summer, entry));
-  return summer.stride_sums();
-}
-
-absl::StatusOr<Checksum> CopyErasing(Segments& segments, Staging& buffers, const CatalogueEntry& from,
-                                     const CatalogueEntry& to) {
-  const uint64_t size = from.object.piece_bytes();
-  PayloadSummer before(0, size, from.object.grid());
-  PayloadSummer after(0, size, from.object.grid());
-  for (uint64_t offset = 0; offset < size; offset += Staging::kBufferBytes) {
-    const Staging::Buffer buffer = buffers.Take();
-    const std::span bytes(buffer->data(), std::min(Staging::kBufferBytes, size - offset));
-    const std::span sectors(buffer->data(), Padded(bytes.size()));
-    KVTARN_TRY(segments.MoveNow(IoDirection::kRead, from.extents, offset, sectors));
-    before.Add(bytes);
-    EraseMembers(to.object, to.erased, {bytes}, offset);
-    after.Add(bytes);
-    KVTARN_TRY(segments.MoveNow(IoDirection::kWrite, to.extents, offset, sectors));
-  }
-  KVTARN_TRY(Compare(before, from));
-  return after.sum();
+  return Compare(summer, entry);
 }
 
 }  // namespace kvtarn::node

@@ -14,17 +14,14 @@ inline constexpr size_t kBuffersInFlight = 4;
 Staging::Buffer FetchStretch(Segments& segments, Staging& own, Staging& shared, const Staging::Label& stretch,
                              const Extents& extents, uint64_t length);
 
-// These three block, and have their buffers to themselves. They return DataLoss unless the payload matches
-// the entry's sum.
+// These two block, and have their buffers to themselves. They return DataLoss unless the payload matches the
+// entry's sum.
 
 // The buffer is of whole sectors. Nothing is durable yet when this returns.
 absl::Status WritePayload(Segments& segments, std::span<std::byte> buffer, const CatalogueEntry& entry,
                           const ConstPieces& payload);
 // Takes what it can from `shared`. With no pieces it only verifies, and then every byte comes from the disk.
-absl::StatusOr<StrideSums> ReadPayload(Segments& segments, Staging& buffers, Staging& shared,
-                                       const CatalogueEntry& entry, const Pieces& into);
-// Copies a payload without the members in `to.erased`, and returns the copy's sum. Nothing is durable yet.
-absl::StatusOr<Checksum> CopyErasing(Segments& segments, Staging& buffers, const CatalogueEntry& from,
-                                     const CatalogueEntry& to);
+absl::Status ReadPayload(Segments& segments, Staging& buffers, Staging& shared, const CatalogueEntry& entry,
+                         const Pieces& into);
 
 }  // namespace kvtarn::node

@@ -368,9 +368,7 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
     bytes += ImageBytes(1, replica.entry.object.piece_bytes());
     if (bytes > room) break;
     ToStored(replica, table.add_replicas());
-    // Not the rest of its last granule, which has the bytes of whatever was there before.
-    for (const auto& piece : BytesOf(replica.entry, memory))
-      extents.push_back({static_cast<uint64_t>(piece.data() - memory.data()), piece.size()});
+    extents.insert(extents.end(), replica.entry.extents.begin(), replica.entry.extents.end());
   }
   if (const size_t left_out = kept.replicas.size() - table.replicas_size(); left_out > 0) {
     KVTARN_LOG(kWarn, "--memory-dir has no room for the coldest replicas", {"replicas", left_out},

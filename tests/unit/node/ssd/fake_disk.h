@@ -45,10 +45,6 @@ class FakeDisk final : public Disk {
     });
   }
 
-  void StoreErased(CatalogueEntry /*from*/, CatalogueEntry /*to*/, Summed /*summed*/) override {
-    KVTARN_UNREACHABLE();  // It holds no runs.
-  }
-
   void StoreNotebook(std::string text, Done done) override {
     Enqueue(done, [this, text] {
       notebook = text;
@@ -56,10 +52,7 @@ class FakeDisk final : public Disk {
     });
   }
 
-  void Load(CatalogueEntry entry, Pieces into, Loaded loaded) override {
-    const Done done = [loaded, sum = entry.payload_sum](Instant now, const absl::Status& status) {
-      status.ok() ? loaded(now, StrideSums{sum}) : loaded(now, status);
-    };
+  void Load(CatalogueEntry entry, Pieces into, Done done) override {
     Enqueue(done, [this, entry, into] {
       const ConstPieces stored = AsConst(PiecesOf(entry.extents, entry.object.piece_bytes()));
       Copy(stored, into);
@@ -70,13 +63,6 @@ class FakeDisk final : public Disk {
   void Erase(ReplicaId replica, Done done) override {
     Enqueue(done, [this, replica] {
       std::erase_if(catalogue, [&](const CatalogueEntry& entry) { return entry.replica == replica; });
-      return absl::OkStatus();
-    });
-  }
-
-  void Zero(Extents extents, Done done) override {
-    Enqueue(done, [this, extents] {
-      for (const Extent& extent : extents) std::fill_n(&bytes[extent.offset], extent.length, std::byte{});
       return absl::OkStatus();
     });
   }

@@ -147,7 +147,7 @@ Object RunOf(uint64_t group, uint32_t members) {
 }
 
 TEST(ReplicaTable, MemoryLendsItsPagesToRecordsBeyondTheirShare) {
-  constexpr uint64_t kRuns = 10'000;  // Each counts as three records, of 384 bytes.
+  constexpr uint64_t kRuns = 10'000;  // Each counts as three records, of 320 bytes.
   std::vector<std::byte> memory(16 << 20);
   ReplicaTable table(memory, {.drives = 1, .ssd_replicas = 3000, .lendable_replicas = 3 * kRuns - 3000},
                      /*secret=*/1);
@@ -164,23 +164,6 @@ TEST(ReplicaTable, MemoryLendsItsPagesToRecordsBeyondTheirShare) {
   for (uint64_t n = 1001; n <= kRuns; ++n) table.Drop(*table.Find(ReplicaId{n}));
   table.SettleLoan();
   EXPECT_EQ(table.memory().free_bytes(), memory.size());
-}
-
-TEST(ReplicaTable, ALoanIsGatheredFromMemoryThatIsNeverFarFromFull) {
-  std::vector<std::byte> memory(4 << 20);
-  ReplicaTable table(memory, {.granule_bytes = 4096, .drives = 1, .lendable_replicas = 6000}, /*secret=*/1);
-  uint64_t released_bytes = 0;
-  table.OnExposedSpaceFreed([&](std::span<std::byte> pages) { released_bytes += pages.size(); });
-  table.OpenDrive({}, 1 << 30, kSectorBytes);
-  for (uint64_t n = 1; n <= 1024 + 6000; ++n)
-    ASSERT_TRUE(
-        table.Reserve(*table.Add(ReplicaId{n}, {.size_bytes = 1}, n <= 1024 ? wire::MEMORY : wire::SSD)));
-  for (uint64_t n = 1; n <= 512; ++n) {
-    table.Drop(*table.Find(ReplicaId{n}));
-    table.SettleLoan();
-    ASSERT_EQ(table.memory().free_bytes(), 0);
-  }
-  EXPECT_EQ(released_bytes, 2 << 20);
 }
 
 TEST(ReplicaTable, HoldsTheMembersOfARun) {

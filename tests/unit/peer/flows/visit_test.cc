@@ -145,22 +145,6 @@ TEST_F(VisitTest, AnswersDoNotPileUpForOneThatDoesNotRead) {
   EXPECT_TRUE(plug.closed);
 }
 
-TEST_F(BackToBack, AnEndThatOnlySendsMeasuresTheRoundTripButNotToANarrowToken) {
-  const auto pinged = [](const Plug& plug) {
-    return std::ranges::any_of(plug.frames, [](const auto& frame) { return frame.ping() != 0; });
-  };
-  Write(kLarge);
-  wires_->Run();
-  EXPECT_TRUE(pinged(wires_->node.plugs().front()));
-  for (const bool narrow : {false, true}) {
-    wires_.emplace(store_);
-    if (narrow) wires_->visitor.party = {1, 1};
-    Read(kLarge + 1);
-    wires_->Run();
-    EXPECT_EQ(pinged(wires_->caller.plugs().front()), !narrow);
-  }
-}
-
 TEST_F(VisitTest, AnyTimesAreServed) {
   Plug& plug = Visit();
   Say(plug,
