@@ -28,6 +28,10 @@ endif()
 if(KVTARN_SANITIZE MATCHES fuzzer)
   set_source_files_properties(${PROJECT_SOURCE_DIR}/src/base/probe.cc PROPERTIES COMPILE_DEFINITIONS KVTARN_FUZZING)
 endif()
+if(KVTARN_SANITIZE MATCHES ^address)
+  # GCC then inlines the operator new of an Asio coroutine, but not its operator delete, and calls them mismatched.
+  add_compile_options(-Wno-mismatched-new-delete)
+endif()
 if(KVTARN_SANITIZE STREQUAL thread)
   # This macro changes the layout of protobuf's maps, which must match Debian's library. libstdc++ still has to know.
   add_compile_options(-U__SANITIZE_THREAD__ -D_GLIBCXX_TSAN=1)

@@ -187,7 +187,7 @@ CallerTally CallByCommand(const RateOptions& options, const Member& member,
     run["servers"].push_back(nlohmann::json::array({server.role, server.pid}));
   setenv("RATE_RUN", run.dump().c_str(), 1);
   member.AwaitStart();
-  const std::unique_ptr<FILE, decltype(&pclose)> output(popen(options.caller.c_str(), "r"), pclose);
+  const std::unique_ptr<FILE, int (*)(FILE*)> output(popen(options.caller.c_str(), "r"), pclose);
   if (!output) throw std::system_error(errno, std::system_category(), "cannot run " + options.caller);
   return nlohmann::json::parse(output.get()).get<CallerTally>();
 }

@@ -5,6 +5,6 @@
 
 namespace kvtarn::wire {
 
-inline constexpr uint32_t kProtocolVersion = 6;
+inline constexpr uint32_t kProtocolVersion = 7;
 
 }  // namespace kvtarn::wire
