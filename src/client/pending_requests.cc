@@ -181,9 +181,7 @@ Instant PendingRequests::Poll(Instant now) {
     if (!hopeless && !too_late) Check(now, tag, pending_request);
     CheckAt(tag, pending_request, next_check);
     // One failure proves little: a connection can time out after the cut that broke it has healed.
-    if (too_late || hopeless ||
-        std::max(RefusingSince(pending_request.sent_to), pending_request.asked_at) <
-            now - timing_.Failover()) {
+    if (too_late || hopeless || HasWaitedOutFailover(now, pending_request)) {
       Deliver(now, Raw(tag), too_late ? NoAnswer::kUnheard : NoAnswer::kUnreachable);
       gave_up = true;
     }
@@ -242,6 +240,15 @@ bool PendingRequests::IsTooLateToSend(const PendingRequest& pending_request) con
   return pending_request.meant_for != Epoch{} && !pending_request.was_sent &&
          (EpochOf(pending_request.key) > pending_request.meant_for ||
           refusing_.contains(leaders_.LeaderOf(pending_request.key)));
+}
+
+// While another server may take over, its swap gets time for an election in etcd. That counts from the first
+// refusal, so later calls in a lasting outage wait no longer for it.
+bool PendingRequests::HasWaitedOutFailover(Instant now, const PendingRequest& pending_request) const {
+  const Instant since = RefusingSince(pending_request.sent_to);
+  if (std::max(since, pending_request.asked_at) >= now - timing_.Failover()) return false;
+  const bool may_have_heir = RefusingSince({}) == kNever && !KVTARN_MUTANT("no_time_for_etcds_election");
+  return !may_have_heir || since < now - 2 * timing_.Failover();
 }
 
 Epoch PendingRequests::EpochOf(const Key& key) const {

@@ -91,6 +91,7 @@ class PendingRequests {
   void CheckAt(Tag tag, PendingRequest& pending_request, Instant when);
   void Check(Instant now, Tag tag, PendingRequest& pending_request);
   bool IsTooLateToSend(const PendingRequest& pending_request) const;
+  bool HasWaitedOutFailover(Instant now, const PendingRequest& pending_request) const;
   Epoch EpochOf(const Key& key) const;
   // Or kNever. With no leader, since when every server has been.
   Instant RefusingSince(const Address& leader) const;

@@ -15,8 +15,9 @@ class PendingRequestsTest : public testing::Test {
     Pass(10ms);
   }
 
-  void Lead(const Address& server, uint64_t epoch) {
+  void Lead(const Address& server, uint64_t epoch, const std::vector<Address>& servers = {}) {
     wire::Message message;
+    for (const Address& each : servers) message.mutable_map()->add_servers()->set_address(each);
     auto& shard = *message.mutable_map()->add_shards();
     shard.set_leader(server);
     shard.set_epoch(epoch);
@@ -50,6 +51,27 @@ TEST_F(PendingRequestsTest, AFailoverGetsItsTimeHoweverLongTheRequestHadWaited) 
   EXPECT_FALSE(heard_);
   pending_requests_.Disconnected(now_, "old");
   Pass(500ms);
+  EXPECT_EQ(heard_, Answer(NoAnswer::kUnreachable));
+}
+
+TEST_F(PendingRequestsTest, AnHeirGetsTimeForAnElectionInEtcd) {
+  Lead("old", 1, {"old", "new"});
+  pending_requests_.Disconnected(now_, "old");
+  Pass(2300ms);
+  EXPECT_FALSE(heard_);
+  Pass(300ms);
+  EXPECT_EQ(heard_, Answer(NoAnswer::kUnreachable));
+
+  heard_.reset();
+  pending_requests_.RepeatAt(tag_, now_);
+  Pass(1400ms);
+  EXPECT_EQ(heard_, Answer(NoAnswer::kUnreachable)) << "a later request does not wait for it again";
+}
+
+TEST_F(PendingRequestsTest, NoElectionIsAwaitedIfEveryServerRefuses) {
+  Lead("old", 1, {"old", "new"});
+  for (const char* server : {"old", "new"}) pending_requests_.Disconnected(now_, server);
+  Pass(1400ms);
   EXPECT_EQ(heard_, Answer(NoAnswer::kUnreachable));
 }
 
