@@ -46,6 +46,7 @@ void ChunkRead::Found(Chunk& chunk, const wire::LookupAnswer& answer, Instant le
 
   for (Source& source : sources_) source.listed = source.listed && source.location.relay();
   for (const wire::Location& location : answer.locations()) {
+    if (location.relay() && shuns_relays_) continue;
     const ReplicaId id{location.replica()};
     Source* source = FindSource(id);
     if (source == nullptr) {
@@ -285,6 +286,7 @@ void ChunkRead::Blame(Instant now, Source& source, const PartResult& result) {
   if (source.failures >= kMaxFailures) return;
   if (source.location.relay()) {
     LeaveRelay(source);
+    if (status == wire::BUSY) NoteBusyRelay(now);
   } else if (status == wire::NO_REPLICA || status == wire::DAMAGED) {
     if (status == wire::NO_REPLICA) ++context_.counters.missing_replicas;
     GiveUp(source);
@@ -325,6 +327,20 @@ void ChunkRead::LeaveRelay(Source& source) {
   ++context_.counters.relays_failed;
   if (failed_relay_ == ReplicaId{} && redirections_++ < kMaxRedirections)
     failed_relay_ = ReplicaId{source.location.replica()};
+}
+
+// A relay that lacks memory refuses only after a claim term. If the next does so too, the whole pool probably
+// lacks it, and further tries would use up the call's time. Refusals that come together count as one.
+void ChunkRead::NoteBusyRelay(Instant now) {
+  first_busy_relay_at_ = std::min(first_busy_relay_at_, now);
+  if (now - first_busy_relay_at_ < context_.settings.timing.claim_term / 2 ||
+      KVTARN_MUTANT("reader_waits_for_every_busy_relay"))
+    return;
+  shuns_relays_ = true;
+  failed_relay_ = {};
+  for (Source& source : sources_) {
+    if (source.location.relay()) GiveUp(source);
+  }
 }
 
 void ChunkRead::StartOverIfStuck(Instant now) {

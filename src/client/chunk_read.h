@@ -167,6 +167,7 @@ class ChunkRead {
   void GiveUp(Source& source);
   void GiveLastTries();
   void LeaveRelay(Source& source);
+  void NoteBusyRelay(Instant now);
   void Verify(Chunk& chunk);
   void FindFault(Instant now);
   void Complain(Instant now, const Source& source, bool does_not_add_up);
@@ -189,6 +190,8 @@ class ChunkRead {
   int restarts_ = 0;
   int redirections_ = 0;
   bool given_relays_ = false;
+  bool shuns_relays_ = false;
+  Instant first_busy_relay_at_ = kNever;
   ReplicaId failed_relay_{};
   StopReason last_failure_ = StopReason::kUnavailable;
 };

@@ -44,6 +44,7 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
 void RestoreCall::Expire(StopReason why) {
   // Those behind a gap stop for the gap's reason.
   while (const std::optional<size_t> chunk = agenda_.Take(deadline())) {
+    reads_.Review(*chunk);
     if (chunks_[*chunk].outcome) ReviewOne(deadline(), *chunk);
     for (const Chunk* each : chunk_reads_[*chunk].chunks()) {
       if (each->outcome) ReviewOne(deadline(), each - chunks_.data());

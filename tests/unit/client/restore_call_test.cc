@@ -60,6 +60,10 @@ class RestoreCallTest : public testing::Test, private Mover {
     return sum;
   }
 
+  void EndFirstTransfer(const PartResult& result) {
+    running_.extract(running_.begin()).mapped().done(now_, {result});
+  }
+
   void Pass(Duration duration) {
     for (const Instant end = now_ + duration; now_ < end; now_ += 1ms) {
       client_.Poll(now_);
@@ -68,9 +72,21 @@ class RestoreCallTest : public testing::Test, private Mover {
     }
   }
 
+  // The node of the first transfer says for this long that it waits, and then that it is busy.
+  void RefuseAfter(Duration wait) {
+    for (const Instant end = now_ + wait; now_ < end; Pass(1ms)) {
+      ASSERT_EQ(Held(&wire::Read::relay), 1u);
+      running_.begin()->second.progress.waiting = true;
+      running_.begin()->second.progress.heard_at = now_;
+    }
+    EndFirstTransfer({.status = wire::BUSY});
+    Pass(10ms);
+  }
+
   // Bytes a millisecond, which a node's transfers share. The nodes are listed in the order of their names.
   std::map<std::string, uint64_t> pace_;
   std::string relay_;  // A node that is listed as a relay, until the client says that it has failed.
+  std::set<std::string> next_relays_;  // The first of these then takes its place.
   bool for_one_server_ = false;
   bool only_for_renewals_ = false;  // The relay is listed.
   bool holders_absent_ = false;
@@ -101,11 +117,19 @@ class RestoreCallTest : public testing::Test, private Mover {
     return PayloadSum({std::span(zeros).first(bytes)}, offset);
   }
 
+  void ReplaceRelay() {
+    const uint64_t pace = pace_[relay_];
+    pace_.erase(relay_);
+    if (next_relays_.empty()) return;
+    relay_ = next_relays_.extract(next_relays_.begin()).value();
+    pace_[relay_] = pace;
+  }
+
   void AnswerLookups() {
     wire::Message answers;
     for (const wire::Lookup& lookup : client_.outbox().To("meta").lookups()) {
       ForEachLookup(lookup, [&](uint64_t tag, const Key& key) {
-        if (lookup.failed_relay() != 0) pace_.erase(relay_);
+        if (lookup.failed_relay() != 0) ReplaceRelay();
         wire::LookupAnswer& answer = *answers.add_lookup_answers();
         ++lookups_;
         answer.set_tag(tag);
@@ -253,6 +277,16 @@ TEST_F(RestoreCallTest, LeavesARelayWhosePaceWouldMissTheDeadline) {
   EXPECT_TRUE(IsWhole(outcome.result));
 }
 
+TEST_F(RestoreCallTest, AChunkThatFailsAtTheDeadlineStopsTheTransfersBehindIt) {
+  pace_ = {{"a", 1000}};
+  const Outcome& outcome = Restore(kMiB, 100ms, 2);
+  Pass(100ms);
+  ASSERT_EQ(running_.size(), 2);
+  EndFirstTransfer({.status = wire::BEHIND, .by_own_link = true});
+  Pass(3ms);
+  EXPECT_EQ(outcome.result.value().stopped_by, StopReason::kOverloaded);
+}
+
 TEST_F(RestoreCallTest, StaysWithARelayThatIsSlowButInTime) {
   pace_ = {{"a", 4000}, {"b", kMiB}};
   relay_ = "a";
@@ -317,6 +351,28 @@ TEST_F(RestoreCallTest, LeavesACrowdsSilentRelayLaterButBeforeItCountsAsDead) {
   Pass(450ms);
   EXPECT_EQ(cancelled_, 0);
   Pass(150ms);
+  EXPECT_TRUE(IsWhole(outcome.result));
+}
+
+TEST_F(RestoreCallTest, GoesToTheHoldersOnceTwoRelaysInTurnHaveFoundNoMemory) {
+  pace_ = {{"a", 0}, {"holder", kMiB}};
+  relay_ = "a";
+  next_relays_ = {"b", "c", "d"};
+  const Outcome& outcome = Restore(kMiB);
+  Pass(10ms);
+  for (int relay = 0; relay < 2; ++relay) RefuseAfter(1s);
+  EXPECT_TRUE(IsWhole(outcome.result));
+}
+
+TEST_F(RestoreCallTest, SparesTheHoldersWhileRelaysRefuseAtOnce) {
+  pace_ = {{"a", 0}, {"holder", kMiB}};
+  relay_ = "a";
+  next_relays_ = {"b", "c", "d"};
+  const Outcome& outcome = Restore(kMiB);
+  Pass(10ms);
+  for (int relay = 0; relay < 3; ++relay) RefuseAfter(1ms);
+  EXPECT_FALSE(outcome.result);
+  RefuseAfter(1ms);
   EXPECT_TRUE(IsWhole(outcome.result));
 }
 
