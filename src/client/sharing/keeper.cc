@@ -21,7 +21,7 @@ void Keeper::Receive(Instant now, RankId rank, std::span<const Note> notes) {
     const bool goes_on =
         i + 1 < notes.size() && notes[i + 1].kind == note.kind && notes[i + 1].want.call == note.want.call;
     if (!goes_on && !to_fetch.empty())
-      BeginFetch(now + FromMicros(note.timeout_us), std::exchange(to_fetch, {}));
+      BeginFetch(now, FromMicros(note.timeout_us), std::exchange(to_fetch, {}));
   }
   CancelUnwanted();
 }
@@ -53,7 +53,7 @@ void Keeper::Want(RankId rank, const Note& note, std::vector<Offset>& to_fetch) 
   }
   const Offset offset = pins_[pin] = named->second;
   Slot& slot = slots_.at(offset);
-  slot.pins.insert(pin);
+  slot.pins.emplace(pin, FromMicros(note.timeout_us));
   if (slot.state == Slot::State::kReady)
     send_(rank, {.kind = Note::Kind::kReady, .want = note.want, .offset = offset});
 }
@@ -95,9 +95,9 @@ void Keeper::Unname(Offset offset) {
 
 // ---- Fetches ----
 
-void Keeper::BeginFetch(Instant deadline, std::vector<Offset> slots) {
+void Keeper::BeginFetch(Instant now, Duration timeout, std::vector<Offset> slots) {
   const uint64_t number = ++last_fetch_;
-  Fetch& fetch = fetches_[number] = {std::move(slots)};
+  Fetch& fetch = fetches_[number] = {std::move(slots), timeout};
   Read read{.on_ready = [this, &fetch](size_t count) { Announce(fetch, count); },
             .done = [this, number](const ReadResult& result) { EndFetch(number, result); }};
   for (const Offset offset : fetch.slots) {
@@ -106,7 +106,7 @@ void Keeper::BeginFetch(Instant deadline, std::vector<Offset> slots) {
     read.buffers.push_back({memory_.subspan(offset, item.size_bytes)});
     read.objects.push_back(item.object);
   }
-  fetch.call = pool_.Restore(deadline, std::move(read));
+  fetch.call = pool_.Restore(now + timeout, std::move(read));
 }
 
 void Keeper::Announce(Fetch& fetch, size_t ready) {
@@ -115,8 +115,8 @@ void Keeper::Announce(Fetch& fetch, size_t ready) {
     Slot& slot = slots_.at(offset);
     KVTARN_INVARIANT(slot.state == Slot::State::kFetching);
     slot.state = Slot::State::kReady;
-    for (const auto& [rank, want] : slot.pins)
-      send_(rank, {.kind = Note::Kind::kReady, .want = want, .offset = offset});
+    for (const auto& [pin, timeout] : slot.pins)
+      send_(pin.first, {.kind = Note::Kind::kReady, .want = pin.second, .offset = offset});
   }
 }
 
@@ -128,8 +128,13 @@ void Keeper::EndFetch(uint64_t number, const ReadResult& result) {
     Unname(offset);
     Slot& slot = slots_.at(offset);
     slot.state = Slot::State::kSpoilt;
-    for (const auto& [rank, want] : slot.pins)
-      send_(rank, {declined ? Note::Kind::kOverloaded : Note::Kind::kFailed, want});
+    for (const auto& [pin, timeout] : slot.pins) {
+      // The pool might not decline a call with more time. Ranks with one timeout differ only by their
+      // lookups.
+      const bool alike =
+          timeout <= fetch.timeout + fetch.timeout / 8 || KVTARN_MUTANT("hurried_fetch_declines_all");
+      send_(pin.first, {declined && alike ? Note::Kind::kOverloaded : Note::Kind::kFailed, pin.second});
+    }
   }
   fetches_.erase(number);
 }

@@ -5,7 +5,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "client/sharing/notes.h"
 #include "client/sharing/pool.h"
@@ -37,11 +36,12 @@ class Keeper {
 
     Item item;
     State state = State::kFetching;
-    std::set<Pin> pins = {};
+    std::map<Pin, Duration> pins = {};  // With the time that each call had left.
   };
 
   struct Fetch {
     std::vector<Offset> slots;
+    Duration timeout;
     size_t ready = 0;  // The slots before this one are the fetch's no more.
     CallId call{};
     bool cancelled = false;
@@ -53,7 +53,7 @@ class Keeper {
   std::optional<Offset> MakeRoom(uint64_t bytes);
   void Unname(Offset offset);
 
-  void BeginFetch(Instant deadline, std::vector<Offset> slots);
+  void BeginFetch(Instant now, Duration timeout, std::vector<Offset> slots);
   void Announce(Fetch& fetch, size_t ready);
   void EndFetch(uint64_t number, const ReadResult& result);
   void CancelUnwanted();

@@ -51,6 +51,8 @@ void Rank::Receive(Instant now, std::span<const Note> notes) {
 Instant Rank::Poll(Instant now) {
   const bool copied = std::ranges::any_of(calls_, [](auto& call) { return call.second.CopySome(); });
   context_.keeper_is_silent = unanswered_since_ && now >= *unanswered_since_ + kPatience;
+  if (copied || context_.pinned_bytes == 0) slots_moved_at_ = now;
+  context_.slots_are_stalled = now >= slots_moved_at_ + kPatience;
   Instant wake_at = kNever;
   for (auto& [id, call] : calls_) wake_at = std::min(wake_at, call.Poll(now));
   std::erase_if(calls_, [](const auto& call) { return call.second.ended(); });

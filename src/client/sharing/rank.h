@@ -12,6 +12,7 @@ class Rank {
   // A rank that waits asks the keeper for a sign of life this often.
   static constexpr Duration kPingInterval = 100ms;
   // After so long without one, or without a keeper, it reads from the pool directly until it gets one.
+  // So does a call that finds no room, once the rank has copied nothing for so long.
   static constexpr Duration kPatience = 400ms;
 
   Rank(Pool& pool, Instant now) : context_{pool}, unanswered_since_(now) {}
@@ -38,6 +39,7 @@ class Rank {
   RankContext context_;
   std::map<CallId, SharedRestore> calls_;
   Instant heard_at_{};
+  Instant slots_moved_at_{};
   std::optional<Instant> unanswered_since_;
 };
 

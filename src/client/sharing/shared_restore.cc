@@ -37,6 +37,7 @@ Instant SharedRestore::Poll(Instant now) {
   } else {
     if (now >= look_up_at_) LookUp();
     if (needs_keeper()) WantMore(now);
+    if (needs_keeper() && wanted_.empty() && context_.slots_are_stalled && !pool_call_) ReadDirectly(now);
   }
 
   if (!pool_call_ && !needs_keeper() && look_up_at_ == kNever) Report();

@@ -21,6 +21,7 @@ struct RankContext {
   std::vector<Note> outbox = {};
   uint64_t pinned_bytes = 0;
   bool keeper_is_silent = false;
+  bool slots_are_stalled = false;          // The calls that hold them get nothing to copy.
   std::atomic<uint64_t> copied_bytes = 0;  // Any thread may read it.
 
   uint64_t window_bytes() const { return memory.size() / 4; }

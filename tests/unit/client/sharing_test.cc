@@ -46,6 +46,7 @@ class SteppedPool final : public Pool {
   }
   bool idle() const { return calls_.empty(); }
   uint64_t objects_read = 0;
+  StopReason when_late = StopReason::kTimeout;
 
  private:
   struct Open {
@@ -74,7 +75,7 @@ class SteppedPool final : public Pool {
       const ObjectId object = index_[read.keys[call.ready].key.low];
       if (object == ObjectId{} || (!read.objects.empty() && read.objects[call.ready] != object))
         why = StopReason::kMiss;
-      if (now >= call.deadline) why = StopReason::kTimeout;
+      if (now >= call.deadline) why = when_late;
       Fill(read.buffers[call.ready], why == StopReason::kNone ? object : ObjectId{});
       if (why == StopReason::kNone) {
         ++objects_read;
@@ -150,10 +151,11 @@ class Host {
   // Returns whether anything was left to do at this instant.
   bool Step(size_t rank) {
     Process& process = *processes[rank];
-    const bool keeper_acts = !keeper_paused && (!process.to_keeper.empty() || !keepers_pool->idle());
+    const bool fetches = !fetches_stalled && !keepers_pool->idle();
+    const bool keeper_acts = !keeper_paused && (!process.to_keeper.empty() || fetches);
     if (keeper_acts) {
       keeper_->Receive(now, RankId{rank}, TakeSome(process.to_keeper));
-      keepers_pool->Step(now, random);
+      if (!fetches_stalled) keepers_pool->Step(now, random);
     }
     if (process.paused || (process.from_keeper.empty() && process.pool.idle() && now < process.wake_at))
       return keeper_acts;
@@ -175,6 +177,7 @@ class Host {
   std::array<std::optional<Process>, 4> processes;
   std::optional<SteppedPool> keepers_pool;
   bool keeper_paused = false;
+  bool fetches_stalled = false;
   uint64_t objects_restored = 0;
 
  private:
@@ -274,6 +277,24 @@ TEST(Sharing, ARankGoesAroundASilentKeeperUntilThatAnswers) {
   EXPECT_EQ(host.processes[0]->pool.objects_read, 8);
 }
 
+TEST(Sharing, ARestoreGoesAroundStalledOnesThatHoldAllTheRoom) {
+  Host host(1);
+  host.fetches_stalled = true;
+  for (const uint64_t first : {0, 4, 8}) {
+    host.Restore(0, first, first + 4, 1h);
+    host.Settle();
+  }
+  EXPECT_EQ(host.objects_restored, 0);
+  host.now += Rank::kPatience;
+  host.Settle();
+  EXPECT_EQ(host.objects_restored, 4);
+
+  host.fetches_stalled = false;
+  host.Settle();
+  EXPECT_EQ(host.objects_restored, 12);
+  EXPECT_EQ(host.processes[0]->pool.objects_read, 4);
+}
+
 TEST(Sharing, ACancelledFetchKeepsItsSlotUntilItHasEnded) {
   const Index index{ObjectId{1}, ObjectId{2}};
   SteppedPool pool(index);
@@ -294,6 +315,25 @@ TEST(Sharing, ACancelledFetchKeepsItsSlotUntilItHasEnded) {
   want(1);
   pool.Step({}, random);
   EXPECT_EQ(answers.back(), Note::Kind::kReady);
+}
+
+TEST(Keeper, AFetchThatIsDeclinedForItsHurryStopsNoCallWithMoreTime) {
+  const Index index{ObjectId{1}};
+  SteppedPool pool(index);
+  pool.when_late = StopReason::kOverloaded;
+  std::vector<std::byte> memory(kMemoryBytes);
+  std::vector<Note::Kind> told;
+  Keeper keeper(memory, pool, [&](RankId, const Note& note) { told.push_back(note.kind); });
+  uint64_t rank = 0;
+  for (const uint64_t timeout_us : {30'000, 31'000, 5'000'000}) {
+    const Note want{
+        .kind = Note::Kind::kWant, .item = {.object = index[0], .size_bytes = 2}, .timeout_us = timeout_us};
+    keeper.Receive(Instant{}, RankId{++rank}, std::span(&want, 1));
+  }
+  Random random(1);
+  pool.Step(Instant{} + 30ms, random);
+  using enum Note::Kind;
+  EXPECT_EQ(told, (std::vector{kOverloaded, kOverloaded, kFailed}));
 }
 
 }  // namespace
