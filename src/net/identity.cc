@@ -71,6 +71,8 @@ using TokenList = std::vector<std::string>;
 TokenList FollowTokens(const std::shared_ptr<Followed<TokenList>>& last, const Identity& identity,
                        Manner manner) {
   TokenList given = ParseTokens(identity.token).value_or(TokenList());
+  // Commands and clients refuse such a text. It must not leave a server open if one ever gets past them.
+  if (given.empty() && !identity.token.empty()) given = {identity.token};
   if (identity.token_file.empty()) return given;
   const auto read = [path = identity.token_file](const std::optional<TokenList>& before) {
     // A pipe can be read only once, and has been.
