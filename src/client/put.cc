@@ -67,6 +67,7 @@ void Put::AskForClaim(Instant now, bool renewal) {
       if (node->unreachable && !any_node_ && !renewal) claim.add_unreachable_nodes(node->address);
     }
     claim.set_group(Raw(*group_));
+    claim.set_machine(context_.settings.machine);
     claim.set_renewal(renewal);
     if (in_doubt_) *claim.mutable_in_doubt() = *in_doubt_;
   };
