@@ -4,6 +4,7 @@ import contextlib
 import json
 import socket
 import time
+from collections.abc import Callable
 
 import pytest
 from harness import KIB, MIB, Pool, missing, payload, save, wait_until
@@ -111,6 +112,28 @@ def test_long_prompts_that_would_each_fill_one_placement_group(make_pool):
         results = evil.publish([f"{prompt}-{i}" for i in range(80)], [payload("x", MIB)] * 80)
         assert {result.value for result in results} == {"stored"}
     assert not missing(victim, objects)
+
+
+def test_a_whole_quota_of_tickets_before_a_heartbeat_shows_what_they_evicted(
+    make_pool: Callable[..., Pool],
+) -> None:
+    """The two tenants take two thirds of the pool, and all of it if the evicted objects are counted too."""
+    pool = make_pool(meta=1, nodes=8, memory="32MiB", token=TOKEN)
+    pool.run("quota", "evil/*", "100MiB")
+    save(tenant(pool, "chat"), "v", 56, MIB)
+    save(tenant(pool, "evil"), "old", 80, MIB)
+    time.sleep(1)  # For the heartbeats that show those.
+    claims = [{"tag": 1, "key": key_of(f"k{i}", EVIL), "attempt": 1, "size_bytes": MIB} for i in range(80)]
+    tickets = []
+    with (
+        Line.logged_in(pool.address, pool.token("--write=evil/*"), EVIL) as line,
+        pool.paused(*pool.names("node")),
+    ):
+        for claim in claims:
+            line.put(Message(claims=[claim]))
+            tickets += [each for each in line.until("claim_answers") if each.outcome == GRANTED]
+    assert tickets
+    assert all(target.into_room for ticket in tickets for target in ticket.targets)
 
 
 def test_a_writer_that_rules_out_every_node_but_one(siege):

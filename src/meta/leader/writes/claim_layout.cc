@@ -17,14 +17,21 @@ std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, cons
     Refuse(writer, leadership_.counters().claims_refused_placement);
     return std::nullopt;
   };
+  const auto await_heartbeats = [&] {
+    Answer(writer, wire::ClaimAnswer::WAIT);
+    return std::nullopt;
+  };
   const auto any_group = [&] { return static_cast<GroupId>(leadership_.shared_state().random.Next() | 1); };
   if (group == GroupId{}) group = any_group();
 
   const auto place_for = [&](const Writer& who) {
     return std::bind_front(&Claims::Place, this, std::cref(who), group);
   };
-  std::optional<Placement::Layout> layout =
-      PlaceWhereRoomIs(leadership_.shared_state(), writer.wanted.size_bytes, place_for(writer));
+  const std::optional<Placement::Layout> usual = Place(writer, group, [](NodeId) { return true; });
+  std::optional<Placement::Layout> layout;
+  if (usual)
+    layout =
+        PlaceWhereRoomIs(leadership_.shared_state(), *usual, writer.wanted.size_bytes, place_for(writer));
   // A writer rules out the nodes that have kept it waiting, as a lagging drive does. That is no cause to
   // evict from a far smaller one. Once refused, the writer tries them again.
   const bool rules_out = !writer.avoid_nodes.empty() || !writer.unreachable_nodes.empty();
@@ -45,22 +52,24 @@ std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, cons
   const auto has_room = [&](NodeId node) {
     return HasRoomForPut(leadership_.shared_state(), node, writer.wanted.size_bytes);
   };
+  const auto may_have_room_soon = [&](NodeId node) {
+    return MayHaveRoomSoon(leadership_.shared_state(), node, writer.wanted.size_bytes,
+                           quota->account[Charge::kTicket] + quota->account[Charge::kPassingTicket]);
+  };
   const auto as_good_among = [&](Placement::Filter nodes, GroupId in) {
     std::optional<Placement::Layout> other = Place(writer, in, nodes);
     return other && other->data_pieces >= layout->data_pieces ? other : std::nullopt;
   };
+  // Fewer pieces would take more of the quota, for want of room that the tenant may have freed already.
+  if (usual && layout && quota != nullptr && layout->data_pieces < usual->data_pieces &&
+      !std::ranges::all_of(usual->nodes, has_room) && std::ranges::all_of(usual->nodes, may_have_room_soon))
+    return await_heartbeats();
   if (layout && quota != nullptr && leadership_.fleet().most_have_room() &&
       !std::ranges::all_of(layout->nodes, has_room) && !KVTARN_MUTANT("quota_fills_one_group")) {
     if (std::optional<Placement::Layout> roomy = as_good_among(has_room, group)) {
       layout = std::move(roomy);
-    } else if (as_good_among(
-                   [&](NodeId node) {
-                     return HasRoomForPut(leadership_.shared_state(), node, writer.wanted.size_bytes,
-                                          /*after_heartbeat=*/true);
-                   },
-                   group)) {
-      Answer(writer, wire::ClaimAnswer::WAIT);  // The next heartbeats will tell.
-      return std::nullopt;
+    } else if (as_good_among(may_have_room_soon, group)) {
+      return await_heartbeats();
     } else if (rules_out) {
       return refuse();
     }

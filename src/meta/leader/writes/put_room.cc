@@ -20,29 +20,45 @@ uint64_t LargestWithoutRoom(const SharedState& shared_state, const Placement::La
   return capacity;
 }
 
-}  // namespace
-
-bool HasRoomForPut(const SharedState& shared_state, NodeId id, uint64_t bytes, bool after_heartbeat) {
-  const Node& node = shared_state.fleet[id];
-  const uint64_t unreported = (node.claimed_bytes + (after_heartbeat ? 0 : node.published_bytes.get())) *
-                              shared_state.shard_count / std::max<uint64_t>(shared_state.shards_led, 1);
-  const uint64_t used = node.stats.memory_used_bytes() + node.stats.ssd_used_bytes();
-  const uint64_t capacity = CapacityOf(node.stats);
-  return !node.full() && used + unreported + bytes <= capacity - capacity / kRoomShare;
+// What all the servers have done, if this one has done so much.
+uint64_t ForAllShards(const SharedState& shared_state, uint64_t bytes) {
+  return bytes * shared_state.shard_count / std::max<uint64_t>(shared_state.shards_led, 1);
 }
 
-std::optional<Placement::Layout> PlaceWhereRoomIs(const SharedState& shared_state, uint64_t bytes,
-                                                  Placer place) {
+// Whether it would have room, with so much more and so much less than its last heartbeat showed.
+bool HasRoomWith(const Node& node, uint64_t more_bytes, uint64_t fewer_bytes) {
+  const uint64_t used = node.stats.memory_used_bytes() + node.stats.ssd_used_bytes();
+  const uint64_t capacity = CapacityOf(node.stats);
+  return !node.full() && used + more_bytes <= capacity - capacity / kRoomShare + fewer_bytes;
+}
+
+}  // namespace
+
+bool HasRoomForPut(const SharedState& shared_state, NodeId id, uint64_t bytes) {
+  const Node& node = shared_state.fleet[id];
+  return HasRoomWith(node, bytes + ForAllShards(shared_state, node.claimed_bytes + node.published_bytes), 0);
+}
+
+bool MayHaveRoomSoon(const SharedState& shared_state, NodeId id, uint64_t bytes, uint64_t ticket_bytes) {
+  const Node& node = shared_state.fleet[id];
+  const uint64_t own =
+      KVTARN_MUTANT("own_tickets_fill_the_pool") ? 0 : std::min(ticket_bytes, node.claimed_bytes.get());
+  const uint64_t others = std::max(node.claimed_bytes.get(), own) - own;  // Another lane may have lowered it.
+  return HasRoomWith(node, bytes + ForAllShards(shared_state, others),
+                     std::min(node.stats.reserved_bytes(), ForAllShards(shared_state, own)));
+}
+
+Placement::Layout PlaceWhereRoomIs(const SharedState& shared_state, const Placement::Layout& usual,
+                                   uint64_t bytes, Placer place) {
   const Fleet& fleet = shared_state.fleet;
-  std::optional<Placement::Layout> usual = place([](NodeId) { return true; });
-  if (!usual || KVTARN_MUTANT("put_ignores_room")) return usual;
+  if (KVTARN_MUTANT("put_ignores_room")) return usual;
 
   // Nodes that fill together differ a little, which is no reason to cut an object into fewer pieces. So the
   // others must have this much more room than it needs.
-  const uint64_t margin = LargestWithoutRoom(shared_state, *usual, bytes) / kRoomShare;
+  const uint64_t margin = LargestWithoutRoom(shared_state, usual, bytes) / kRoomShare;
   const auto prompt = [&](NodeId node) { return !IsBlockedFor(fleet[node].stats, bytes); };
   const auto roomy = [&](NodeId node) { return HasRoomForPut(shared_state, node, bytes + margin); };
-  const bool blocked = !std::ranges::all_of(usual->nodes, prompt);
+  const bool blocked = !std::ranges::all_of(usual.nodes, prompt);
 
   std::optional<Placement::Layout> better;
   if ((margin > 0 || blocked) && fleet.most_have_room()) {
@@ -52,7 +68,7 @@ std::optional<Placement::Layout> PlaceWhereRoomIs(const SharedState& shared_stat
   if (!better && blocked) better = place(prompt);
   if (!better) return usual;
   KVTARN_REACHED("put_goes_where_room_is");
-  return better;
+  return *better;
 }
 
 bool EvictsBesideAmpleRoom(const SharedState& shared_state, const Placement::Layout& layout, uint64_t bytes,

@@ -6,17 +6,20 @@
 namespace kvtarn::meta {
 
 // Whether the node could take so much without evicting, on top of what its last heartbeat does not show. The
-// other servers hand out its room too, so this one supposes that their shards do as its own. With
-// `after_heartbeat`, whether it might once the next one has said what became of the objects that were
-// published since.
-bool HasRoomForPut(const SharedState& shared_state, NodeId id, uint64_t bytes, bool after_heartbeat = false);
+// other servers hand out its room too, so this one supposes that their shards do as its own.
+bool HasRoomForPut(const SharedState& shared_state, NodeId id, uint64_t bytes);
+
+// Whether it might, once a tenant's tickets for `ticket_bytes` have ended and a heartbeat has said what
+// became of them. Until then a tenant at its quota counts twice: for those tickets, and for what they have
+// evicted. Others' tickets still count, or whoever kept some open could make this tenant wait for good.
+bool MayHaveRoomSoon(const SharedState& shared_state, NodeId id, uint64_t bytes, uint64_t ticket_bytes);
 
 // Lays an object out on the nodes that a filter admits, if it can.
 using Placer = absl::FunctionRef<std::optional<Placement::Layout>(Placement::Filter)>;
 
-// A layout that evicts nothing comes before one with more pieces.
-std::optional<Placement::Layout> PlaceWhereRoomIs(const SharedState& shared_state, uint64_t bytes,
-                                                  Placer place);
+// `usual`, unless there is a better. A layout that evicts nothing comes before one with more pieces.
+Placement::Layout PlaceWhereRoomIs(const SharedState& shared_state, const Placement::Layout& usual,
+                                   uint64_t bytes, Placer place);
 
 // Whether the layout would evict from a node, while `place` finds others that each have room for all of that
 // node.
