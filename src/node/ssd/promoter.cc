@@ -12,8 +12,17 @@ constexpr uint64_t kWindowBytes = 32 << 20;
 }  // namespace
 
 void Promoter::Add(ReplicaId id) {
-  if (waiting_.size() < kMostWaiting && !asked_.contains(id) && std::ranges::count(waiting_, id) == 0)
-    waiting_.push_back(id);
+  if (waiting_.size() < kMostWaiting && !asked_.contains(id) &&
+      std::ranges::count(waiting_, id, &Waiting::id) == 0)
+    waiting_.push_back({id});
+}
+
+void Promoter::Prefetch(ReplicaId id, Instant now) {
+  Add(id);
+  const auto waiting = std::ranges::find(waiting_, id, &Waiting::id);
+  if (waiting != waiting_.end() && !waiting->prefetched_at && !KVTARN_MUTANT("prefetch_waits_for_nothing"))
+    waiting->prefetched_at = now;
+  last_hint_ = now;
 }
 
 void Promoter::Borrow(const Replica& spare, Instant now) {
@@ -43,12 +52,15 @@ void Promoter::Poll(Instant now, bool may_ask, uint64_t room_bytes) {
   for (; !waiting_.empty() && asked_.size() < kWindowReplicas && window_bytes_ < most_bytes &&
          borrowed_bytes() < MostBorrowed(capacity);
        waiting_.pop_front()) {
-    const Replica* source = table_.Find(waiting_.front());
+    const auto [id, prefetched_at] = waiting_.front();
+    const Replica* source = table_.Find(id);
     if (source == nullptr || source->damaged || table_.Find(source->counterpart) != nullptr ||
-        window_bytes_ + source->object.piece_bytes() > room_bytes || !sessions_.IsOpen(source->object.key) ||
-        !asked_.emplace(source->id, now).second) {
+        !sessions_.IsOpen(source->object.key))
       continue;
-    }
+    const bool fits = window_bytes_ + source->object.piece_bytes() <= room_bytes;
+    if (!fits && prefetched_at && now < std::max(*prefetched_at, last_progress_) + prefetch_term_) return;
+    if (!fits || !asked_.emplace(id, now).second) continue;
+    if (prefetched_at) last_progress_ = now;
     window_bytes_ += source->object.piece_bytes();
     sessions_.Tell(source->object.key, &wire::Message::add_copy_requests).set_source(Raw(source->id));
   }

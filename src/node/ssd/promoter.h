@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 
 #include <deque>
+#include <optional>
 
 #include "base/timing.h"
 #include "node/sessions/sessions.h"
@@ -23,12 +24,19 @@ inline uint64_t MostBorrowed(uint64_t memory_bytes) { return DemotionHeadroom(me
 class Promoter {
  public:
   Promoter(ReplicaTable& table, Sessions& sessions, const Timing& timing)
-      : table_(table), sessions_(sessions), patience_(timing.resend), longest_loan_(timing.max_lease) {}
+      : table_(table),
+        sessions_(sessions),
+        patience_(timing.resend),
+        longest_loan_(timing.max_lease),
+        prefetch_term_(timing.lookup_lease) {}
 
   // Ignored if too many wait already: its readers will be back.
   void Add(ReplicaId id);
+  // The same for a prefetch, which nobody repeats. It lasts for a while after it last made progress.
+  void Prefetch(ReplicaId id, Instant now);
+  bool prefetching(Instant now) const { return now < std::max(last_hint_, last_progress_) + prefetch_term_; }
   // Asks for promotions only if `may_ask`, and passes over those that would bring the window above
-  // `room_bytes`.
+  // `room_bytes`. But while a prefetch lasts, its replicas wait for demotions to make that room.
   void Poll(Instant now, bool may_ask, uint64_t room_bytes);
 
   // A promotion is a swap: something else is demoted into the space of the spare on SSD. But that is under
@@ -45,6 +53,11 @@ class Promoter {
     Instant until;
   };
 
+  struct Waiting {
+    ReplicaId id;
+    std::optional<Instant> prefetched_at = {};
+  };
+
   void EndLoans(Instant now);
   // Forgets the promotions that are over or were never granted. Returns the size of the rest.
   uint64_t Prune(Instant now);
@@ -53,11 +66,14 @@ class Promoter {
   Sessions& sessions_;
   Duration patience_;
   Duration longest_loan_;
+  Duration prefetch_term_;
+  Instant last_hint_ = Instant::min();
+  Instant last_progress_ = Instant::min();  // When it last asked for a prefetched replica.
   std::deque<Loan> loans_;
   absl::btree_set<ReplicaId> on_loan_;  // The spares of those.
   uint64_t loan_bytes_ = 0;
   uint64_t window_bytes_ = 0;  // As of the last Poll.
-  std::deque<ReplicaId> waiting_;
+  std::deque<Waiting> waiting_;
   absl::btree_map<ReplicaId, Instant> asked_;
 };
 

@@ -308,8 +308,7 @@ void SsdTier::Prefetch(const Replica& replica, bool only_if_cheap, Instant now) 
   const bool cheap = admits_all_ && !store(replica.drive).read_queue().behind();
   if (only_if_cheap && !cheap && !KVTARN_MUTANT("read_ahead_ignores_budget")) return;
   KVTARN_REACHED("replica_prefetched");
-  promoter_.Add(replica.id);
-  prefetching_until_ = now + timing_.lookup_lease;
+  promoter_.Prefetch(replica.id, now);
 }
 
 bool SsdTier::Sheds(const Replica& replica, const wire::Read& read, Party reader) {

@@ -85,7 +85,7 @@ class SsdTier {
   // push out of memory would be admitted, and no reader is being turned away.
   void Prefetch(const Replica& replica, bool only_if_cheap, Instant now);
   // Whether a reader may be waiting for promotions, which are then not routine.
-  bool prefetching(Instant now) const { return now < prefetching_until_; }
+  bool prefetching(Instant now) const { return promoter_.prefetching(now); }
   // Whether to turn a client's read away (read_queue.h).
   bool Sheds(const Replica& replica, const wire::Read& read, Party reader);
 
@@ -153,7 +153,6 @@ class SsdTier {
   bool admits_all_ = true;       // As of the last Poll.
   uint64_t repaired_bytes_ = 0;  // That have entered memory, and for which nothing has been displaced yet.
   std::optional<Instant> last_repair_;  // When it arrived, unless a Put has since.
-  Instant prefetching_until_ = Instant::min();
   uint64_t bytes_written_ = 0;
   uint64_t demotions_skipped_ = 0;
 };

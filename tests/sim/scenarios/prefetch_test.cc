@@ -54,5 +54,15 @@ TEST_F(Prefetch, NothingIsReadAheadWhileWritesAreScarce) {
   EXPECT_FALSE(ReplicasOf(item).empty());
 }
 
+TEST_F(Prefetch, OneThatIsLargerThanTheFreeMemoryWaitsForTheDemotions) {
+  Boot({.nodes = 2, .memory_bytes = 32'000, .ssd_bytes = 1'000'000, .drive_writes_per_day = 1e6});
+  ClientHost::Items prompt;
+  for (int i = 0; i < 16; ++i) prompt.push_back(Saved());
+  for (int i = 0; i < 64; ++i) Put(world().NewItem());
+  RunFor(2s);
+  ASSERT_EQ(Ask(prompt, kPrefetch).in_memory, 0);
+  EXPECT_EQ(Ask(prompt, kProbe).in_memory, prompt.size());
+}
+
 }  // namespace
 }  // namespace kvtarn::sim
