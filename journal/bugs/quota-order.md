@@ -1,6 +1,6 @@
 # A quota evicts a prompt from its head
 
-Of 160 chunks that a quota kept, 32 lay behind a hole. Found by the outside review of 3cd7f4d. **It is still open.** No saved object is lost but by eviction, and the cost is in hits.
+Of 160 chunks that a quota kept, 32 lay behind a hole. Found by the outside review of 3cd7f4d. No saved object is lost but by eviction, and the cost is in hits.
 
 **Cause.** A quota evicts what was used longest ago, and a prompt's head is written before its tail. A leader knows neither a chunk's depth nor its neighbours, which lie in other shards.
 
@@ -18,12 +18,14 @@ has the chunks that lay behind a hole, in one run each.
 No step suits every pace of publishing, and with a large one the quota evicts from the newest prompt while it keeps parts of the oldest. The last row would pass the test, but is no cure. One lookup undoes it, since a lookup
 knows no depth, and all its leases end together. It also makes a chunk that was just stored as cold as its prompt's head, against the promise that the longest unused goes first, and takes away the moment in which its writer can look it up.
 
-**What is left to try.** Finish the last row: send the depth with lookups too, and the head's age with the answer to a `GroupRequest`, since the head lies in another shard. The order must then be kept apart from the
-times of use and of leases, and a record has no bit to spare for it. That changes three messages and the replicated record.
+**Fix.** A chunk's depth never changes, so only its publish need bring it. The record keeps ten bits of it, in bits that its replicas' places had to spare, and a quota ranks a chunk 2 ms earlier for each step.
+That orders chunks which were used together, as by a lookup. For the rest, a publish under a quota ends by marking its whole prompt as used. That had seemed too dear, but a group's lookups are now one item, and a run's are one entry.
+No chunk of 160 lay behind a hole, in each of two runs.
+
+The order is exact only with one metadata server, and a rebuild forgets the depths.
 
 **Weighed, and not built.**
 
 - Spare a chunk while its placement group has a deeper one. A group can hold many conversations, or a batch of unrelated keys, so one hot chunk would keep cold ones. And it orders only one metadata server's chunks.
-- Have each publish mark its whole prefix as used, with depths. A prompt of 400 chunks that is published 8 at a time would cost 10,000 more requests, each of them logged, and lookups would need depths as well.
 
-**Test.** `tests/bugs/quota_order.py`, which is expected to fail.
+**Tests.** `tests/bugs/quota_order.py`, and `Quota.APromptGoesFromItsTailAfterALookupAndAFailover`.

@@ -286,7 +286,8 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
                                  .buffers = {buffers.begin(), buffers.end()}};
   request.keep_for = CheckedKeep(options.keep_for);
   request.position.depth = static_cast<uint32_t>(options.prefix.size());
-  if (!options.prefix.empty()) request.position.parent = impl_->Hash(options.prefix.back()).key;
+  for (const auto& key : options.prefix) request.prefix.push_back(impl_->Hash(key).key);
+  if (!request.prefix.empty()) request.position.parent = request.prefix.back();
   if (!keys.empty()) request.position.proposal = static_cast<GroupId>(HashKey("", keys.back()).key.low | 1);
   return impl_->Start(options, [request = std::move(request), done = Callback(std::move(done))](
                                    ClientActor& logic, CallStart start) mutable {

@@ -83,9 +83,7 @@ void LookupCall::Advise(size_t count) {
     // One key speaks for its run.
     if (!terms_.advice || index >= count || std::exchange(advised, versions_[index]) == versions_[index])
       continue;
-    wire::Lookup& lookup = *context_.pending_requests.ToLeaderOf(key).add_lookups();
-    ToWire(key, lookup.mutable_key());
-    lookup.set_intent(*terms_.advice);
+    context_.pending_requests.Advise(key, *terms_.advice);
   }
 }
 

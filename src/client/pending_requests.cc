@@ -235,6 +235,14 @@ void PendingRequests::Check(Instant now, Tag tag, PendingRequest& pending_reques
   }
 }
 
+void PendingRequests::Advise(const Key& key, wire::Lookup::Intent intent) {
+  wire::Message& batch = ToLeaderOf(key);
+  wire::Lookup& lookup = *batch.add_lookups();
+  ToWire(key, lookup.mutable_key());
+  lookup.set_intent(intent);
+  JoinLastLookup(batch, leaders_.shard_count());
+}
+
 // It has not been sent, and the one leader that could act on it has been replaced or has hung up.
 bool PendingRequests::IsTooLateToSend(const PendingRequest& pending_request) const {
   return pending_request.meant_for != Epoch{} && !pending_request.was_sent &&

@@ -51,6 +51,8 @@ class PendingRequests {
   void Withdraw(Tag& tag);
   // The batch for the key's leader, for what needs no answer.
   wire::Message& ToLeaderOf(const Key& key) { return outbox_.To(leaders_.LeaderOf(key)); }
+  // Sends a lookup that has no answer.
+  void Advise(const Key& key, wire::Lookup::Intent intent);
   // Tells every server, since each places and ranks replicas by itself.
   void ReportSlow(const Address& node);
   void ReportUnreachable(const std::vector<Address>& nodes);

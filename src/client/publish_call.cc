@@ -29,6 +29,7 @@ PublishCall::PublishCall(Context& context, PromptMemory& prompts, Instant now, I
       search_(context.pending_requests, prompts, request.position,
               request.keys.empty() ? Key{} : request.keys.back().key, now,
               now + std::min(timing().resend, (deadline - now) / 10), [this] { Wake(); }),
+      prefix_(std::move(request.prefix)),
       shed_from_(request.keys.size()) {
   keys_.reserve(request.keys.size());
   for (uint32_t i = 0; i < request.keys.size(); ++i)
@@ -104,11 +105,20 @@ Instant PublishCall::Advance(Instant now) {
     std::vector<PutResult> results;
     results.reserve(keys_.size());
     for (const PutKey& key : keys_) results.push_back(*key.result);
+    if (std::ranges::any_of(keys_, &PutKey::under_quota)) TouchPrompt();
     backlog_.Bequeath(written_bytes_, EnoughBytes(now));
     End();
     done_(std::move(results));
   }
   return std::min({search_at, agenda_.next_at(), offers_.empty() ? kNever : watch_at_});
+}
+
+// A quota goes by depth only among chunks that were last used together, and the head was stored long before
+// the tail.
+void PublishCall::TouchPrompt() {
+  if (prefix_.size() + keys_.size() == 1) return;
+  for (const Key& key : prefix_) context_.pending_requests.Advise(key, wire::Lookup::TOUCH);
+  for (const PutKey& key : keys_) context_.pending_requests.Advise(key.key.key, wire::Lookup::TOUCH);
 }
 
 void PublishCall::Review(size_t put) {

@@ -19,6 +19,8 @@ struct PublishRequest {
   std::vector<ConstPieces> buffers;
   PromptPosition position = {};
   Duration keep_for = {};
+  std::vector<Key> prefix =
+      {};  // The keys that come before these in the prompt, if the caller has named them.
 };
 
 class PublishCall final : public Call {
@@ -66,6 +68,7 @@ class PublishCall final : public Call {
   void Watch(Instant now);
   void Review(size_t put);
   void Settle();
+  void TouchPrompt();
   void Cancel(Offer& offer);
   uint64_t EnoughBytes(Instant now) const;
   void MakeOffers(Instant now);
@@ -75,6 +78,7 @@ class PublishCall final : public Call {
   std::function<void(std::vector<PutResult>)> done_;
   const Job job_;
   GroupSearch search_;
+  std::vector<Key> prefix_;
   std::vector<PutKey> keys_;
   std::map<size_t, Account> accounts_;  // A Put is known by the place of the key that it began with.
   Agenda agenda_;                       // Whoever changes a Put adds it here.

@@ -124,6 +124,7 @@ void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
   } else {
     due_at_ = now + repeat;
     unhurried_ = answer.unhurried();
+    keys_.front()->under_quota = answer.under_quota();
     if (std::exchange(phase_, Phase::kCopying) == Phase::kCopying) return RefreshTargets(answer);
     object_ = answer.object();
     stripe_ = FromWire(object_).has_parity() ? std::make_shared<StripeSums>() : nullptr;
@@ -255,6 +256,7 @@ void Put::AskToPublish(Instant now) {
     wire::Publish& publish = *batch.add_publishes();
     publish.set_tag(tag);
     *publish.mutable_object() = object_;
+    publish.set_depth(keys_.front()->depth);
     for (const Target& target : targets_) {
       wire::Publish::Seal& seal = *publish.add_seals();
       seal.set_replica(target.target.replica());

@@ -15,6 +15,7 @@ struct PutKey {
   ConstPieces bytes;
   uint32_t depth;
   std::optional<PutResult> result = {};
+  bool under_quota = false;  // As in wire::ClaimAnswer. A Put tells only its first key.
 };
 
 class Put {

@@ -21,6 +21,7 @@ namespace kvtarn::meta {
 struct Lease {
   Key key;
   Instant until;
+  bool is_use = true;  // Otherwise it only extends the lease.
 };
 
 // Creates or replaces a record. The lease of one that is replaced never shrinks.

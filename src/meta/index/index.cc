@@ -107,8 +107,9 @@ void Index::Do(Instant now, const Lease& entry) {
   const auto position = records_.Locate(entry.key);
   if (!position) return;  // A snapshot has yet to bring it.
   const Instant before = records_.LeasedUntil(*position);
-  records_.SetTimes(*position, now, std::max(before, entry.until));
-  records_.CountUse(*position);
+  records_.SetTimes(*position, entry.is_use ? now : records_.At(*position).used_at,
+                    std::max(before, entry.until));
+  if (entry.is_use) records_.CountUse(*position);
   census_.Remove(before);
   census_.Add(records_.LeasedUntil(*position));
 }

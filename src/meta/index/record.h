@@ -37,6 +37,7 @@ using Replicas = absl::InlinedVector<Replica, 10>;
 inline constexpr Instant kLongAgo = Instant{} - 24h * 365 * 20;
 
 inline constexpr uint8_t kMostUses = 15;
+inline constexpr uint32_t kDeepest = 1023;
 
 struct Record {
   Object object;                    // The index gives a run without its list, unless it is asked for that.
@@ -44,6 +45,7 @@ struct Record {
   Instant used_at = kLongAgo;       // The latest lookup, or else its publish.
   Instant leased_until = kLongAgo;  // Covers all the replicas.
   uint8_t uses = 0;                 // Lookups, up to kMostUses. The most used are repaired first.
+  uint16_t depth = 0;               // In its prompt, up to kDeepest. Zero after a rebuild.
   MemberSet dropped = 0;  // The members of a run that have been removed, or belong to another object now.
 
   bool operator==(const Record&) const = default;

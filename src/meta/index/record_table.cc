@@ -104,6 +104,7 @@ Record RecordTable::At(Position position) const {
                 .leased_until = LeasedUntil(position),
                 .uses = static_cast<uint8_t>(row.uses),
                 .dropped = DroppedOf(row)};
+  for (size_t i = 0; i < kInlineReplicas; ++i) record.depth |= row.places[i].of_depth << 2 * i;
   for (size_t i = 0; i < kInlineReplicas && row.places[i].bits != kNoPlace; ++i) {
     record.replicas.push_back(ReplicaAt(row.replicas[i], row.places[i].bits));
   }
@@ -200,6 +201,7 @@ void RecordTable::Fill(Position position, const Record& record) {
   for (size_t i = 0; i < kInlineReplicas; ++i) {
     row.replicas[i] = i < replicas.size() ? replicas[i].id : ReplicaId{};
     row.places[i].bits = i < replicas.size() ? PlaceOf(replicas[i]) : kNoPlace;
+    row.places[i].of_depth = record.depth >> 2 * i;
   }
   row.first_extra = kNoExtra;
   for (size_t i = replicas.size(); i > kInlineReplicas; --i) {

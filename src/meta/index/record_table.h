@@ -65,9 +65,11 @@ class RecordTable {
   static constexpr size_t kInlineReplicas = kMaxDataPieces + 1;
   static constexpr uint32_t kNoExtra = (1 << 28) - 1;
 
-  // A replica's slot and tier.
+  // A replica's slot and tier. The row has no other room for the record's depth, so each place has two bits
+  // of that.
   struct [[gnu::packed]] PackedPlace {
-    uint32_t bits : 24;
+    uint32_t bits : 22;
+    uint32_t of_depth : 2;
   };
   static constexpr uint32_t kNoPlace = 2 * kMaxSlots;
 

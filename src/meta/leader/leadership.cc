@@ -109,10 +109,18 @@ Instant Leadership::EvictableAt(const Record& record) const {
   return std::max({record.used_at + timing().resend, record.leased_until, RebuiltAt()});
 }
 
+// One hole wastes all that follows it. The step outweighs how far apart the lookups of one call arrive.
+// Leases do not count, since a restore's tail has the latest.
+Instant Leadership::RankUnderQuota(const Record& record, Instant not_before) const {
+  constexpr Duration kAgePerDepth = 2ms;
+  return std::max({record.used_at + timing().resend, not_before, RebuiltAt()}) -
+         kAgePerDepth * (KVTARN_MUTANT("quota_ignores_depth") ? 0 : record.depth);
+}
+
 bool Leadership::FileUnderQuota(RecordTable::Position position, const Record& record) {
   Quota* quota = namespaces().QuotaCharged(record.object);
   if (quota == nullptr || quota->ordered() || quotas().IsFiled(*quota, shard_, position)) return false;
-  quotas().File(*quota, shard_, position, EvictableAt(record));
+  quotas().File(*quota, shard_, position, RankUnderQuota(record));
   CountInSpread(*quota, record, +1);
   return true;
 }

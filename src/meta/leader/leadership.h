@@ -61,9 +61,10 @@ class Leadership {
   // Whether its key is a miss all the same, and so may be put again.
   bool Hides(const Record& record) const { return IsFragment(record) || IsHeld(record.object); }
 
-  // From when a quota may evict it, if it is not used again. This is also its rank among the tenant's
-  // objects.
+  // From when a quota may evict it, if it is not used again.
   Instant EvictableAt(const Record& record) const;
+  // Its place among the tenant's objects: a little earlier, the deeper it lies in its prompt.
+  Instant RankUnderQuota(const Record& record, Instant not_before = kLongAgo) const;
   // Enters the record at that position in the eviction order of its quota, if it has one and is not there
   // yet. Returns whether it did.
   bool FileUnderQuota(RecordTable::Position position, const Record& record);

@@ -313,7 +313,7 @@ void Quotas::Enforce(Instant now, uint64_t most_work, Reviewer review) {
     const std::optional<EvictionOrder::Entry> first = quota->order.First();
     if (!first || !quota->ordered() || ExcessOf(*quota) == 0) continue;
     // A quota that changes is put back in the queue. So is one that was spared, by the report that ends that.
-    const bool too_soon = first->time > now && quota->line.empty() && !peers_.Of(quota->id).claims_wait;
+    const bool too_soon = first->time > now && !ClaimsWait(*quota);
     const Review outcome = too_soon ? Review::kLater : review(*quota, *first);
     if (outcome == Review::kLater) blocked_.insert(quota->id);
     if (outcome == Review::kEvicted) work += kWorkOfEviction - 1;

@@ -112,6 +112,8 @@ class Quotas {
 
   // Whether the first object in the order, which takes so much space, is to be evicted.
   bool MustEvict(const Quota& quota, uint64_t stored_bytes) const;
+  // Here, or at another server.
+  bool ClaimsWait(const Quota& quota) const { return !quota.line.empty() || peers_.Of(quota.id).claims_wait; }
   // Whether a claim may be granted now: there is room, and no other waits for it.
   bool AdmitsAtOnce(Instant now, Quota& quota) const { return quota.line.empty() && HasRoom(now, quota); }
   // False if the line is too long.

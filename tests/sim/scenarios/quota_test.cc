@@ -118,6 +118,37 @@ TEST_F(Quota, WhatIsReadOutlastsWhatIsNewer) {
   EXPECT_EQ(Held(unread), Picture(10, 5));
 }
 
+TEST_F(Quota, APromptGoesFromItsTailAfterALookupAndAFailover) {
+  BootWithLimit(20, {.memory_bytes = 100'000});
+  const Items prompt = NewItems(20);
+  client().Publish(prompt, 5s, [](const auto&) {});
+  RunFor(1s);
+  ASSERT_TRUE(world().LookUpEach(client(), prompt));
+  leader().Kill();
+  RunFor(3s);
+  Save(8);
+  RunFor(1s);
+  EXPECT_EQ(Held(prompt), "############........");
+}
+
+TEST_F(Quota, RenewingTheLeasesOfATailDoesNotMakeItOutlastItsHead) {
+  BootWithLimit(20, {.memory_bytes = 100'000});
+  const Items prompt = NewItems(20);
+  client().Publish(prompt, 5s, [](const auto&) {});
+  RunFor(1s);
+  world().network.filter = [](Packet& packet) {
+    for (wire::Lookup& lookup : *packet.message->mutable_lookups()) lookup.set_without_relays(true);
+    return true;
+  };
+  ASSERT_TRUE(world().LookUpEach(client(), {prompt.begin() + 10, prompt.end()}));
+  StopHolding();
+  leader().Kill();
+  RunFor(3s);
+  Save(8);
+  RunFor(1s);
+  EXPECT_EQ(Held(prompt), "############........");
+}
+
 TEST_F(Quota, ALimitOnWhatIsAlreadyThereTakesTheExcessAndNoMore) {
   BootWithLimit(0);
   const Items items = Save(120);

@@ -86,6 +86,7 @@ class Answering {
                           : leadership_.fleet().Find(request.local_node())) {}
 
   void Answer(uint64_t tag, const Key& key) {
+    if (request_.intent() == wire::Lookup::TOUCH) return Touch(key);
     counters_.hints_probe += request_.intent() == wire::Lookup::PROBE;
     // Readers mostly ask for a run's members in order.
     if (!runs_.empty() && records_.IsMemberAt(runs_.back().next, key) &&
@@ -165,6 +166,19 @@ class Answering {
     miss_->set_being_written(writing);
   }
 
+  void Touch(const Key& key) {
+    const std::optional<RecordTable::Home> home = records_.HomeOf(key);
+    if (home && std::exchange(touched_, home->position) != home->position)
+      leadership_.Commit(Lease{records_.At(home->position).object.key, kLongAgo});
+  }
+
+  // A restore renews only what it has yet to read. A quota would then take its prompt's head for the colder
+  // end.
+  bool IsUse(const Object& object) const {
+    return !request_.without_relays() || leadership_.namespaces().QuotaOf(object.key.name_space) == nullptr ||
+           KVTARN_MUTANT("renewal_counts_as_use");
+  }
+
   void CountHit(bool on_ssd) {
     ++counters_.lookup_hits;
     ++activity().hits;
@@ -178,7 +192,8 @@ class Answering {
     CountHit(on_ssd);
     const Duration term = std::min(FromMicros(request_.term_us()), leadership_.timing().max_lease);
     leadership_.Commit(Lease{record.object.key,
-                             leadership_.now() + (KVTARN_MUTANT("no_clock_margin") ? term : Guarded(term))});
+                             leadership_.now() + (KVTARN_MUTANT("no_clock_margin") ? term : Guarded(term)),
+                             IsUse(record.object)});
     wire::LookupAnswer& answer = Say(tag, wire::LookupAnswer::HIT);
     answer.set_on_ssd(on_ssd);
     ToWire(record.object, answer.mutable_object());
@@ -243,6 +258,7 @@ class Answering {
   const Address& from_;
   const wire::Lookup& request_;
   const std::optional<NodeId> readers_node_;
+  std::optional<RecordTable::Position> touched_;  // The latest.
   absl::InlinedVector<Run, 4> runs_;
   wire::LookupAnswer* miss_ = nullptr;  // The latest.
 };

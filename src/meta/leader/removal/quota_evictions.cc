@@ -18,13 +18,18 @@ Quotas::Review ReviewForQuota(Leader& leader, Quota& quota, const EvictionOrder:
   const Instant now = leadership.now();
   const bool stays = leader.confirmations.IsAwaiting(object.key) || leader.wishes.Spares(quota, object.key);
   if (stays && first.time > now) return Quotas::Review::kLater;
-  const Instant evictable_at = stays ? now + leadership.timing().resend : leadership.EvictableAt(record);
-  if (evictable_at > first.time) {
+  Instant rank = stays ? now + leadership.timing().resend : leadership.RankUnderQuota(record);
+  // It is the coldest, but must not hold up the others while it is leased.
+  if (rank <= first.time && record.leased_until > now)
+    rank = leadership.RankUnderQuota(record, record.leased_until);
+  if (rank > first.time) {
     KVTARN_REACHED("quota_spares_what_was_used");
-    leadership.quotas().File(quota, leadership.shard(), first.position, evictable_at);
+    leadership.quotas().File(quota, leadership.shard(), first.position, rank);
     return Quotas::Review::kRefiled;
   }
   if (record.leased_until > now || leadership.rebuilding()) return Quotas::Review::kLater;
+  if (leadership.EvictableAt(record) > now && !leadership.quotas().ClaimsWait(quota))
+    return Quotas::Review::kLater;
   if (!leadership.quotas().MustEvict(quota, object.stored_bytes())) return Quotas::Review::kSpared;
 
   KVTARN_REACHED("evicted_for_quota");

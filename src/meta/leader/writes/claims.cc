@@ -316,10 +316,11 @@ void Claims::Grant(LiveClaim& claim, const Caller& caller) {
   claim.lapses_at = leadership_.now() + leadership_.timing().claim_term;
   lapses_.Set(claim.lapses_at, claim.ticket.object.key);
   // At a renewal too, since the quota may be newer than the claim.
-  if (Quota* quota = leadership_.namespaces().QuotaOf(claim.ticket.object.key.name_space))
-    leadership_.ChargeTicket(*quota, claim.ticket.object);
+  Quota* quota = leadership_.namespaces().QuotaOf(claim.ticket.object.key.name_space);
+  if (quota != nullptr) leadership_.ChargeTicket(*quota, claim.ticket.object);
   wire::ClaimAnswer& answer = Answer(caller, wire::ClaimAnswer::GRANTED);
   ToWire(claim.ticket.object, answer.mutable_object());
+  answer.set_under_quota(quota != nullptr);
   answer.set_unhurried(std::ranges::all_of(claim.ticket.targets, [&](const Ticket::Target& target) {
     return leadership_.fleet()[target.node].unhurried;
   }));

@@ -114,8 +114,10 @@ void Publish(Leader& leader, const Address& from, const wire::Publish& request) 
   }
   Displace(leader, claimed);
   leader.leadership.counters().publishes += claimed.key_count();
-  leader.leadership.Commit(
-      SetRecord{{.object = claimed, .replicas = *replicas, .used_at = leader.leadership.now()}});
+  leader.leadership.Commit(SetRecord{{.object = claimed,
+                                      .replicas = *replicas,
+                                      .used_at = leader.leadership.now(),
+                                      .depth = static_cast<uint16_t>(std::min(request.depth(), kDeepest))}});
   leader.confirmations.Await(claimed, *replicas, caller);
   leader.claims.EndPublished(key);
 }
