@@ -10,7 +10,8 @@ formed. Waiting readers report a node that says that it is slow, so the mark's t
 
 **Fix.** A node gives no such figure while a line stands for much more of the time than when it was measured. The next measurement ends the doubt.
 
-**Test.** `Link.IsNotCalledSlowInACrowdByWhatItMeasuredOfALoneReader`. Since the mark itself could not be brought about, nothing shows that this was its only cause. So the
-check in `tests/cluster/test_wide.py` is still expected to fail at times.
+**Test.** `Link.IsNotCalledSlowInACrowdByWhatItMeasuredOfALoneReader`. Since the mark itself could not be brought about, nothing shows that this was its only cause.
 
 **Cost.** A node whose link is really slow, and has no cap, may be marked sixteen turns later when its load has just risen.
+
+**A second cause** was found later: one machine's reports were enough, even if it named every node. [That is mended too](../swamped-links.md), and `tests/cluster/test_wide.py` now allows no mark.

@@ -91,7 +91,7 @@ std::optional<NodeId> Shards::Hear(const Address& from, const wire::Message& mes
 }
 
 void Shards::HearOfNodes(const Address& from, const wire::Message& message) {
-  for (const auto& node : message.slow_nodes()) server_->stragglers.Hear(node, from);
+  for (const auto& node : message.slow_nodes()) server_->stragglers.Hear(node, from, message.sender_host());
   counters_->slow_transfers += message.slow_nodes_size();
   if (!message.has_unreachable_nodes()) return;
   for (std::string& node : server_->reachability.Hear(server_->now, from, message.unreachable_nodes()))

@@ -64,7 +64,10 @@ class SampleSpace final : public Store::Space {
 
 std::unique_ptr<Source> StorageNode::OpenRead(Instant now, const wire::Read& request, const Visitor& reader,
                                               Wake wake) {
-  if (request.trial()) return ReadSample(request);
+  if (request.trial()) {
+    trials_.Reached(now, request.job().id());
+    return ReadSample(request);
+  }
   rest_.Stir();
   const Key key = FromWire(request.key());
   if (!sessions_.ServesReads(key)) return RefuseRead(wire::BUSY);

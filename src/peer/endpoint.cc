@@ -195,6 +195,7 @@ wire::LinkReport Endpoint::ReportLink(Instant now) const {
   wire::LinkReport report;
   report.set_bytes_per_s(std::max(hub.fetcher->link().bytes_per_s, hub.sender->link().bytes_per_s));
   report.set_sent_bytes_per_s(hub.ProvenBytesPerSecond(now));
+  report.set_sent_bytes(hub.sender->link().carried_bytes);
   report.set_abandoned_flows(hub.abandoned_flows);
   return report;
 }

@@ -115,6 +115,7 @@ struct InboundLink {
   uint64_t bytes_per_s = 0;    // Zero until it is known.
   Duration horizon = {};       // How long pulled bytes take to come from a sound node, when the link is full.
   uint64_t backlog_bytes = 0;  // Of the restores that are under way or in line.
+  uint64_t carried_bytes = 0;  // For this process, since it started.
 };
 
 class Mover {

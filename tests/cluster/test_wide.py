@@ -22,8 +22,4 @@ def test_a_crowd_is_served_by_every_link_and_nobody_is_blamed(request, shape):
     assert links["most_sent_x_prompt"] < 4, report
     assert links["median_received_x_prompt"] < 2, "a server's three readers each fetched it for themselves"
     assert report["counters"]["relays_failed"] == 0
-    # Only what follows is expected to fail.
-    request.applymarker(
-        pytest.mark.xfail(reason="an open bug: a crowd has a healthy node marked as slow at times")
-    )
     assert report["nodes_marked_slow"] == 0

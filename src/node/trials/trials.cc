@@ -22,7 +22,9 @@ void Trials::Poll(Instant now, absl::FunctionRef<std::vector<Address>()> servers
 
   if (last_passed_ < begun_) {
     KVTARN_REACHED("trial_failed");
-    if (++failures_ == kFailuresWhenStuck) {
+    const int64_t allowed = kLagsPerTrial * longest_lag_ / kRetryGap;
+    if (++failures_ >= std::clamp<int64_t>(allowed, kFailuresWhenStuck, kMostFailures) &&
+        !std::exchange(stuck_, true)) {
       KVTARN_LOG(
           kError,
           "other nodes cannot read and write payload here; check that the network passes large packets "
@@ -31,10 +33,18 @@ void Trials::Poll(Instant now, absl::FunctionRef<std::vector<Address>()> servers
   }
   gap_ = kRoutineGap;
   const uint64_t id = origin_ + ++begun_;
+  began_at_[begun_ % began_at_.size()] = now;
   wire::TrialRequest& request = *outbox.To(in_touch[id % in_touch.size()]).mutable_trial_request();
   request.set_id(id);
   request.set_failures(failures_);
   if (KVTARN_MUTANT("trial_moves_nothing")) last_passed_ = begun_;
+}
+
+void Trials::Reached(Instant now, uint64_t id) {
+  const uint64_t number = id - origin_;
+  if (number == 0 || number > begun_ || begun_ - number >= began_at_.size()) return;
+  lags_ = {now - began_at_[number % began_at_.size()], lags_[0]};
+  if (!KVTARN_MUTANT("swamped_node_is_stuck")) longest_lag_ = std::max(longest_lag_, lags_[0]);
 }
 
 wire::TransferStatus Trials::Finish(uint64_t id, const Checksum& received_sum) {
@@ -45,6 +55,8 @@ wire::TransferStatus Trials::Finish(uint64_t id, const Checksum& received_sum) {
   if (stuck()) KVTARN_LOG(kInfo, "other nodes can read and write payload here again");
   last_passed_ = number;
   failures_ = 0;
+  stuck_ = false;
+  longest_lag_ = lags_[0];
   return wire::OK;
 }
 

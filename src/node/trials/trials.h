@@ -6,11 +6,15 @@
 // sample arrives intact. Nobody reports a failure. The node just begins another trial, which gets another
 // examiner, so a bad examiner costs a sound node only a moment.
 //
+// The *lag* is the time until the examiner's request arrives, for which only small packets are needed. Where
+// those crawl too, the link or the cores are swamped, and trials get longer before the node is called stuck.
+//
 // However many ask, and however large the pool, a node begins at most one trial in kLeastGap.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -25,9 +29,12 @@ class Trials {
  public:
   static constexpr Duration kRoutineGap = 10s;
   static constexpr Duration kLeastGap = 250ms;
-  static constexpr Duration kRetryGap = 350ms;  // After a failure.
-  static constexpr Duration kGapInDoubt = 1s;   // While the node is stuck, or callers give up on it.
-  static constexpr uint32_t kFailuresWhenStuck = 6;
+  static constexpr Duration kRetryGap = 350ms;       // After a failure.
+  static constexpr Duration kGapInDoubt = 1s;        // While the node is stuck, or callers give up on it.
+  static constexpr uint32_t kFailuresWhenStuck = 6;  // Or as many as fit in kLagsPerTrial, if more.
+  static constexpr uint32_t kMostFailures = 48;
+  // A trial crosses the same queues a dozen times, and may lose packets in them.
+  static constexpr int kLagsPerTrial = 48;
 
   // With the incarnation, no trial from before a restart passes after it.
   explicit Trials(Incarnation incarnation) : origin_(Raw(incarnation) / 2) {}
@@ -40,19 +47,27 @@ class Trials {
   // Begins a trial if one is due. `servers` gives the metadata servers that the node is in touch with. While
   // there is none, no trial can be arranged, so none fails.
   void Poll(Instant now, absl::FunctionRef<std::vector<Address>()> servers, Outbox& outbox);
+  // The examiner of this trial asks for the sample.
+  void Reached(Instant now, uint64_t id);
   // An examiner has written back bytes with this sum. Returns the answer to that write.
   wire::TransferStatus Finish(uint64_t id, const Checksum& received_sum);
 
   // Trials are numbered from one.
   uint64_t begun() const { return begun_; }
   uint64_t last_passed() const { return last_passed_; }
-  bool stuck() const { return failures_ >= kFailuresWhenStuck; }
+  bool stuck() const { return stuck_; }
+  // The lesser of the last two, since one may be due to its examiner or to a pause.
+  Duration lag() const { return std::min(lags_[0], lags_[1]); }
 
  private:
   const uint64_t origin_;  // A trial's id is this plus its number.
   uint64_t begun_ = 0;
   uint64_t last_passed_ = 0;
-  uint32_t failures_ = 0;       // Trials that have been given up since one last passed.
+  uint32_t failures_ = 0;  // Trials that have been given up since one last passed.
+  bool stuck_ = false;
+  std::array<Instant, kMostFailures> began_at_{};  // Of the latest trials, by number.
+  std::array<Duration, 2> lags_{};
+  Duration longest_lag_{};      // Since a trial last passed, with that one's.
   Duration gap_ = kRoutineGap;  // Until the next, if the latest passes.
   std::optional<Instant> gap_began_at_;
 };

@@ -258,7 +258,8 @@ bool Channel::TakePing(Instant now) {
 InboundLink Channel::link() const {
   return {.bytes_per_s = static_cast<uint64_t>(WithinCap(gauge_.known_rate())),
           .horizon = Measure().horizon[kRestores],
-          .backlog_bytes = lines_[kRestores].backlog()};
+          .backlog_bytes = lines_[kRestores].backlog(),
+          .carried_bytes = gauge_.carried_bytes()};
 }
 
 }  // namespace kvtarn::order

@@ -76,7 +76,7 @@ void LeaderTest::Restart(const std::string& name, bool keeps_replicas) {
 }
 
 void LeaderTest::Beat() {
-  for (const auto& [name, node] : nodes_) {
+  for (auto& [name, node] : nodes_) {
     if (node.silent) continue;
     wire::Message message;
     wire::Heartbeat& heartbeat = *message.mutable_heartbeat();
@@ -91,8 +91,10 @@ void LeaderTest::Beat() {
     if (node.eviction_age > 0s)
       heartbeat.mutable_stats()->set_memory_used_bytes(
           static_cast<uint64_t>(node.fill * static_cast<double>(node.memory_bytes)));
+    node.link.set_sent_bytes(node.link.sent_bytes() + node.sends_per_beat);
     *heartbeat.mutable_stats()->mutable_link() = node.link;
     heartbeat.mutable_stats()->set_link_bytes_per_s(node.cap_bytes_per_s);
+    heartbeat.mutable_stats()->set_trial_lag_us(ToMicros(node.trial_lag));
     heartbeat.set_machine(node.machine);
     heartbeat.mutable_stats()->set_eviction_age_us(ToMicros(node.eviction_age));
     if (!node.attached) heartbeat.add_unattached_shards(0);

@@ -22,6 +22,8 @@ class LeaderTest : public testing::Test, private ShardLog {
     double fill = 1;  // Of its memory, once it has an eviction age.
     Duration eviction_age{};
     wire::LinkReport link;
+    uint64_t sends_per_beat = 0;  // Bytes.
+    Duration trial_lag{};
     uint64_t host = 0;
     uint64_t machine = 0;
     uint64_t cap_bytes_per_s = 0;

@@ -29,6 +29,18 @@ class SlowNodeTest : public LeaderTest {
     Pass(timing_.node_heartbeat);
   }
 
+  // For five seconds, eight clients on each of so many other machines name the nodes.
+  void NameFrom(int machines, std::initializer_list<std::string> nodes) {
+    wire::Message message;
+    for (const std::string& node : nodes) message.add_slow_nodes(node);
+    for (const Instant end = now_ + 5s; now_ < end; Pass(timing_.node_heartbeat)) {
+      for (int i = 0; i < 8 * machines; ++i) {
+        message.set_sender_host(100 + i / 8);
+        Send("client-" + std::to_string(i), message);
+      }
+    }
+  }
+
   std::vector<std::string> Slow() {
     std::vector<std::string> names;
     const wire::MetaStatus status = Status();
@@ -71,6 +83,35 @@ TEST_F(SlowNodeTest, ANodeThatIsMerelyPopularOrLargeIsNotMarkedInAPoolOfAnySize)
     EXPECT_THAT(Slow(), IsEmpty());
   }
   Report({"a"});
+  EXPECT_THAT(Slow(), ElementsAre("a"));
+}
+
+TEST_F(SlowNodeTest, AMachineThatNamesEveryNodeHasNoneMarked) {
+  Report({});
+  nodes_["a"].link.set_sent_bytes_per_s(kUsualRate / 10);
+  NameFrom(1, {"a", "b", "c", "d"});
+  EXPECT_THAT(Slow(), IsEmpty());
+  NameFrom(1, {"a"});
+  EXPECT_THAT(Slow(), ElementsAre("a"));
+}
+
+TEST_F(SlowNodeTest, ANodeThatCanMeasureNothingIsMarkedOnlyIfAllTheSignsAgree) {
+  for (auto& [name, node] : nodes_) node.link.set_bytes_per_s(kUsualRate);
+  PlayedNode& node = nodes_["a"];
+  NameFrom(3, {"a"});
+  EXPECT_THAT(Slow(), IsEmpty()) << "small packets are quick";
+
+  node.sends_per_beat = kUsualRate / 5;
+  Pass(3s);
+  node.trial_lag = 60ms;
+  NameFrom(3, {"a"});
+  EXPECT_THAT(Slow(), IsEmpty()) << "it sends a lot";
+
+  Pass(3s);
+  node.sends_per_beat = 0;
+  NameFrom(1, {"a"});
+  EXPECT_THAT(Slow(), IsEmpty()) << "only one machine names it";
+  NameFrom(2, {"a"});
   EXPECT_THAT(Slow(), ElementsAre("a"));
 }
 

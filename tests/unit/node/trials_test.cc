@@ -60,6 +60,20 @@ TEST_F(TrialsTest, CallersThatGiveUpCostOneASecondAndSoonShowAStuckNode) {
   EXPECT_TRUE(trials_.stuck());
 }
 
+TEST_F(TrialsTest, WhereSmallPacketsCrawlTooItTakesLongerToBeStuck) {
+  examined_ = false;
+  const auto requests = Pass(Trials::kRoutineGap + 1s);
+  trials_.Reached(now_, requests.at(0).id());
+  EXPECT_EQ(trials_.lag(), 0s) << "one examiner may be at fault";
+  trials_.Reached(now_, requests.at(1).id());
+  trials_.Reached(now_, requests.back().id() + 1);
+  EXPECT_EQ(trials_.lag(), 1s - Trials::kRetryGap);
+  Pass(15s);
+  EXPECT_FALSE(trials_.stuck());
+  Pass(2s);
+  EXPECT_TRUE(trials_.stuck());
+}
+
 TEST_F(TrialsTest, ALatePassDoesNotSpeakForLaterTrials) {
   examined_ = false;
   const auto requests = Pass(Trials::kRoutineGap + 1s);

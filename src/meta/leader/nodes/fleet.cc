@@ -42,6 +42,14 @@ uint64_t LinkRateOf(const wire::NodeStats& stats) {
   return measured > 0 && cap > 0 ? std::min(measured, cap) : std::max(measured, cap);
 }
 
+// A moving mean, in which each heartbeat's share is a quarter.
+uint64_t SendingRateOf(const Node& node, const wire::LinkReport& link, Duration heartbeat) {
+  constexpr uint64_t kMostBytes = uint64_t{1} << 40;
+  const uint64_t before = std::min(node.stats.link().sent_bytes(), link.sent_bytes());
+  const auto bytes = static_cast<double>(std::min(link.sent_bytes() - before, kMostBytes));
+  return (3 * node.sending_bytes_per_s + static_cast<uint64_t>(bytes / ToSeconds(heartbeat))) / 4;
+}
+
 uint64_t LargestThatFits(const wire::NodeStats& stats) {
   return HasRoomFor(stats, kMaxObjectBytes) ? kMaxObjectBytes : RoomOf(stats);
 }
@@ -141,6 +149,8 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.stamp = heartbeat.stamp();
   ++node.heartbeats;
   node.unattached_shards = static_cast<uint32_t>(heartbeat.unattached_shards_size());
+  node.sending_bytes_per_s =
+      arrived ? 0 : SendingRateOf(node, heartbeat.stats().link(), timing_.node_heartbeat);
   // One from before the node's drives were open may be overtaken, and would make it seem small and full.
   const bool overtaken = !arrived && heartbeat.stats().ssd_bytes() < node.stats.ssd_bytes() &&
                          heartbeat.stats().ssd_failed() <= node.stats.ssd_failed();

@@ -63,8 +63,9 @@ struct alignas(64) Node {
   std::string address;     // Where it serves bytes.
   // How fast it sends: what it has measured, within the operator's cap. Zero until either is known.
   uint64_t link_bytes_per_s = 0;
-  uint64_t stamp = 0;       // For its tickets.
-  uint64_t heartbeats = 0;  // For the restart gate.
+  uint64_t sending_bytes_per_s = 0;  // How much of that it has used, in the last second or so.
+  uint64_t stamp = 0;                // For its tickets.
+  uint64_t heartbeats = 0;           // For the restart gate.
   // Of this server's tickets: those that are live, and those published since the last
   // heartbeat. These belong to Claims.
   Relaxed<uint64_t> claimed_bytes = 0;

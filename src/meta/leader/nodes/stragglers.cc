@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/log.h"
+#include "base/probe.h"
 #include "peer/lateness.h"
 
 namespace kvtarn::meta {
@@ -17,31 +18,55 @@ constexpr Duration kLongestTerm = 64s;
 // A mark costs the pool that node's space, so few nodes can have one, whatever clients say.
 constexpr uint32_t kNodesPerMark = 8;
 constexpr uint32_t kLeastNodes = 3;
-constexpr size_t kMaxNews = 4096;
-constexpr size_t kMaxClientsPerTick = 64;
+constexpr size_t kMostAccusers = 4096;
+constexpr size_t kMostNamed = 64;
+// Several times the queue that the pool keeps on a full link, whether that is fast or slow.
+constexpr Duration kLongQueue = 25ms;
+constexpr uint64_t kLongQueueBytes = 1 << 20;
 
 }  // namespace
 
-void Stragglers::Hear(const std::string& address, const Address& client) {
-  if (address.size() > Fleet::kMaxNameBytes || news_.size() >= kMaxNews) return;
-  auto& clients = news_[address];
-  if (clients.size() < kMaxClientsPerTick) clients.insert(client);
+void Stragglers::Hear(const std::string& address, const Address& client, uint64_t host) {
+  const std::optional<NodeId> node = fleet_.FindAt(address);
+  if (!node) return;
+  const bool elsewhere = host != 0 && host != fleet_[*node].host;
+  const Accuser accuser = elsewhere ? Accuser(host, {}) : Accuser(0, client);
+  if (accusers_.size() >= kMostAccusers && !accusers_.contains(accuser)) return;
+  Named& named = accusers_[accuser];
+  if (named.size() < kMostNamed) named[*node] = kNever;
 }
 
 void Stragglers::CountReports(Instant now) {
   const double kept = std::exp(-ToSeconds(now - std::exchange(last_tick_, now)) / ToSeconds(kMemory));
   records_.resize(fleet_.size());
   for (uint32_t i = 0; i < fleet_.size(); ++i) {
-    const Node& node = fleet_[NodeId{i}];
-    double& reports = records_[i].reports;
-    if (!node.present()) {
-      reports = 0;  // What was said of a node that had died says nothing of its next life.
-      continue;
-    }
-    const auto named = news_.find(node.address);
-    reports = reports * kept + (named == news_.end() ? 0 : static_cast<double>(named->second.size()));
+    // What was said of a node that had died says nothing of its next life.
+    records_[i].reports *= fleet_[NodeId{i}].present() ? kept : 0;
+    records_[i].machines = 0;
   }
-  news_.clear();
+  for (auto& [accuser, named] : accusers_) {
+    absl::erase_if(named, [&](const auto& each) {
+      return each.second < now - kMemory || !fleet_[each.first].present();
+    });
+    const size_t shares = KVTARN_MUTANT("slow_machine_is_believed") ? 1 : named.size();
+    for (auto& [id, named_at] : named) {
+      Record& record = records_[Raw(id)];
+      record.machines += accuser.first != 0;
+      if (named_at != kNever) continue;
+      named_at = now;
+      record.reports += 1 / static_cast<double>(shares);
+    }
+  }
+  absl::erase_if(accusers_, [](const auto& each) { return each.second.empty(); });
+}
+
+bool Stragglers::Lags(NodeId id) const {
+  const Node& node = fleet_[id];
+  const uint64_t usual = fleet_.usual_link_bytes_per_s();
+  if (node.stats.link().sent_bytes_per_s() > 0) return IsSlowBeside(node.link_bytes_per_s, usual);
+  if (records_[Raw(id)].machines < 2 || !IsSlowBeside(node.sending_bytes_per_s + 1, usual)) return false;
+  const Duration long_queue = std::max(kLongQueue, FromMicros(kLongQueueBytes * 1'000'000 / usual));
+  return node.stats.trial_lag_us() > ToMicros(long_queue);
 }
 
 void Stragglers::Tick(Instant now) {
@@ -51,11 +76,7 @@ void Stragglers::Tick(Instant now) {
   }
   if (fleet_.heard() < kLeastNodes) return;
   for (uint32_t i = 0; i < fleet_.size(); ++i) {
-    const Node& node = fleet_[NodeId{i}];
-    const uint64_t rate = node.link_bytes_per_s;
-    const bool proven = node.stats.link().sent_bytes_per_s() > 0;
-    const bool lags = proven && IsSlowBeside(rate, fleet_.usual_link_bytes_per_s());
-    if (lags && records_[i].reports >= kEvidence) Mark(now, NodeId{i});
+    if (records_[i].reports >= kEvidence && Lags(NodeId{i})) Mark(now, NodeId{i});
   }
 }
 
@@ -71,7 +92,8 @@ void Stragglers::Mark(Instant now, NodeId id) {
     }
     KVTARN_LOG(kWarn, "node is slow; steering clients away from it", {"node", fleet_[id].name},
                {"bytes_per_s", fleet_[id].link_bytes_per_s},
-               {"usual_bytes_per_s", fleet_.usual_link_bytes_per_s()});
+               {"usual_bytes_per_s", fleet_.usual_link_bytes_per_s()},
+               {"trial_lag_us", fleet_[id].stats.trial_lag_us()});
     fleet_[id].slow = true;
     marked_.push_back(id);
     const bool again = record.marked_until > now - kLongestTerm;
