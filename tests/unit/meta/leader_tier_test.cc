@@ -185,6 +185,34 @@ TEST_F(TierTest, AnOverwhelmedServerPromotesNothingUntilItHasCaughtUp) {
   EXPECT_THAT(TiersOf("a"), ElementsAre(wire::MEMORY, wire::SSD));
 }
 
+TEST_F(TierTest, APromotedReplicaStaysOnSsdForTheCrowdThatWasSentThere) {
+  Propose("a", wire::Eviction::WANTED);
+  const uint64_t on_ssd = nodes_["a"].orders.back().replica();
+  AddNodes({"c", "d", "e", "f", "g", "h"});
+  wire::Message read;
+  wire::Lookup& lookup = *read.add_lookups();
+  *lookup.mutable_key() = KeyOf(1);
+  lookup.set_will_read(true);
+  lookup.set_term_us(ToMicros(1s));
+  for (int readers = 0; !Send("reader", read).lookup_answers().at(0).has_plan(); ++readers)
+    ASSERT_LT(readers, 10'000);
+
+  wire::Message promote;
+  About("a", 1, promote.add_copy_requests()).set_source(on_ssd);
+  SendFromNode("a", promote);
+  const auto propose_between_leases = [&] {
+    Lookup(1, 1s);
+    Propose("a", on_ssd, {}, /*spare=*/true);
+    Lookup(1, 3s);
+    Pass(2s);
+  };
+  propose_between_leases();
+  EXPECT_THAT(TiersOf("a"), ElementsAre(wire::MEMORY, wire::SSD));
+  Pass(timing_.max_lease + 1s);
+  propose_between_leases();
+  EXPECT_THAT(TiersOf("a"), ElementsAre(wire::MEMORY));
+}
+
 TEST_F(TierTest, ARemovedKeyIsNotBroughtBackByADemotionThatWasUnderWay) {
   PlayedNode& node = nodes_["a"];
   node.copies = false;

@@ -38,6 +38,12 @@ void FanOut::Direct(const Record& record, const wire::Lookup& request, std::opti
     SendThroughRelays(record, request, readers_node, *hot, answer);
 }
 
+bool FanOut::CrowdMayReadSsd(const Object& object) const {
+  const auto found = hot_.find(object.id);
+  return found != hot_.end() && leadership_.now() < found->second.reads_ssd_until &&
+         !KVTARN_MUTANT("crowd_loses_its_ssd_replica");
+}
+
 FanOut::HotObject* FanOut::CrowdOf(const Object& object) {
   const auto found = hot_.find(object.id);
   return found != hot_.end() && leadership_.now() < found->second.crowd_until ? &found->second : nullptr;
@@ -88,7 +94,11 @@ void FanOut::SendThroughRelays(const Record& record, const wire::Lookup& request
   wire::Plan& plan = leadership_.shared_state().plan;
   BeginPlan(object, request, answer, plan);
   plan.set_for_one_server(leadership_.now() >= hot.crowd_until);
-  if (!plan.for_one_server()) plan.set_bytes_per_s(CrowdBytesPerSecond(leadership_.fleet()));
+  if (!plan.for_one_server()) {
+    plan.set_bytes_per_s(CrowdBytesPerSecond(leadership_.fleet()));
+    if (std::ranges::count(answer.locations(), wire::SSD, &wire::Location::tier) > 0)
+      hot.reads_ssd_until = leadership_.now() + FromMicros(plan.term_us());
+  }
   const auto& replicas = plan.holders();
   const auto piece_of = [&](const wire::Plan::Place& each) {
     return object.PieceOf(ReplicaId{each.replica()});

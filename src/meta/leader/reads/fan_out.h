@@ -30,6 +30,9 @@ class FanOut {
   void Direct(const Record& record, const wire::Lookup& request, std::optional<NodeId> readers_node,
               wire::LookupAnswer& answer);
 
+  // Whether a crowd's plans name a replica on SSD. Relays cannot ask where else its bytes have gone.
+  bool CrowdMayReadSsd(const Object& object) const;
+
   // Forgets the copies that no reader has been sent to lately.
   Instant Poll();
 
@@ -53,6 +56,7 @@ class FanOut {
     uint64_t tenant;                     // Of the lookup that made it hot.
     absl::InlinedVector<Tree, 1> trees;  // By piece.
     Instant crowd_until = {};            // Until then it has had too many readers for its replicas.
+    Instant reads_ssd_until = {};
   };
   // One reader's way to one piece.
   struct Way {

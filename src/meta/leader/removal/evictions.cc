@@ -142,7 +142,7 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
     return other(replica) && replica.slot == proposal.from;
   });
   if (request.spare() && has_counterpart && proposed.tier == Tier::kSsd &&
-      !leader.copies.IsSource(proposal.key, proposed.id)) {
+      !leader.copies.IsSource(proposal.key, proposed.id) && !leader.fan_out.CrowdMayReadSsd(record.object)) {
     // Its object has been promoted, and may never be free of leases.
     KVTARN_REACHED("promoted_replica_left_ssd");
     return Unlist(proposal, record, Cause::kEvicted);
