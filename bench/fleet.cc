@@ -69,9 +69,9 @@ std::map<std::string, LinkBytes> AllDevices() {
 
 LinkBytes DeviceBytes(const std::string& device) { return AllDevices()[device]; }
 
-Fleet::Namespaces Fleet::Namespaces::Current() {
-  return {net::Fd(open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC)),
-          net::Fd(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC))};
+Fleet::Namespaces Fleet::Namespaces::Of(const std::string& process) {
+  return {net::Fd(open(absl::StrCat("/proc/", process, "/ns/net").c_str(), O_RDONLY | O_CLOEXEC)),
+          net::Fd(open(absl::StrCat("/proc/", process, "/ns/mnt").c_str(), O_RDONLY | O_CLOEXEC))};
 }
 
 void Fleet::Namespaces::Join() const {
@@ -103,13 +103,23 @@ absl::StatusOr<std::unique_ptr<Fleet>> Fleet::Make(int servers, Link link) {
   return fleet;
 }
 
+absl::StatusOr<std::unique_ptr<Fleet>> Fleet::Adopt(const std::vector<std::string>& pids, Link link) {
+  net::RaiseFileLimit();
+  std::unique_ptr<Fleet> fleet(new Fleet(link));
+  for (const std::string& pid : pids) {
+    if (fleet->servers_.emplace_back(Namespaces::Of(pid)).network.get() < 0)
+      return absl::InvalidArgumentError(absl::StrCat("cannot open the namespaces of process '", pid, "'"));
+  }
+  return fleet;
+}
+
 absl::Status Fleet::AddServer() {
   const int server = size();
   if (unshare(kBoth) != 0) return RefusedCall("make a network namespace");
   const bool mounted = mount("tmpfs", "/dev/shm", "tmpfs", 0, "size=100%,huge=within_size") == 0 ||
                        mount("tmpfs", "/dev/shm", "tmpfs", 0, "size=100%") == 0;
   const absl::Status status = mounted ? absl::OkStatus() : RefusedCall("mount a server's /dev/shm");
-  servers_.push_back(Namespaces::Current());
+  servers_.push_back(Namespaces::Of("self"));
   switch_.Join();
   KVTARN_TRY(status);
 

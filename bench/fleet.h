@@ -57,6 +57,9 @@ class Fleet {
   // Moves this process, which must have no other thread, into the switch for good. Needs `ip` and `tc`, and
   // either root or user namespaces.
   static absl::StatusOr<std::unique_ptr<Fleet>> Make(int servers, Link link);
+  // Takes servers that exist, each named by a process in its namespaces. This process must be in their
+  // switch, where the link of server N must be the device portN.
+  static absl::StatusOr<std::unique_ptr<Fleet>> Adopt(const std::vector<std::string>& pids, Link link);
 
   int size() const { return static_cast<int>(servers_.size()); }
   const Link& link() const { return link_; }
@@ -84,11 +87,11 @@ class Fleet {
     net::Fd network;
     net::Fd mounts;
 
-    static Namespaces Current();
+    static Namespaces Of(const std::string& process);  // As /proc names it.
     void Join() const;
   };
 
-  explicit Fleet(Link link) : link_(link), switch_(Namespaces::Current()) {}
+  explicit Fleet(Link link) : link_(link), switch_(Namespaces::Of("self")) {}
   absl::Status AddServer();
   absl::Status Shape(int server, const char* verb, double share) const;
   static absl::Status Shell(const Namespaces& where, const std::string& script);

@@ -83,12 +83,14 @@ absl::Status CompleteFleet(const Command& command, FanoutFlags& flags) {
 }
 
 absl::Status CheckFlags(const Command& command, const FanoutFlags& flags) {
-  for (const char* flag : {"--lone", "--load", "--ranks"}) {
+  for (const char* flag : {"--lone", "--load", "--ranks", "--spread-others"}) {
     if (command.Given(flag) && !flags.makes_fleet())
       return absl::InvalidArgumentError(absl::StrCat(flag, " needs --wide or --link"));
   }
   if (flags.options.from_ssd && !flags.pool.named.names_a_pool() && flags.pool.spec.ssd_bytes == 0)
     return absl::InvalidArgumentError("--from-ssd needs --ssd");
+  if (flags.options.spread_others && flags.options.other_reads_per_s == 0)
+    return absl::InvalidArgumentError("--spread-others needs --other-reads");
   if (!flags.makes_fleet()) return Check(flags.parts, flags.pool);
   if (flags.pool.named.names_a_pool() || command.Given("--buffers")) {
     return absl::InvalidArgumentError(
@@ -180,6 +182,9 @@ void AddBenchFanoutCommand(Command& bench) {
       .Shown("NAME");
   fanout.Add("--other-reads", options.other_reads_per_s, "Reads of other 1 MB chunks each second, in all", 0,
              1e6);
+  fanout.Add(
+      "--spread-others", options.spread_others,
+      "Every server makes its share of those, from all the nodes; otherwise one client does, from eight");
   fanout.AddSize("--buffers", options.buffer_bytes,
                  "The most buffer memory here; 0 is a third of what is free");
   fanout.Add("--timeout", options.timeout, "A restore that takes longer has failed");

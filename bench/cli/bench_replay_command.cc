@@ -54,6 +54,7 @@ struct ReplayFlags {
   std::string store = "kvtarn";
   std::vector<std::string> start;
   std::string local_node;
+  std::vector<std::string> servers_here;  // Each is NODE=PID.
   std::vector<std::string> pids;
   std::string fault;
   double quota = 0;
@@ -70,7 +71,11 @@ struct ReplayFlags {
   // A run has one of three shapes: a fleet of servers that it makes on this machine; real servers, each of
   // which plays a part and says how fast its --link is; or no links at all.
   bool makes_fleet() const { return !loopback && (!pool.named.names_a_pool() || !start.empty()); }
-  uint32_t servers() const { return makes_fleet() ? pool.spec.nodes : link.gbit_per_s > 0 ? parts.parts : 0; }
+  uint32_t servers() const {
+    return makes_fleet() ? pool.spec.nodes : link.gbit_per_s > 0 ? real_servers() : 0;
+  }
+  // Server N is on machine N % parts.
+  uint32_t real_servers() const { return parts.parts * std::max<uint32_t>(servers_here.size(), 1); }
 };
 
 template <typename T>
@@ -98,7 +103,7 @@ void CompleteFleet(ReplayFlags& flags) {
   Default(flags.scale, flags.makes_fleet() ? std::max(MachineShare(), 0.05) : 1);
   Default(flags.link.gbit_per_s, 10 * flags.scale);
   Default(flags.link.queue_bytes, bench::UsualQueueBytes(flags.link.gbit_per_s));
-  Default(spec.nodes, flags.makes_fleet() ? 8 : flags.parts.parts);
+  Default(spec.nodes, flags.makes_fleet() ? 8 : flags.real_servers());
   if (spec.memory_bytes == 0) Default(spec.ssd_bytes, 3400e6 * flags.scale);
   Default(spec.memory_bytes, 600e6 * flags.scale);
 }
@@ -249,6 +254,8 @@ bench::Subject PoolSubject(const bench::Pool& pool, const ReplayFlags& flags) {
   for (uint32_t i = 0; told && i < flags.servers(); ++i) {
     local_nodes.push_back(bench::Fleet::NodeName(i));
   }
+  for (const std::string& server : flags.servers_here)
+    local_nodes.insert(local_nodes.end(), flags.parts.parts, server.substr(0, server.find('=')));
   return {bench::PoolOpener(options, local_nodes), pool.servers(), look, counters};
 }
 
@@ -281,11 +288,12 @@ absl::StatusOr<bench::Reference> StartReference(const ReplayFlags& flags, const 
   if (flags.parts.parts == 1)
     return bench::Reference::Start(tape, spec.nodes, spec.memory_bytes, flags.replay.fleet);
   auto addresses = net::ParseAddressList(flags.pool.named.address);
-  if (!addresses.ok() || addresses->size() != flags.parts.parts) {
+  if (!addresses.ok() || addresses->size() != flags.real_servers()) {
     return absl::InvalidArgumentError(
         "for plain sockets, --address must list a HOST:PORT for each part to serve on");
   }
-  return bench::Reference::StartOneOf(tape, *std::move(addresses), flags.parts.part, spec.memory_bytes);
+  return bench::Reference::StartOneOf(tape, *std::move(addresses), flags.parts.part, spec.memory_bytes,
+                                      flags.replay.fleet);
 }
 
 // `pool` is null for any other store.
@@ -330,6 +338,10 @@ absl::Status CheckFlags(const ReplayFlags& flags) {
   if (flags.makes_fleet() && !flags.replay.device.empty()) {
     return absl::InvalidArgumentError("--device is for a real server, with --address and --link");
   }
+  if (!flags.servers_here.empty() &&
+      (flags.parts.parts == 1 || flags.makes_fleet() || flags.servers() == 0 || !flags.fault.empty())) {
+    return absl::InvalidArgumentError("--server needs --parts and --link, and takes no --fault or --start");
+  }
   if (!flags.start.empty() && !flags.store.ends_with(".so")) {
     return absl::InvalidArgumentError("--start is for the servers of a plug-in");
   }
@@ -349,14 +361,23 @@ absl::Status CheckFlags(const ReplayFlags& flags) {
   return Check(flags.parts, flags.pool);
 }
 
+// Null if the clients stay in this process's namespaces.
+absl::StatusOr<std::unique_ptr<bench::Fleet>> OpenFleet(const ReplayFlags& flags) {
+  if (flags.dump) return nullptr;
+  if (flags.makes_fleet()) return bench::Fleet::Make(flags.pool.spec.nodes, flags.link);
+  if (flags.servers_here.empty()) return nullptr;
+  std::vector<std::string> pids;
+  for (const std::string& server : flags.servers_here) pids.push_back(server.substr(server.find('=') + 1));
+  return bench::Fleet::Adopt(pids, flags.link);
+}
+
 absl::Status Replay(ReplayFlags& flags) {
   KVTARN_TRY(Complete(flags));
   KVTARN_TRY(CheckFlags(flags));
   auto trace = flags.trace.empty() ? bench::Trace() : bench::LoadTrace(flags.trace, flags.chunk_bytes);
   KVTARN_TRY(trace.status());
 
-  absl::StatusOr<std::unique_ptr<bench::Fleet>> fleet = nullptr;
-  if (flags.makes_fleet() && !flags.dump) fleet = bench::Fleet::Make(flags.pool.spec.nodes, flags.link);
+  const auto fleet = OpenFleet(flags);
   KVTARN_TRY(fleet.status());
   flags.replay.fleet = fleet->get();
 
@@ -458,6 +479,10 @@ void AddBenchReplayCommand(Command& bench) {
   AddPartFlags(replay, flags.parts);
   replay.Add("--local-node", flags.local_node,
              "The name of the storage node on this machine; with --wide, 'each' tells every client its own");
+  replay
+      .Add("--server", flags.servers_here,
+           "If each machine stands for several servers: one's node, and a process in its namespaces")
+      .Shown("NODE=PID");
   replay.Add("--device", flags.replay.device,
              "The network device of this machine's --link, to count its bytes");
   replay.Add("--floor-from", flags.replay.floor_source, "Take the floor from a kvtarn bench floor --listen")

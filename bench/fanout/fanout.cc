@@ -68,7 +68,8 @@ class Rush {
   // What the crews' processes and the bystander's threads do.
   std::string ReadAlone(const Member& member, int server) const;
   std::string Read(const Member& member) const;
-  FanoutRecord StandBy(Client& client, int lane, Instant start, const std::stop_token& stop) const;
+  FanoutRecord StandBy(Client& client, uint64_t lane, uint64_t lanes, Instant start,
+                       const std::stop_token& stop) const;
 
   absl::Status Collect(const Crew& crew);
   absl::Status TimeLoneReader(Client& client, std::list<Crew>& lone_readers);
@@ -157,8 +158,18 @@ std::string Rush::Read(const Member& member) const {
   }
   Buffers buffers((buffers_ + processes_ - 1 - member.index()) / processes_, hot_.bytes());
   std::vector<FanoutRecord> records(readers.size());
-  const Instant first_arrival = member.AwaitStart() + kQuietSpell;
+  // The first process on each server also makes that server's share of the other reads.
+  const uint32_t lanes =
+      options_.spread_others ? std::min<uint32_t>(fleet->size(), (processes_ + ranks - 1) / ranks) : 0;
+  const uint32_t lane = member.index() / ranks;
+  const auto bystander = member.index() % ranks == 0 && lane < lanes ? Connect(1, LocalNode(lane)) : nullptr;
+  const Instant start = member.AwaitStart();
+  const Instant first_arrival = start + kQuietSpell;
 
+  FanoutRecord others;
+  std::jthread standing_by([&](const std::stop_token& stop) {
+    if (bystander) others = StandBy(*bystander, lane, lanes, start, stop);
+  });
   std::vector<std::jthread> threads;
   for (size_t i = 0; i < readers.size(); ++i) {
     threads.emplace_back([&, i] {
@@ -183,16 +194,18 @@ std::string Rush::Read(const Member& member) const {
   // Ending a process is work, which would disturb the readers that have yet to finish.
   unfinished_->fetch_sub(static_cast<uint32_t>(readers.size()));
   while (*unfinished_ > 0) std::this_thread::sleep_for(200ms);
-  std::string result;
+  standing_by = {};
+  std::string result = others.SerializeAsString();
   for (const FanoutRecord& each : records) result += each.SerializeAsString();
   return result;
 }
 
-FanoutRecord Rush::StandBy(Client& client, int lane, Instant start, const std::stop_token& stop) const {
+FanoutRecord Rush::StandBy(Client& client, uint64_t lane, uint64_t lanes, Instant start,
+                           const std::stop_token& stop) const {
   FanoutRecord record;
   const Prefaulted memory(kOtherChunkBytes);
   Instant end = kNever;  // The reads that fell due before it are still made.
-  for (uint64_t n = lane * options_.parts + options_.part;; n += kBystanderLanes * options_.parts) {
+  for (uint64_t n = lane * options_.parts + options_.part;; n += lanes * options_.parts) {
     const Instant arrival = start + FromSeconds(static_cast<double>(n) / options_.other_reads_per_s);
     while (Now() < arrival && !stop.stop_requested()) {
       std::this_thread::sleep_until(std::min(arrival, Now() + 20ms));
@@ -232,7 +245,8 @@ absl::Status Rush::TimeLoneReader(Client& client, std::list<Crew>& lone_readers)
 absl::Status Rush::PlacePrompts(Client& client) {
   const Instant deadline = Now() + kLongestPlacing;
   for (uint32_t i = 0; i < kOtherChunks && options_.other_reads_per_s > 0; ++i) {
-    KVTARN_TRY(Publish(client, tape_, OtherPrompt(i)));
+    // One client's lone Puts go to the same eight nodes.
+    KVTARN_TRY(Publish(options_.spread_others ? *Connect(1) : client, tape_, OtherPrompt(i)));
   }
   KVTARN_TRY(Publish(client, tape_, hot_));  // Last, so that a small pool does not evict it.
   std::vector<std::string> prefix = hot_.keys;
@@ -265,11 +279,13 @@ absl::Status Rush::Storm(Client& client, Crew& crowd, OtherLoad* load) {
   if (options_.part == 0) watcher.emplace(pool_, options_.fleet, clients, first_arrival);
   crowd.Start(*start);
 
-  std::vector<FanoutRecord> others(options_.other_reads_per_s > 0 ? kBystanderLanes : 0);
+  std::vector<FanoutRecord> others(options_.other_reads_per_s > 0 && !options_.spread_others ? kBystanderLanes
+                                                                                             : 0);
   std::vector<std::jthread> bystander;
   for (int lane = 0; lane < std::ssize(others); ++lane) {
-    bystander.emplace_back(
-        [&, lane](const std::stop_token& stop) { others[lane] = StandBy(client, lane, *start, stop); });
+    bystander.emplace_back([&, lane](const std::stop_token& stop) {
+      others[lane] = StandBy(client, lane, kBystanderLanes, *start, stop);
+    });
   }
   std::optional<std::string> victim;
   std::jthread saboteur([&](const std::stop_token& stop) {

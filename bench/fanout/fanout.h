@@ -22,6 +22,7 @@ struct FanoutOptions {
   int replicas = 0;
   Duration window = 1s;  // The readers arrive evenly over this.
   Duration timeout = 60s;
+  bool spread_others = false;  // The other reads are made by every server of a fleet, and from all its nodes.
   double other_reads_per_s = 100;
   // For this part's readers, who wait if it runs out. Zero: a third of what is free.
   uint64_t buffer_bytes = 0;

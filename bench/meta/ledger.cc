@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 
 #include <iostream>
+#include <numeric>
 #include <set>
 
 #include "base/check.h"
@@ -41,6 +42,19 @@ std::vector<Object> ShapesOf(const MetaBenchOptions& options) {
                       .member_count = keys > 1 ? keys : 0});
   }
   return shapes;
+}
+
+// The first kGroupNodes are the group's. Real placement pairs any rack with any other, so the sources of one
+// rack's repair lie in all the rest.
+std::array<uint8_t, Ledger::kRacks> ShuffledRacks(uint64_t group, uint32_t racks) {
+  std::array<uint8_t, Ledger::kRacks> order{};
+  std::iota(order.begin(), order.end(), uint8_t{0});
+  uint64_t draws = Mix(~group);
+  for (uint32_t i = 0; i < std::min(kGroupNodes, racks); ++i) {
+    std::swap(order[i], order[i + draws % (racks - i)]);
+    draws /= racks - i;
+  }
+  return order;
 }
 
 }  // namespace
@@ -120,10 +134,11 @@ absl::InlinedVector<uint16_t, Ledger::kMostHolders> Ledger::FirstNodesOf(ObjectN
   const uint64_t group = Mix(prompts_.PromptOf(KeysOf(object).first));
   const uint32_t replicas = ShapeOf(object).wanted_replicas;
   const uint32_t racks = std::min(kRacks, nodes_);
+  const auto order = ShuffledRacks(group, racks);
   absl::InlinedVector<uint16_t, kMostHolders> holders;
   for (uint32_t i = 0; i < replicas; ++i) {
     const uint32_t member = (object * replicas + i) % std::min(kGroupNodes, racks);
-    const uint32_t rack = (static_cast<uint32_t>(group >> 40) + member) % racks;
+    const uint32_t rack = order[member];
     const uint32_t in_rack =
         static_cast<uint32_t>(Mix(group + member)) % ((nodes_ - rack + kRacks - 1) / kRacks);
     holders.push_back(static_cast<uint16_t>(rack + kRacks * in_rack));

@@ -31,7 +31,7 @@ Players::Players(const Plan& plan, const Tape& tape, const StoreOpener& open, co
         const Setup& setup = options.setup;
         const uint32_t client = ClientOf(member.index(), options);
         const uint32_t server = setup.servers() > 0 ? client % setup.servers() : 0;
-        if (options.fleet != nullptr) options.fleet->Enter(static_cast<int>(server));
+        if (options.fleet != nullptr) options.fleet->Enter(static_cast<int>(server / setup.parts()));
         const auto fitted =
             static_cast<uint64_t>(static_cast<double>(plan.ample_buffer_bytes[client]) * affordable);
         const Prefaulted buffers(std::max(plan.least_buffer_bytes[client],

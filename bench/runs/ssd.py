@@ -21,6 +21,7 @@ from kvtarn import Client
 
 TOKEN = "the-pool-token-of-these-runs"
 DISK_QUEUES = ((4, 4 * MIB), (16, 2 * MIB), (32, 512 * KIB))  # Depth and size. The best of them counts.
+LONGEST_NOTICE_S = 2  # A prefetch is only a hint, so it may never be complete.
 
 
 @contextlib.contextmanager
@@ -123,15 +124,18 @@ def restore_after_hint(client: Client, way: str, keys: list[str], chunks: list[b
     hinted = time.perf_counter()
     if way == "prefetched":
         client.prefetch(keys)
-        wait_until(lambda: client.probe(keys).in_memory == len(keys), "the prefetch")
+        while client.probe(keys).in_memory < len(keys) and time.perf_counter() < hinted + LONGEST_NOTICE_S:
+            time.sleep(0.02)
     else:
         client.start_lookup(keys, read_ahead=way == "read_ahead").result()
         time.sleep(0.03)  # An engine restores in its next step.
+    in_memory = client.probe(keys).in_memory
     began = time.perf_counter()
     result = client.restore(keys, buffers)
     ended = time.perf_counter()
     assert result.count == len(keys) and buffers == chunks, result
-    return {"notice_ms": round(1e3 * (began - hinted)), "wait_ms": round(1e3 * (ended - began), 1)}
+    times = {"notice_ms": round(1e3 * (began - hinted)), "wait_ms": round(1e3 * (ended - began), 1)}
+    return times | {"chunks_in_memory": in_memory}
 
 
 def capped(_) -> None:

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from corners import CORNERS, Corner
+from harness import BINARY
 
 Report = dict[str, Any]
 
@@ -24,7 +25,7 @@ def parse() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(prog="./dev measure", description=__doc__, allow_abbrev=False)
     parser.add_argument("runs", help=f"all, or some of {','.join(CORNERS)}")
     parser.add_argument("--cases", default=".*", type=re.compile, help="a pattern for their names")
-    parser.add_argument("--stores", default="kvtarn", help="as for tools/compare, such as kvtarn,mooncake")
+    parser.add_argument("--stores", default="kvtarn", help="such as kvtarn,mooncake,redis,old=PATH/kvtarn")
     parser.add_argument("--rounds", type=int, default=1, help="each has a seed of its own")
     parser.add_argument("--seed", type=int, default=random.randrange(1, 10**9), help="of the first round")
     parser.add_argument("--out", type=Path, help="append each whole report to this file, one a line")
@@ -35,6 +36,15 @@ def parse() -> tuple[argparse.Namespace, list[str]]:
     if loose := [flag for flag in flags if not flag.startswith("--")]:
         parser.error(f"join '{loose[0]}' to its flag, as in --load=50%")
     return args, flags
+
+
+def command_for(corner: Corner, store: str) -> list[str] | None:
+    """None if the store cannot make this run. A store given as NAME=PATH is another build of kvtarn."""
+    if store == "kvtarn":
+        return corner.command
+    if other_build := store.partition("=")[2]:
+        return [other_build, *corner.command[1:]] if corner.command[0] == str(BINARY) else None
+    return corner.peer_command and [*corner.peer_command, f"--stores={store}"]
 
 
 def overridden(command: list[str], flags: list[str]) -> list[str]:
@@ -69,11 +79,10 @@ def main() -> int:
         for name in args.runs:
             corner = CORNERS[name]
             for case, store in itertools.product(filter(args.cases.fullmatch, corner.cases), stores):
-                command = corner.command if store == "kvtarn" else corner.peer_command
+                command = command_for(corner, store)
                 if command is None:
                     continue
                 command = overridden(command, corner.cases[case].split()) + [f"--seed={seed}"] * corner.seeded
-                command += [f"--stores={store}"] * (store != "kvtarn")
                 title = " ".join(filter(None, [name, case, store, f"seed {seed}" * corner.seeded]))
                 outcomes.append(play(corner, title, overridden(command, flags), args.out))
         stores.append(stores.pop(0))  # They take turns at going first.

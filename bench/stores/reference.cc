@@ -183,7 +183,7 @@ class ReferenceStore : public Store {
         const size_t server = ServerFor(copy, lane);
         net::Fd connection = Borrow(server);
         const bool moved = Move(connection.get(), offset, slice);
-        GiveBack(server, std::move(connection));
+        if (moved) GiveBack(server, std::move(connection));
         return moved;
       });
     }
@@ -199,6 +199,17 @@ class ReferenceStore : public Store {
   Lanes lanes_;
 };
 
+absl::Status AddListener(const std::string& address, const Fleet* fleet, int server,
+                         std::vector<net::Fd>& listeners) {
+  const auto listen = [&]() -> absl::Status {
+    auto listener = net::Listen(address);
+    KVTARN_TRY(listener.status());
+    listeners.push_back(*std::move(listener));
+    return absl::OkStatus();
+  };
+  return fleet != nullptr ? fleet->Within(server, listen) : listen();
+}
+
 }  // namespace
 
 absl::StatusOr<Reference> Reference::Start(const Tape& tape, int servers, uint64_t memory_bytes,
@@ -207,25 +218,21 @@ absl::StatusOr<Reference> Reference::Start(const Tape& tape, int servers, uint64
   std::vector<net::Fd> listeners;
   for (int i = 0; i < servers; ++i) {
     const std::string host = fleet != nullptr ? Fleet::Host(i) : "127.0.0.1";
-    const auto listen = [&]() -> absl::Status {
-      auto listener = net::Listen(host + ":0");
-      KVTARN_TRY(listener.status());
-      reference.addresses_.push_back(absl::StrCat(host, ":", net::LocalPort(*listener)));
-      listeners.push_back(*std::move(listener));
-      return absl::OkStatus();
-    };
-    KVTARN_TRY(fleet != nullptr ? fleet->Within(i, listen) : listen());
+    KVTARN_TRY(AddListener(host + ":0", fleet, i, listeners));
+    reference.addresses_.push_back(absl::StrCat(host, ":", net::LocalPort(listeners.back())));
   }
   KVTARN_TRY(reference.Serve(tape, listeners, memory_bytes));
   return reference;
 }
 
 absl::StatusOr<Reference> Reference::StartOneOf(const Tape& tape, std::vector<std::string> addresses,
-                                                size_t here, uint64_t memory_bytes) {
-  auto listener = net::Listen(absl::StrCat("0.0.0.0:", net::ParseAddress(addresses[here])->port));
-  KVTARN_TRY(listener.status());
+                                                size_t here, uint64_t memory_bytes, const Fleet* fleet) {
   std::vector<net::Fd> listeners;
-  listeners.push_back(*std::move(listener));
+  const int servers = fleet != nullptr ? fleet->size() : 1;
+  for (int i = 0; i < servers; ++i) {
+    const std::string& address = addresses[here + i * addresses.size() / servers];
+    KVTARN_TRY(AddListener(absl::StrCat("0.0.0.0:", net::ParseAddress(address)->port), fleet, i, listeners));
+  }
   Reference reference;
   reference.addresses_ = std::move(addresses);
   reference.first_ = here;

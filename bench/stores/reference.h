@@ -25,8 +25,9 @@ class Reference {
   static absl::StatusOr<Reference> Start(const Tape& tape, int servers, uint64_t memory_bytes,
                                          const Fleet* fleet);
   // For a run in parts: starts only the server at `addresses[here]`, and leaves the rest to the other parts.
+  // With a fleet it starts one on each of its servers, and the parts take the addresses in turn.
   static absl::StatusOr<Reference> StartOneOf(const Tape& tape, std::vector<std::string> addresses,
-                                              size_t here, uint64_t memory_bytes);
+                                              size_t here, uint64_t memory_bytes, const Fleet* fleet);
 
   // The rate is zero where there are no links.
   StoreOpener Opener(int replicas, double link_gbit_per_s) const;

@@ -1,0 +1,85 @@
+"""The part of a machine that has an etcd member and a metadata server. The last of the three gets lost."""
+
+import argparse
+import re
+from pathlib import Path
+
+import switch
+from history import FaultLog, digest
+from load import POPULAR_PROMPTS
+from programs import Program, flags, kill, sleep_until, start
+from schedule import ETCD_PEER_PORT, ETCD_PORT, META_OUTAGE, META_PORT, METAS, PROMPTS_PER_S, Step
+from traffic import prompt
+
+_OLDEST_PROMPT_S = 600  # No recording client goes further back.
+
+
+class MetaMachine:
+    def __init__(self, args: argparse.Namespace, scratch: Path) -> None:
+        self._args, self._scratch = args, scratch
+        self._name, self._host = METAS[args.index], args.metas[args.index]
+        self._log = scratch / f"{self._name}.log"
+        self._recorded_keys: set[str] = set()
+        self._audit_offset = 0  # Where the log stood when the main job had ended.
+        self.servers = self._start()
+
+    def play(self, step: Step) -> list[Program]:
+        if step.kind != "losses":
+            return []
+        if self._name == METAS[-1]:
+            self._get_lost(*(step.start + share * self._args.seconds for share in META_OUTAGE))
+        sleep_until(step.start + self._args.seconds + self._args.timeout / 2)
+        self._audit_offset = self._log.stat().st_size
+        recent = range(int((step.begin - _OLDEST_PROMPT_S) * PROMPTS_PER_S), int(step.end * PROMPTS_PER_S))
+        prompts = map(prompt, [*range(POPULAR_PROMPTS), *recent])
+        self._recorded_keys = {digest(namespace, key) for namespace, keys in prompts for key in keys}
+        return []
+
+    def close(self) -> None:
+        """Keeps the log, without the millions of lines about the main job's keys."""
+        kill(self.servers)
+        with self._log.open("rb") as lines, (self._args.out / self._log.name).open("wb") as kept:
+            for line in lines:
+                key = re.search(rb" key=(\w+)", line)
+                if key and b'"object stored"' in line and lines.tell() > self._audit_offset:
+                    self._recorded_keys.add(key[1].decode())
+                if not key or key[1].decode() in self._recorded_keys:
+                    kept.write(line)
+
+    def _get_lost(self, begin: float, end: float) -> None:
+        sleep_until(begin)
+        with FaultLog(self._args.out).during("kill", [self._name, self._name.replace("meta", "etcd")]):
+            with switch.silenced():
+                kill(self.servers)
+                sleep_until(end)
+            self.servers = self._start()
+
+    def _start(self) -> list[Program]:
+        args, url = self._args, f"http://{self._host}"
+        members = (
+            f"{name}=http://{host}:{ETCD_PEER_PORT}" for name, host in zip(METAS, args.metas, strict=True)
+        )
+        etcd = {
+            "name": self._name,
+            "data-dir": self._scratch / "etcd",
+            "listen-client-urls": f"{url}:{ETCD_PORT}",
+            "advertise-client-urls": f"{url}:{ETCD_PORT}",
+            "listen-peer-urls": f"{url}:{ETCD_PEER_PORT}",
+            "initial-advertise-peer-urls": f"{url}:{ETCD_PEER_PORT}",
+            "initial-cluster": ",".join(members),
+            "heartbeat-interval": 30,
+            "election-timeout": 300,
+            "pre-vote": "true",
+        }
+        meta = {
+            "name": self._name,
+            "listen": f"{self._host}:{META_PORT}",
+            "etcd": ",".join(f"http://{host}:{ETCD_PORT}" for host in args.metas),
+            "log-level": "debug" if "losses" in args.steps else "info",
+        }
+        if {"main", "losses"} & set(args.steps):  # Their chunks are scaled down.
+            meta["least-piece"] = str(max(4096, int(args.scale * 256 * 1024)))
+        return [
+            start(["etcd", *flags(etcd)], args.out / "etcd.log"),
+            start([args.binary, "meta", *flags(meta)], self._log),
+        ]

@@ -1,0 +1,151 @@
+"""The part of a machine that stands for a rack. The first watches the pool, and the last gets lost."""
+
+import argparse
+import contextlib
+import subprocess
+import sys
+from pathlib import Path
+
+import switch
+from history import FaultLog, rack_of
+from programs import Program, flags, kill, sleep_until, start
+from schedule import CHUNK_BYTES, METAS, PROMPTS_PER_S, RACK_OUTAGE, STORM_CHUNKS, Step, node_name
+
+_REDUNDANCY = 1.25
+_LARGEST_RECORDED_BYTES_PER_GBIT = 40 << 20
+Settings = dict[str, object]
+
+
+class RackMachine:
+    def __init__(self, args: argparse.Namespace, scratch: Path) -> None:
+        self._args, self._trace = args, scratch / "mix.jsonl"
+        self._rack, self._host = args.index - len(METAS), args.machines[args.index]
+        self._names = [node_name(self._rack, n) for n in range(args.nodes)]
+        self._undo = contextlib.ExitStack()
+        self._undo.enter_context(switch.forwarding(self._host, args.nodes))
+        self._places = [switch.Server(n, args) for n in range(args.nodes)]
+        for place in self._places:
+            place.own_ports(self._host)
+        # A crowd's first part keeps asking for the status of every node, which would fill a relay's link.
+        self._watchers_place = switch.Server(args.nodes, args)
+        self._watchers_place.bypass_link(args.metas)
+        sleep_until(args.start)
+        self.servers = self._start_nodes()
+
+    def play(self, step: Step) -> list[Program]:
+        """Returns the programs that should end by themselves, and well, within the step."""
+        args = self._args
+        match step.kind:
+            case "crowd":
+                crowd = {"readers": args.crowd, "chunks": step.chunks, "other-reads": 0}
+                return self._one_on_each_server(step, "fanout", crowd)
+            case "storm":
+                return self._one_on_each_server(step, "storm", {"writers": 1, "chunks": STORM_CHUNKS})
+            case "main":
+                return [self._replay(step, {})]
+            case "sockets":  # They get what the pool has left after its parity, and so the same hits.
+                everyone = (
+                    f"{host}:{switch.SOCKETS_PORT + n}" for n in range(args.nodes) for host in args.racks
+                )
+                memory = int(args.memory / _REDUNDANCY)
+                return [
+                    self._replay(step, {"store": "sockets", "address": ",".join(everyone), "memory": memory})
+                ]
+            case "losses":
+                return self._get_lost(step) if self._host == args.racks[-1] else self._record(step)
+        return []
+
+    def close(self) -> None:
+        kill(self.servers)
+        self._undo.close()
+
+    def _start_nodes(self) -> list[Program]:
+        args, nodes = self._args, []
+        for n, name in enumerate(self._names):
+            port = switch.NODE_PORT + n
+            node = {"name": name, "rack": rack_of(name), "address": args.address, "memory": args.memory}
+            node |= {"listen": f"0.0.0.0:{port}", "advertise": f"{self._host}:{port}", "threads": 1}
+            nodes.append(
+                start([*self._places[n].enter, args.binary, "node", *flags(node)], args.out / "nodes.log")
+            )
+        return nodes
+
+    def _bench(self, step: Step, enter: list[str], words: list[str], settings: Settings) -> Program:
+        args = self._args
+        usual = {"address": args.address, "start-at": step.start, "timeout": f"{args.timeout}s"}
+        usual["record"] = args.out / f"{step.name}.{settings['part']}.record"
+        command = [*enter, args.binary, "bench", *words, *flags(usual | settings)]
+        command += ["--narrow-token"] * args.narrow_token
+        return start(command, args.out / f"{step.name}.log")
+
+    def _one_on_each_server(self, step: Step, command: str, settings: Settings) -> list[Program]:
+        args, racks, parts = self._args, len(self._args.racks), []
+        for part in range(self._rack, args.crowd, racks):
+            n = part // racks
+            own = settings | {"chunk-bytes": CHUNK_BYTES, "parts": args.crowd, "part": part}
+            if part and command == "fanout":  # The pool cannot tell, since the rack has one address.
+                own["local-node"] = self._names[n]
+            place = self._places[n] if part else self._watchers_place
+            parts.append(self._bench(step, place.enter, [command], own))
+        return parts
+
+    def _replay(self, step: Step, changes: Settings) -> Program:
+        args = self._args
+        shape = {name: vars(args)[name] for name in ("link", "mtu", "memory", "load", "seconds", "seed")}
+        shape |= {
+            "parts": len(args.racks),
+            "part": self._rack,
+            "start-at": step.start,
+            "address": args.address,
+        }
+        servers = [
+            f"--server={name}={place.pid}" for name, place in zip(self._names, self._places, strict=True)
+        ]
+        with self._trace.open("w") as trace:
+            dump = [args.binary, "bench", "replay", "--store=sockets", "--dump", *servers, *flags(shape)]
+            subprocess.run([*dump, f"--scale={args.scale}"], stdout=trace, check=True)
+        return self._bench(
+            step, [], ["replay", str(self._trace), "--client-threads=1", *servers], shape | changes
+        )
+
+    def _get_lost(self, step: Step) -> list[Program]:
+        replay = self._replay(step, {})
+        begin, end = (step.start + share * self._args.seconds for share in RACK_OUTAGE)
+        sleep_until(begin)
+        with FaultLog(self._args.out).during("wipe", self._names):
+            with switch.silenced():
+                kill([replay, *self.servers])
+                sleep_until(end)
+            self.servers = self._start_nodes()
+        return []
+
+    def _record(self, step: Step) -> list[Program]:
+        args, replay = self._args, self._replay(step, {})
+        sleep_until(step.start)
+        load = {
+            "threads": 2,
+            "pause": 0.3,
+            "largest": int(_LARGEST_RECORDED_BYTES_PER_GBIT * args.link),
+            "seed": f"{args.seed}/{self._rack}",
+        }
+        client = self._recorder("load", f"client-{self._rack}", load)
+        auditor = (
+            self._recorder("audit", "client-audit", {"binary": args.binary}) if self._rack == 0 else None
+        )
+        sleep_until(step.start + args.seconds)
+        client.terminate()
+        if not auditor:
+            return [replay, client]
+        sleep_until(step.start + args.seconds + args.timeout)
+        # The audit ends by expecting an empty pool.
+        clear = start(
+            [args.binary, "clear", "bench", f"--address={args.address}"], args.out / f"{step.name}.log"
+        )
+        clear.wait()
+        auditor.terminate()
+        return [replay, client, clear, auditor]
+
+    def _recorder(self, module: str, name: str, settings: Settings) -> Program:
+        args = self._args
+        usual = {"name": name, "address": args.address, "out": args.out, "prompts": PROMPTS_PER_S}
+        return start([sys.executable, "-m", module, *flags(usual | settings)], args.out / f"{name}.log")

@@ -1,0 +1,91 @@
+"""Prints a line of JSON for each step of a run on many machines, and after losses the checker's verdict.
+
+It exits with 1 if a machine did not finish well, a byte was wrong, or the checker objects.
+"""
+
+import argparse
+import itertools
+import json
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import checker
+
+Figures = dict[str, Any]
+
+
+def readings(path: Path, begin: float, end: float) -> list[Figures]:
+    lines = map(json.loads, path.read_text().splitlines())
+    return [line for line in lines if begin <= line["at"] <= end]
+
+
+def load_between(first: Figures, last: Figures) -> Figures:
+    grown = {name: last[name] - first[name] for name in first}
+    return {
+        "busy_share": 1 - grown["idle"] / grown["ticks"],
+        "packets_in_per_s": grown["rx_packets"] / grown["at"],
+        "gbit_in_per_s": grown["rx_bytes"] * 8e-9 / grown["at"],
+    }
+
+
+def highest(rows: list[Figures]) -> Figures:
+    return {name: round(max(row[name] for row in rows), 3) for name in rows[0]}
+
+
+def load_of(machine: Path, begin: float, end: float) -> Figures:
+    """The mean, and the peak of any interval. A round trip is to the first metadata machine."""
+    lines = readings(machine / "machine.load", begin, end)
+    peaks = highest(list(itertools.starmap(load_between, itertools.pairwise(lines))))
+    peaks["interval_s"] = max(last["at"] - first["at"] for first, last in itertools.pairwise(lines))
+    trips = readings(machine / "clock.offsets", begin, end)
+    peaks["round_trip_s"] = max((line["trip"] for line in trips), default=0)
+    return load_between(lines[0], lines[-1]) | {f"peak_{name}": peak for name, peak in peaks.items()}
+
+
+def busy_span(step: Figures, bench: Figures) -> tuple[float, float]:
+    if (
+        "longest_call_ms" in bench and step["kind"] == "crowd"
+    ):  # It comes over a second, after two quiet ones.
+        return step["start"] + 2, step["start"] + 3 + bench["longest_call_ms"] / 1e3
+    return step["start"], step["start"] + bench.get("setup", {}).get("seconds", step["end"] - step["start"])
+
+
+def report_step(folder: Path, binary: Path, step: Figures) -> bool:
+    bench, is_right = {}, True
+    if records := sorted(folder.glob(f"*/{step['name']}.*.record")):
+        table = [f"--requests={folder / step['name']}.csv"] * (step["kind"] not in ("crowd", "storm"))
+        merged = subprocess.run(
+            [binary, "bench", "merge", "--json", *table, *records], stdout=subprocess.PIPE, check=False
+        )
+        bench, is_right = json.loads(merged.stdout or "{}"), merged.returncode == 0
+    machines = {path.parent for path in folder.glob("*/machine.load")}
+    metas = {path.parent for path in folder.glob("*/etcd.log")}
+    for role, group in (("busiest_meta_machine", metas), ("busiest_rack_machine", machines - metas)):
+        step[role] = highest([load_of(machine, *busy_span(step, bench)) for machine in group])
+    print(json.dumps(step | {"bench": bench}, separators=(",", ":")))
+    return is_right
+
+
+def report(folder: Path, binary: Path) -> bool:
+    steps = [json.loads(path.read_text()) for path in sorted(folder.glob("*/*.step"))]
+    outcomes = [report_step(folder, binary, step) for step in steps]
+    outcomes += [path.with_suffix(".finished").exists() for path in folder.glob("*/machine.load")]
+    if any(step["kind"] == "losses" for step in steps):
+        passed, page = checker.report(folder, full=True)
+        print(page, file=sys.stderr)
+        outcomes.append(passed)
+    return bool(steps) and all(outcomes)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="with each machine's --out as a folder in it")
+    parser.add_argument("--binary", required=True, type=Path, help="the kvtarn that made the run")
+    args = parser.parse_args()
+    return 0 if report(args.folder, args.binary) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,103 @@
+"""What every machine of a run works out alike from the same arguments: who does what, and when."""
+
+import argparse
+import re
+import socket
+from dataclasses import dataclass
+from pathlib import Path
+
+METAS = ["meta-a", "meta-b", "meta-c"]
+META_PORT, ETCD_PORT, ETCD_PEER_PORT = 7001, 2379, 2380
+MOST_NODES = 250
+MOST_RACKS = 26
+CHUNK_BYTES = 1_100_000
+STORM_CHUNKS = 16
+POOL_START_S = 30
+STATUS_S = 4  # The end of each step is left free for asking the pool's status.
+# Beyond a timeout: for the last Puts, the backlog of plain sockets, which never give up, and the audit.
+AFTERWARDS_S = {"main": 20, "sockets": 90, "losses": 70}
+PROMPTS_PER_S = 4  # Of the recording clients.
+# When each is lost and when it returns, as shares of the load's time.
+META_OUTAGE, RACK_OUTAGE = (0.35, 0.75), (0.55, 0.85)
+
+
+@dataclass(frozen=True)
+class Step:
+    """Its programs are started at `begin`, play from `start`, and are ended by `end`."""
+
+    name: str
+    kind: str
+    chunks: int
+    begin: float
+    start: float
+    end: float
+
+
+def _step(text: str) -> str:
+    if not re.fullmatch(r"crowd:[1-9]\d{0,2}|storm|main|sockets|losses", text):
+        raise argparse.ArgumentTypeError(f"'{text}' is not crowd:CHUNKS, storm, main, sockets or losses")
+    return text
+
+
+def _hosts(text: str) -> list[str]:
+    return [socket.gethostbyname(host) for host in text.split(",")]
+
+
+def parse(description: str) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=description)
+    add = parser.add_argument
+    add("steps", nargs="+", type=_step, help="crowd:CHUNKS, storm, main, sockets, and last of all losses")
+    add("--machines", required=True, type=_hosts, help="three hosts for metadata, and one for each rack")
+    add("--index", required=True, type=int, help="which of them this is, from 0")
+    add("--start", required=True, type=int, help="the Unix time at which the pool is started")
+    add("--binary", required=True, type=Path, help="kvtarn, with kvtarn-bench beside it")
+    add("--out", required=True, type=Path, help="a new folder for this machine's records")
+    add("--nodes", type=int, default=113, help="in each rack")
+    add("--memory", type=int, default=44_000_000, help="bytes of each node")
+    add("--link", type=float, default=0.025, help="Gbit/s of each node's server")
+    add("--mtu", type=int, default=1500, help="of those links")
+    add("--queue", type=int, default=1_000_000, help="bytes, at each end of those links")
+    add("--crowd", type=int, default=900, help="the readers of a crowd, and the writers of a storm")
+    add("--narrow-token", action="store_true", help="for clients; a crowd then needs 32 prompts of --memory")
+    add("--timeout", type=int, default=30, help="seconds, of each call")
+    add("--scale", type=float, default=0.02, help="of the main job's chunks, which have 4 to 40 MB at 1")
+    add("--load", default="50%", help="of the main job")
+    add("--seconds", type=int, default=150, help="of the main job")
+    add("--seed", type=int, default=1, help="of the main job; a crowd's keys follow from its time")
+    args = parser.parse_args()
+    args.metas, args.racks = args.machines[: len(METAS)], args.machines[len(METAS) :]
+    args.address = ",".join(f"{host}:{META_PORT}" for host in args.metas)
+    if not (2 <= len(args.racks) <= MOST_RACKS and 0 <= args.index < len(args.machines)):
+        parser.error(f"it takes 2 to {MOST_RACKS} racks, and --index must be one of --machines")
+    if not (args.nodes <= MOST_NODES and 2 <= args.crowd <= args.nodes * len(args.racks)):
+        parser.error(f"a rack has at most {MOST_NODES} nodes, and --crowd is from 2 to the number of nodes")
+    if "losses" in args.steps[:-1]:
+        parser.error("losses must be the last step")
+    return args
+
+
+def _lead_and_length(args: argparse.Namespace, kind: str, chunks: int) -> tuple[float, float]:
+    chunk_s = CHUNK_BYTES * 8 / (args.link * 1e9)
+    if kind == "crowd":  # Two prompts are published with their parity, and one is read three times.
+        return 12 + 1.1 * chunk_s * 5.5 * chunks, 25  # The first part then waits for copies to go.
+    if kind == "storm":
+        return 10 + args.crowd / len(args.racks) / 2, 0
+    return 10 + args.nodes / 5, args.seconds + AFTERWARDS_S[kind]
+
+
+def steps(args: argparse.Namespace) -> list[Step]:
+    planned = [Step("00-idle", "idle", 0, args.start, args.start, args.start + POOL_START_S)]
+    for number, text in enumerate(args.steps, 1):
+        kind, _, size = text.partition(":")
+        chunks, begin = int(size or 0), planned[-1].end
+        lead, length = _lead_and_length(args, kind, chunks)
+        start = round(begin + lead)
+        planned.append(
+            Step(f"{number:02}-{kind}", kind, chunks, begin, start, start + length + args.timeout + STATUS_S)
+        )
+    return planned
+
+
+def node_name(rack: int, server: int) -> str:
+    """As the checker expects: a node's rack is its name without the digits."""
+    return f"store-{chr(ord('a') + rack)}{server}"
