@@ -41,7 +41,9 @@ def test_only_the_probes_are_open_in_a_pool_with_a_token(make_pool):
         for path in ["/metrics", "/", "/status.json"] if server.role == "meta" else ["/metrics"]:
             for token in wrong:
                 status, body = fetch(server.http, path, token)
-                assert status == 401 and not any(word in body for word in ("store-a", "meta-a", "kvtarn_"))
+                assert status == 401 and not any(
+                    word in body for word in ("store-a", "meta-a", "kvtarn_", "shown-")
+                )
             assert fetch(server.http, f"{path}?token={monitor}")[0] == 401
             assert fetch(server.http, path, TOKEN, method="POST")[0] == 405
             for token in (TOKEN, monitor):

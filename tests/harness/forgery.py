@@ -54,4 +54,7 @@ def forge(image: Path, key: str, *, as_last_release: bool) -> None:
         for each in table.replicas:
             each.ClearField("tag")
     text = table.SerializeToString()
-    (image / "table").write_bytes(text + struct.pack("<Q", xxh.XXH3_64bits(text, len(text))))
+    # In place, since `kvtarn release-memory` deletes an image whose table it finds empty.
+    with open(image / "table", "r+b") as file:
+        file.write(text + struct.pack("<Q", xxh.XXH3_64bits(text, len(text))))
+        file.truncate()

@@ -11,9 +11,11 @@ class Buffer final : public node::DiskBuffer {
  public:
   Buffer(std::vector<std::byte> bytes, const Process& owner, std::shared_ptr<SimDisk::Pages> kept)
       : bytes_(std::move(bytes)), owner_(owner), kept_(std::move(kept)) {}
-  // The kernel keeps lent pages that their process has given up, or has died with.
+  // The kernel may still read lent pages, as for a flow that its reader has closed. They keep their contents
+  // only if their process has given them up, or has died with them.
   ~Buffer() override {
-    if (exposed_ || !owner_.running()) kept_->push_back(std::move(bytes_));
+    if (!exposed_ && owner_.running()) std::ranges::fill(bytes_, std::byte{0xdd});
+    kept_->push_back(std::move(bytes_));
   }
 
   std::span<const std::byte> bytes() const override { return bytes_; }

@@ -264,5 +264,33 @@ TEST_F(Restore, AClearWhoseNumberALateSwapHasTakenIsGivenBack) {
   EXPECT_EQ(Get(Saved()), StopReason::kNone);
 }
 
+TEST_F(Restore, AClearAfterTheRecoveryTakesWhatAbsentNodesHoldAndNothingElse) {
+  BootForHolds({});
+  const Item kept = world().NewItem(NamespaceId{2}), cleared = world().NewItem(NamespaceId{1});
+  ASSERT_TRUE(Cleared(kept));  // This one is in the backup, and earlier than the object.
+  const EtcdCluster::Backup before = world().etcd.BackUp();
+  RunAhead();
+  for (const Item& item : {kept, cleared}) ASSERT_TRUE(Cleared(item) && Put(item) == PutResult::kStored);
+  RunFor(1s);
+  world().network.filter = [this](Packet& packet) { return !IsNode(packet.to) && !IsNode(packet.from); };
+  PutBack(before, /*recover=*/true);
+  RunFor(2 * kTiming.grace);
+  ASSERT_TRUE(Cleared(cleared));
+  StopHolding();
+  RunFor(10s);
+
+  const auto recover_again = [&] {
+    PutBack(world().etcd.BackUp(), /*recover=*/true);
+    RunFor(2 * kTiming.grace);
+    ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
+  };
+  recover_again();
+  EXPECT_EQ(Get(cleared), StopReason::kMiss);
+  EXPECT_EQ(Get(kept), StopReason::kNone);
+  ASSERT_EQ(Put(cleared), PutResult::kStored);
+  recover_again();
+  EXPECT_EQ(Get(cleared), StopReason::kNone);
+}
+
 }  // namespace
 }  // namespace kvtarn::sim

@@ -142,6 +142,21 @@ TEST_F(Runs, ARemovedKeyStaysAwayAfterARebuild) {
   EXPECT_THAT(Restore(run, /*past_gaps=*/false), ElementsAre(true, false, false, false));
 }
 
+TEST_F(Runs, AKeyThatWasPutAgainAndThenRemovedDoesNotReturnWithItsFirstRun) {
+  Boot(kPieces);
+  const Items run = SavedRun();
+  const Processes holders = HoldersOf(run[0]);
+  for (Process* holder : std::span(holders).first(2)) holder->Pause();
+  RunFor(2 * kTiming.grace);
+  ASSERT_THAT(Publish({run[1], run[2]}), Each(kStored));
+  world().Heal();
+  RunFor(5s);
+  ASSERT_THAT(Restore(run), Each(true));
+  Remove(run[1]);
+  Rebuild();
+  EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
+}
+
 TEST_F(Runs, APromptThatPartsInMidRunFetchesOnlyItsOwnKeys) {
   Boot(kPieces);
   const Items group = world().NewGroup(6, kMemberBytes);

@@ -1,6 +1,9 @@
 // The schedules on a modelled link. All times are the model's.
 #include <gtest/gtest.h>
 
+#include <bit>
+
+#include "base/random.h"
 #include "modelled_link.h"
 
 namespace kvtarn {
@@ -302,6 +305,51 @@ TEST_F(Fetcher, ALongLineAsksForAboutOnePollForEachRange) {
   link_.polls = 0;
   EXPECT_LT(link_.Finish(last), 50.1);
   EXPECT_LT(link_.polls, 55'000);
+}
+
+// The victim is another tenant, another token of a sitter's tenant, or the pool's token.
+TEST_F(Sender, NoNumberOfTokensThatSitOnGrantsHoldsUpAnother) {
+  for (uint64_t peer = 10; peer < 130; ++peer) {
+    link_.stalled_peers.insert(peer);
+    Start({.job = {.due = link_.now - 1h},
+           .party = {1 + peer % 2, 1 + peer % 12},
+           .peer = peer,
+           .bytes = 100 * kMB},
+          1);
+  }
+  link_.Run(3s);
+  for (const Party victim : {Party{100, 100}, Party{1, 100}, Party{}})
+    EXPECT_LT(link_.Finish(Start(Restore(100 * kMB, victim))), 0.11) << victim.tenant;
+}
+
+// Three endless restores, in every arrangement over two nodes, two tenants and three tokens.
+TEST(Window, TwoNodesOfAServerFillItsLinkAndGiveTheEarliestRestoreAQuarter) {
+  constexpr std::array<Party, 4> kParties{{{0, 0}, {1, 1}, {1, 2}, {2, 3}}};
+  for (size_t arrangement = 0; arrangement < 512; ++arrangement) {
+    ModelledLink link(kRate);
+    const std::array nodes{&link.NewProcess(0, MakeSender), &link.NewProcess(0, MakeSender)};
+    for (LinkSchedule* node : nodes) link.Finish(link.Start(*node, Restore(200 * kMB)));
+    std::vector<std::vector<FlowId>> jobs;
+    for (size_t rest = arrangement; jobs.size() < 3; rest /= 8) {
+      LinkSchedule::Demand demand = Restore(10'000 * kMB, kParties.at(rest % 8 / 2), jobs.size());
+      demand.job.due = link.now + jobs.size() * 10ms;
+      jobs.push_back(link.Start(*nodes.at(rest % 2), demand, 1));
+    }
+    link.Run(480ms);
+    const double all = link.Moved(jobs[0]) + link.Moved(jobs[1]) + link.Moved(jobs[2]);
+    ASSERT_GE(all, 0.9 * 0.48 * kRate) << arrangement;  // A lone reader gets that much.
+    ASSERT_GE(link.Moved(jobs[0]), all / 4 - kMB) << arrangement;
+  }
+}
+
+TEST_F(Fetcher, RubbishInTheLedgerHoldsUpNobody) {
+  Random random(1);
+  for (int i = 0; i < 250; ++i) {
+    std::array<uint64_t, sizeof(LedgerEntry) / 8> words{};
+    for (uint64_t& word : words) word = random.Next();
+    link_.ledger.push_back(std::bit_cast<LedgerEntry>(words));
+  }
+  EXPECT_LT(link_.Finish(Start(Restore(10 * kMB))), 0.012);
 }
 
 TEST_F(Fetcher, ProcessesShareOneWindowAndOneOrder) {
