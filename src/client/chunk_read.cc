@@ -376,7 +376,8 @@ void ChunkRead::FindFault(Instant now) {
       if (last_sound == nullptr || source.piece > last_sound->piece) last_sound = &source;
       continue;
     } else {
-      Complain(now, source, false);
+      // The leader's own addition rechecks every data piece, and also finds a member with a wrong checksum.
+      Complain(now, source, !whole && object_->is_run() && source.piece < pieces_.size());
       if (whole) GiveUp(source);
       if (!whole && first_in_doubt == nullptr) first_in_doubt = &source;
     }
@@ -397,8 +398,10 @@ void ChunkRead::Complain(Instant now, const Source& source, bool does_not_add_up
   ToWire(object_->key, complaint.mutable_key());
   complaint.set_replica(source.location.replica());
   complaint.set_does_not_add_up(does_not_add_up);
-  if (does_not_add_up && !object_->has_parity() && !object_->is_run())
-    ToWire(chunks_.front()->key.binding, complaint.mutable_binding());
+  if (!does_not_add_up) return;
+  const Chunk& failed = **std::ranges::find_if(chunks_, &Chunk::spoiled);
+  complaint.set_member(failed.member);
+  if (!object_->has_parity()) ToWire(failed.key.binding, complaint.mutable_binding());
 }
 
 // Whether the sources that are left can supply every block that has not landed.

@@ -244,7 +244,7 @@ void StorageNode::TendNotebooks(Instant now) {
   }
 }
 
-void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
+void StorageNode::Rechecked(Instant now, Replica& replica, bool sound, const StrideSums& sums) {
   if (!sound && !std::exchange(replica.damaged, true)) {
     KVTARN_REACHED("replica_found_damaged");
     counters_.set_damaged_replicas(counters_.damaged_replicas() + 1);
@@ -252,10 +252,10 @@ void StorageNode::Rechecked(Instant now, Replica& replica, bool sound) {
                {"tier", wire::Tier_Name(replica.tier)});
     verdict_poller_.Add(now, replica.id);
   }
-  ReportOn(replica.object.key, replica.id, /*just_verified=*/sound);
+  ReportOn(replica.object.key, replica.id, sound ? &sums : nullptr);
 }
 
-void StorageNode::ReportOn(const Key& key, ReplicaId id, bool just_verified) {
+void StorageNode::ReportOn(const Key& key, ReplicaId id, const StrideSums* verified) {
   if (!sessions_.IsOpen(key)) return;
   // On MISSING a leader forgets that it condemned the replica, and would adopt it again. It will ask anew.
   if (table_.Lingers(id)) return;
@@ -266,7 +266,10 @@ void StorageNode::ReportOn(const Key& key, ReplicaId id, bool just_verified) {
     sessions_.Report(key, id, wire::ReplicaReport::DAMAGED);
   } else {
     wire::ReplicaReport& report = sessions_.Report(key, id, wire::ReplicaReport::HELD);
-    if (just_verified) ToWire(replica->payload_sum, report.mutable_verified_sum());
+    if (verified == nullptr) return;
+    ToWire(replica->payload_sum, report.mutable_verified_sum());
+    if (!replica->object.is_run()) return;
+    for (const Checksum& sum : *verified) ToWire(sum, report.add_member_sums());
   }
 }
 

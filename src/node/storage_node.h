@@ -117,8 +117,9 @@ class StorageNode final : public Actor, private Store {
   void OnVerdict(Instant now, const wire::Verdict& verdict);
   void ReviewWrite(const wire::Verdict& verdict, Replica& replica);
   void Free(Replica& replica);
-  void Rechecked(Instant now, Replica& replica, bool sound);
-  void ReportOn(const Key& key, ReplicaId id, bool just_verified = false);
+  void Rechecked(Instant now, Replica& replica, bool sound, const StrideSums& sums);
+  // `verified` is given if its bytes have just been found sound. A disk leaves it empty.
+  void ReportOn(const Key& key, ReplicaId id, const StrideSums* verified = nullptr);
   void ReportFreed();
   void DriveFailed(DriveId drive);
   void OfferNewInventories();

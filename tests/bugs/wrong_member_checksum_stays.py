@@ -3,7 +3,8 @@ writer, until it is removed or evicted. A plain object with that fault goes once
 
 A faulty writer stores two grouped keys as one run, whose own checksum is right and whose members' are not.
 Passes if another writer can store the first key after readers have failed on it. With `control`, the faulty
-writer stores that key alone.
+writer stores that key alone. With `part`, the readers ask only for that key. With `ssd`, the run lies on
+a full SSD, and its node lacks the room to promote it.
 """
 
 import hashlib
@@ -12,6 +13,7 @@ import sys
 import time
 
 import kvtarn
+from harness import save
 from harness.wire import BLOCK_BYTES, Line, Message, NodeLine, namespace_id, payload_sum
 from lib import new_pool
 from verdict import verdict
@@ -27,8 +29,8 @@ def digest(key: bytes) -> tuple[int, int]:
     return high & ~SHARD_BITS | (tag ^ NAMESPACE) & SHARD_BITS, low
 
 
-is_run = "control" not in sys.argv
-pool = new_pool(nodes=2)
+is_run, on_ssd = "control" not in sys.argv, "ssd" in sys.argv
+pool = new_pool(nodes=2, memory="4MiB", ssd="16MiB") if on_ssd else new_pool(nodes=2)
 keys = kvtarn.group_keys(map(str, range(18)))[16 : 18 if is_run else 17]
 data, (high, low) = bytes(BLOCK_BYTES * len(keys)), digest(keys[0])
 claim = {
@@ -50,10 +52,14 @@ with Line(pool["meta-a"].listen) as leader:
     (answer,) = leader.until("publish_answers")
     assert answer.outcome == answer.STORED
 
-client = pool.client()
+client, wanted = pool.client(), keys[:1] if "part" in sys.argv else keys
+if on_ssd:
+    assert client.keep(keys, 60) == len(keys)
+    save(client, "filler", 128, BLOCK_BYTES)
 for _ in range(5):
-    result = client.restore(keys, [bytearray(BLOCK_BYTES) for _ in keys])
+    result = client.restore(wanted, [bytearray(BLOCK_BYTES) for _ in wanted])
     assert result.count == 0
     time.sleep(1)
+assert on_ssd == (pool.total("ssd_reads") > 0)
 put = client.put(keys[0], bytes(BLOCK_BYTES)).value
 verdict(put != "stored", f"the fifth restore says {result.stopped_by}, and a Put then says {put}")

@@ -85,14 +85,15 @@ void SimDisk::StoreNotebook(std::string notebook, Done done) {
   });
 }
 
-void SimDisk::Load(node::CatalogueEntry entry, Pieces into, Done done) {
+void SimDisk::Load(node::CatalogueEntry entry, Pieces into, Loaded loaded) {
   Step([=, this](Instant now, bool fails) {
-    if (fails) return done(now, DiskError());
+    if (fails) return loaded(now, DiskError());
     const ConstPieces payload = AsConst(At(entry.extents, entry.object.piece_bytes()));
     CopyInto(into, 0, Gather(payload));
-    done(now, PayloadSum(payload, 0, entry.object.grid()) == entry.payload_sum
-                  ? absl::OkStatus()
-                  : absl::DataLossError("wrong sum"));
+    PayloadSummer summer(0, entry.object.piece_bytes(), entry.object.grid());
+    for (const auto piece : payload) summer.Add(piece);
+    if (summer.sum() != entry.payload_sum) return loaded(now, absl::DataLossError("wrong sum"));
+    loaded(now, summer.stride_sums());
   });
 }
 

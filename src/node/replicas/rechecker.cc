@@ -24,7 +24,7 @@ bool Rechecker::Step(Instant now) {
         std::min<uint64_t>(replica->object.grid().Next(begin), replica->object.piece_bytes());
     for (const auto piece : check_->pin.bytes(begin, end - begin)) summer.Add(piece);
     if (end < replica->object.piece_bytes()) return true;
-    checked_(now, *replica, summer.sum() == replica->payload_sum);
+    checked_(now, *replica, summer.sum() == replica->payload_sum, summer.stride_sums());
   }
   check_.reset();
   queue_.pop_front();

@@ -12,7 +12,7 @@ namespace kvtarn::node {
 
 class Rechecker {
  public:
-  using Checked = std::function<void(Instant now, Replica& replica, bool sound)>;
+  using Checked = std::function<void(Instant now, Replica& replica, bool sound, const StrideSums& sums)>;
 
   Rechecker(ReplicaTable& table, Checked checked) : table_(table), checked_(std::move(checked)) {}
 

@@ -87,6 +87,7 @@ class Disk {
   using Opened = std::function<void(Instant now, absl::StatusOr<DiskContents> contents)>;
   // DataLoss means that the bytes did not match the entry's sum, and ResourceExhausted that the disk is full.
   using Done = std::function<void(Instant now, absl::Status status)>;
+  using Loaded = std::function<void(Instant now, const absl::StatusOr<StrideSums>& sums)>;
   using Fetched = std::function<void(Instant now, const absl::StatusOr<DiskBuffer::Shared>& buffer)>;
 
   virtual ~Disk() = default;
@@ -105,7 +106,7 @@ class Disk {
   // entries do. After a failure the disk has the old notebook or the new. One call at a time.
   virtual void StoreNotebook(std::string notebook, Done done) = 0;
   // Reads and verifies a payload. With no pieces, only verifies.
-  virtual void Load(CatalogueEntry entry, Pieces into, Done done) = 0;
+  virtual void Load(CatalogueEntry entry, Pieces into, Loaded loaded) = 0;
   // Durably deletes an entry, if it exists. Its extents must not be rewritten before this has succeeded.
   virtual void Erase(ReplicaId replica, Done done) = 0;
   // Reads the sector at `offset`, writes the same bytes back and makes them durable. Nobody else may write it

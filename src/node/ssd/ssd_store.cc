@@ -10,6 +10,12 @@ constexpr size_t kMostWaitingChecks = 4096;
 constexpr int kMostChecks = 2;  // At once.
 constexpr int64_t kNotebookBytesPerSecond = 64 << 10;
 
+Disk::Done WithoutSums(Disk::Loaded loaded) {
+  return [loaded = std::move(loaded)](Instant now, const absl::Status& status) {
+    status.ok() ? loaded(now, StrideSums{}) : loaded(now, status);
+  };
+}
+
 }  // namespace
 
 SsdStore::SsdStore(ReplicaTable& table, DriveId drive, Disk& disk, const Timing& timing,
@@ -100,11 +106,11 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
   scrubber_.NoteOtherWork();
   const uint64_t size = from.object.piece_bytes();
   const Pin in_memory(table_, from.tier == wire::MEMORY ? from : to);
-  Disk::Done done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
+  Disk::Loaded done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
   if (to.tier == wire::SSD) {
     to.catalogued = true;
     disk_.Store({to.id, to.object, from.payload_sum, to.extents, table_.OwnerOf(to).name},
-                AsConst(in_memory.bytes(0, size)), std::move(done));
+                AsConst(in_memory.bytes(0, size)), WithoutSums(std::move(done)));
   } else {
     disk_.Load({from.id, from.object, from.payload_sum, from.extents}, in_memory.bytes(0, size),
                std::move(done));
@@ -162,13 +168,16 @@ void SsdStore::CheckRoom() {
   });
 }
 
-Disk::Done SsdStore::Begin(Work work) {
+Disk::Loaded SsdStore::Begin(Work work) {
   const DiskHealth::Operation operation = health_.Begin();
   work_.emplace(operation, std::move(work));
-  return [this, operation](Instant now, const absl::Status& status) { Finish(now, operation, status); };
+  return [this, operation](Instant now, const absl::StatusOr<StrideSums>& sums) {
+    Finish(now, operation, sums);
+  };
 }
 
-void SsdStore::Finish(Instant now, DiskHealth::Operation operation, const absl::Status& status) {
+void SsdStore::Finish(Instant now, DiskHealth::Operation operation, const absl::StatusOr<StrideSums>& sums) {
+  const absl::Status& status = sums.status();
   const Work work = std::move(work_.extract(operation).mapped());
   Replica& from = work.from.replica();
   const bool wrote = from.tier == wire::MEMORY;
@@ -179,7 +188,7 @@ void SsdStore::Finish(Instant now, DiskHealth::Operation operation, const absl::
     if (!wrote) Verified(from, sound);
     if (!sound && !from.damaged) from.unreadable = !absl::IsDataLoss(status);
     const bool asked = !work.to && !work.scrubs && !work.probes;
-    if (!sound || asked) events_.checked(now, from, sound);
+    if (!sound || asked) events_.checked(now, from, sound, sums.value_or(StrideSums{}));
   }
   if (work.to) {
     work.copied(now, status.ok());

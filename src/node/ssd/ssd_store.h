@@ -23,8 +23,8 @@ class SsdStore {
   struct Events {
     // A replica from before the restart, already in the table and published.
     std::function<void(Replica& replica)> restored;
-    // A replica, in either tier, has been read in full.
-    std::function<void(Instant now, Replica& replica, bool sound)> checked;
+    // A replica, in either tier, has been read in full. One that is sound comes with its strides' sums.
+    std::function<void(Instant now, Replica& replica, bool sound, const StrideSums& sums)> checked;
     // The drive has failed, and this replica on it must be dropped.
     std::function<void(Replica& replica)> lost;
     // That has been done for all of them.
@@ -112,8 +112,8 @@ class SsdStore {
   void RestoreSome();
   void Restore(const CatalogueEntry& entry);
   void GiveUpSome();
-  Disk::Done Begin(Work work);
-  void Finish(Instant now, DiskHealth::Operation operation, const absl::Status& status);
+  Disk::Loaded Begin(Work work);
+  void Finish(Instant now, DiskHealth::Operation operation, const absl::StatusOr<StrideSums>& sums);
   void Check(Replica& replica, bool scrubs);
   void CheckRoom();
   void ProbeWrite(Replica* replica);

@@ -271,5 +271,42 @@ TEST_F(Runs, AListThatIsNotTheTicketsIsNotPublished) {
   EXPECT_THAT(Restore(group), ElementsAre(false, false, false, true));
 }
 
+class WrongChecksum : public Runs {
+ protected:
+  // A writer gives two keys of its run wrong checksums.
+  void ExpectOnlyThoseKeysToGo() {
+    const Items run = NewGroup();
+    world().network.filter = [](Packet& packet) {
+      packet.message = std::make_shared<wire::Message>(*packet.message);
+      for (wire::Publish& publish : *packet.message->mutable_publishes()) {
+        const RunMembers members = MembersFromWire(publish.object().members());
+        std::vector list(members.list().begin(), members.list().end());
+        for (const size_t place : {1, 2}) ++list.at(place).checksum.high;
+        publish.mutable_object()->set_members(MembersToWire(RunMembers(list)));
+      }
+      return true;
+    };
+    ASSERT_THAT(Publish(run), Each(kStored));
+    StopHolding();
+    for (ReplicaFacts* replica : ReplicasOf(run[1])) replica->lost = replica->object->garbled = true;
+    for (const Item& wrong : {run[1], run[2]}) {
+      EXPECT_THAT(Restore({run[0], wrong}), ElementsAre(true, false));
+      RunFor(5s);
+    }
+    EXPECT_THAT(Publish(run), ElementsAre(kExists, kStored, kStored, kExists));
+    EXPECT_THAT(Restore(run), Each(true));
+  }
+};
+
+TEST_F(WrongChecksum, DoesNotPoisonAKeyOfARunInPieces) {
+  Boot(kPieces);
+  ExpectOnlyThoseKeysToGo();
+}
+
+TEST_F(WrongChecksum, DoesNotPoisonAKeyOfARunInCopies) {
+  Boot(kCopies);
+  ExpectOnlyThoseKeysToGo();
+}
+
 }  // namespace
 }  // namespace kvtarn::sim

@@ -30,7 +30,7 @@ class RecheckerTest : public testing::Test {
   std::vector<std::byte> memory_{2 * kSizeBytes};
   ReplicaTable table_{memory_, {}, /*secret=*/1};
   Findings findings_;
-  Rechecker rechecker_{table_, [this](Instant, Replica& replica, bool sound) {
+  Rechecker rechecker_{table_, [this](Instant, Replica& replica, bool sound, const StrideSums&) {
                          findings_.emplace_back(Raw(replica.id), sound);
                        }};
 };

@@ -77,8 +77,7 @@ bool Surplus::Trim(const Record& record) {
   if (!holder || confirmations_.IsAwaiting(key) || rechecks_.IsChecking(key)) return true;
   const Replicas stand_ins = StandIns(record, *holder);
   if (KVTARN_MUTANT("surplus_freed_unverified")) return Drop(key, *holder, stand_ins), true;
-  return rechecks_.Begin(record.object, stand_ins,
-                         [=, this](const std::vector<Checksum>&) { Drop(key, *holder, stand_ins); });
+  return rechecks_.Begin(record.object, stand_ins, [=, this](const auto&) { Drop(key, *holder, stand_ins); });
 }
 
 // The checks took time, so the holder goes only if the very replicas that were verified still stand in for

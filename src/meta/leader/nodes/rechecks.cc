@@ -18,7 +18,7 @@ bool Rechecks::IsChecking(const Key& key) {
 
 bool Rechecks::Begin(const Object& object, const Replicas& replicas, Sound sound) {
   if (IsChecking(object.key) || checks_.size() >= kMaxChecks) return false;
-  Check& check = checks_[object.key] = {.sums = std::vector<Checksum>(replicas.size()),
+  Check& check = checks_[object.key] = {.reports = Reports(replicas.size()),
                                         .sound = std::move(sound),
                                         .ends_at = leadership_.now() + leadership_.timing().grace};
   for (const Replica& replica : replicas) {
@@ -37,11 +37,11 @@ void Rechecks::Hear(const Key& key, ReplicaId replica, const wire::ReplicaReport
   if (report.state() != wire::ReplicaReport::HELD) return void(checks_.erase(found));
   if (!report.has_verified_sum()) return;  // It answers something else.
 
-  check.sums[asked - check.unanswered.begin()] = FromWire(report.verified_sum());
+  check.reports[asked - check.unanswered.begin()] = report;
   *asked = ReplicaId{};
   if (std::ranges::count(check.unanswered, ReplicaId{}) < std::ssize(check.unanswered)) return;
   const Check done = std::move(checks_.extract(found).mapped());
-  done.sound(done.sums);
+  done.sound(done.reports);
 }
 
 }  // namespace kvtarn::meta

@@ -13,9 +13,10 @@ namespace kvtarn::meta {
 
 class Rechecks {
  public:
-  // Gets the sum of each replica, in the order in which they were given. Anything
+  using Reports = std::vector<wire::ReplicaReport>;
+  // Gets the report on each replica, in the order in which they were given. Anything
   // may have happened to the record since.
-  using Sound = std::function<void(const std::vector<Checksum>& sums)>;
+  using Sound = std::function<void(const Reports& reports)>;
 
   Rechecks(Leadership& leadership, Sessions& sessions) : leadership_(leadership), sessions_(sessions) {}
 
@@ -30,7 +31,7 @@ class Rechecks {
  private:
   struct Check {
     std::vector<ReplicaId> unanswered;  // Each is cleared in its place.
-    std::vector<Checksum> sums;
+    Reports reports;
     Sound sound;
     Instant ends_at;
   };

@@ -41,9 +41,31 @@ Replicas Summands(const Leader& leader, const Record& record, const Replica& acc
       return record.object.PieceOf(each.id) == piece && leader.sessions.IsReachable(each.slot);
     });
     if (replica == record.replicas.end()) return {};
-    pieces.push_back(*replica);
+    pieces.push_back(record.object.PieceOf(accused.id) == piece ? accused : *replica);
   }
   return pieces;
+}
+
+bool AddsUp(const Checksum& checksum, std::span<const Checksum> sums, const Checksum& binding) {
+  return sums.size() > 1 ? MatchesPieces(checksum, sums) : ChecksumOf(sums, binding) == checksum;
+}
+
+// The run as a whole is what its writer said, so only the key that does not add up goes.
+void DropWrongMember(Leader& leader, Record& record, const wire::Complaint& complaint,
+                     const Rechecks::Reports& reports) {
+  const uint32_t place = complaint.member();
+  if (place >= record.object.member_count || (record.live() & OnlyMember(place)) == 0 ||
+      !(record.object.has_parity() || complaint.has_binding()))
+    return;
+  std::vector<Checksum> sums;
+  for (const wire::ReplicaReport& report : reports) {
+    if (std::cmp_less_equal(report.member_sums_size(), place)) return;
+    sums.push_back(FromWire(report.member_sums(static_cast<int>(place))));
+  }
+  const Object run = leader.leadership.index().WithList(record.object);
+  if (AddsUp(run.members.list()[place].checksum, sums, FromWire(complaint.binding()))) return;
+  KVTARN_LOG(kWarn, "dropping a key that does not match its checksum", {"key", ToString(run.KeyAt(place))});
+  leader.removals.DropKey(record, Cause::kDamaged, place);
 }
 
 // No recheck of a single replica finds an object whose writer gave it a wrong checksum. Its key would then be
@@ -54,14 +76,15 @@ bool AddUp(Leader& leader, const Record& record, const Replica& accused, const w
   const Replicas summands = Summands(leader, record, accused);
   if (summands.empty() || !(object.has_parity() || object.is_run() || complaint.has_binding())) return false;
   const auto compare = [&leader, object, first = summands.front().id,
-                        binding = object.is_run() ? kRunBinding : FromWire(complaint.binding())](
-                           const std::vector<Checksum>& sums) {
-    if (object.has_parity() ? MatchesPieces(object.checksum, sums)
-                            : ChecksumOf(sums, binding) == object.checksum)
-      return;
+                        complaint](const Rechecks::Reports& reports) {
     std::optional<Record> latest = leader.removals.Find(object.key);
-    if (const Replica* replica = latest ? latest->Find(first) : nullptr)
-      DropWrongReplica(leader, *latest, Replica(*replica));
+    const Replica* replica = latest ? latest->Find(first) : nullptr;
+    if (replica == nullptr) return;
+    std::vector<Checksum> sums;
+    for (const wire::ReplicaReport& report : reports) sums.push_back(FromWire(report.verified_sum()));
+    if (!AddsUp(object.checksum, sums, object.is_run() ? kRunBinding : FromWire(complaint.binding())))
+      return DropWrongReplica(leader, *latest, Replica(*replica));
+    DropWrongMember(leader, *latest, complaint, reports);
   };
   return leader.readers_rechecks.Begin(object, summands, compare);
 }

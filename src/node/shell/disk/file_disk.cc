@@ -150,10 +150,12 @@ void FileDisk::StoreNotebook(std::string notebook, Done done) {
                   OnActor(std::move(done)));
 }
 
-void FileDisk::Load(CatalogueEntry entry, Pieces into, Done done) {
+void FileDisk::Load(CatalogueEntry entry, Pieces into, Loaded loaded) {
   Enqueue([this, entry = std::move(entry), into = std::move(into),
-           done = OnActor(std::move(done))](const Buffers& buffers) {
-    done(ReadPayload(*segments_, buffers.for_reads, *serving_buffers_, entry, into));
+           loaded = std::move(loaded)](const Buffers& buffers) {
+    absl::StatusOr<StrideSums> sums =
+        ReadPayload(*segments_, buffers.for_reads, *serving_buffers_, entry, into);
+    logic_.post([loaded, sums = std::move(sums)](Instant now) { loaded(now, sums); });
   });
 }
 

@@ -32,7 +32,7 @@ class FileDisk final : public Disk {
   uint64_t progress() const override { return progress_; }
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
   void StoreNotebook(std::string notebook, Done done) override;
-  void Load(CatalogueEntry entry, Pieces into, Done done) override;
+  void Load(CatalogueEntry entry, Pieces into, Loaded loaded) override;
   void Erase(ReplicaId replica, Done done) override;
   void Rewrite(uint64_t offset, bool is_free, Done done) override;
   void Read(ReplicaId replica, const Extents& extents, uint64_t offset, uint64_t length,

@@ -59,8 +59,8 @@ absl::Status WritePayload(Segments& segments, std::span<std::byte> buffer, const
   return Compare(summer, entry);
 }
 
-absl::Status ReadPayload(Segments& segments, Staging& buffers, Staging& shared, const CatalogueEntry& entry,
-                         const Pieces& into) {
+absl::StatusOr<StrideSums> ReadPayload(Segments& segments, Staging& buffers, Staging& shared,
+                                       const CatalogueEntry& entry, const Pieces& into) {
   const uint64_t size = entry.object.piece_bytes();
   if (into.empty()) {
     shared.Forget(entry.replica);
@@ -82,7 +82,8 @@ absl::Status ReadPayload(Segments& segments, Staging& buffers, Staging& shared, 
       from += piece.size();
     }
   }
-  return Compare(summer, entry);
+  KVTARN_TRY(Compare(summer, entry));
+  return summer.stride_sums();
 }
 
 }  // namespace kvtarn::node

@@ -21,7 +21,7 @@ Staging::Buffer FetchStretch(Segments& segments, Staging& own, Staging& shared, 
 absl::Status WritePayload(Segments& segments, std::span<std::byte> buffer, const CatalogueEntry& entry,
                           const ConstPieces& payload);
 // Takes what it can from `shared`. With no pieces it only verifies, and then every byte comes from the disk.
-absl::Status ReadPayload(Segments& segments, Staging& buffers, Staging& shared, const CatalogueEntry& entry,
-                         const Pieces& into);
+absl::StatusOr<StrideSums> ReadPayload(Segments& segments, Staging& buffers, Staging& shared,
+                                       const CatalogueEntry& entry, const Pieces& into);
 
 }  // namespace kvtarn::node

@@ -52,7 +52,10 @@ class FakeDisk final : public Disk {
     });
   }
 
-  void Load(CatalogueEntry entry, Pieces into, Done done) override {
+  void Load(CatalogueEntry entry, Pieces into, Loaded loaded) override {
+    const Done done = [loaded, sum = entry.payload_sum](Instant now, const absl::Status& status) {
+      status.ok() ? loaded(now, StrideSums{sum}) : loaded(now, status);
+    };
     Enqueue(done, [this, entry, into] {
       const ConstPieces stored = AsConst(PiecesOf(entry.extents, entry.object.piece_bytes()));
       Copy(stored, into);

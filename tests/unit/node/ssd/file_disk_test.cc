@@ -54,7 +54,7 @@ class Life {
     return Await([&](auto done) { disk_.StoreNotebook(notebook, done); });
   }
   absl::Status Load(const CatalogueEntry& entry, const Pieces& into) {
-    return Await([&](auto done) { disk_.Load(entry, into, done); });
+    return Await<absl::StatusOr<StrideSums>>([&](auto done) { disk_.Load(entry, into, done); }).status();
   }
   absl::Status Erase(ReplicaId replica) {
     return Await([&](auto done) { disk_.Erase(replica, done); });
