@@ -10,20 +10,22 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 import checker
 import network
-from cluster import AUDITOR, CLIENTS, LARGE, OPERATED, SHAPES, SPACIOUS, Cluster
+from cluster import AUDITOR, CLIENTS, HARSH, LARGE, OPERATED, SHAPES, SPACIOUS, Cluster
 from nemesis import Nemesis
 from operations import Operator
 
-USUAL = SHAPES | OPERATED | SPACIOUS
+USUAL = SHAPES | OPERATED | SPACIOUS | HARSH
 POOLS = USUAL | LARGE
 
 
 def run_pool(folder: Path, name: str, options: argparse.Namespace) -> None:
     shape = POOLS[name].lasting(options.seconds)
+    shape = replace(shape, is_harsh=shape.is_harsh or options.harsh)
     seed = options.seed * len(SHAPES) + list(POOLS).index(name)
     names = [*shape.servers, *CLIENTS, AUDITOR]
     net = network.Loopback(names) if options.no_namespaces else network.Routed(names)
@@ -39,7 +41,7 @@ def run_pool(folder: Path, name: str, options: argparse.Namespace) -> None:
         actor = Operator(cluster, seed) if shape.acts else Nemesis(cluster, seed, options.slow_links)
         actor.run(options.seconds)
         time.sleep(3)
-        cluster.end(signal.SIGTERM, *CLIENTS)
+        cluster.end(signal.SIGTERM, *shape.clients)
         cluster.end(signal.SIGTERM, AUDITOR, timeout=600)
         cluster.expect_running(*shape.servers)
     finally:
@@ -55,6 +57,7 @@ def run_and_check(name: str, options: argparse.Namespace, routed: bool) -> bool:
         f"--seconds={options.seconds}",
         f"--seed={options.seed}",
         *["--slow-links"] * options.slow_links,
+        *["--harsh"] * options.harsh,
         *[f"--quota={options.quota}"] * bool(options.quota),
     ]
     command = [*network.ISOLATE, *command] if routed else [*command, "--no-namespaces"]
@@ -81,15 +84,16 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="fixes choices, not timing")
     parser.add_argument("--no-namespaces", action="store_true", help="use loopback, and cut nothing")
     parser.add_argument("--slow-links", action="store_true", help="also cap one node's link, or every link")
+    parser.add_argument("--harsh", action="store_true", help="add the calls and faults of the pool `harsh`")
     parser.add_argument("--quota", metavar="SIZE", help="hold the pools that fill to this, so that it evicts")
     parser.add_argument("--keep", action="store_true", help="keep the evidence of a run that passes")
     parser.add_argument("--list", action="store_true", help="only print the length and the pools")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
-    for_nemesis = options.slow_links or options.quota
+    for_nemesis = options.slow_links or options.quota or options.harsh
     names = options.pool or list(SHAPES if for_nemesis else USUAL)
     if for_nemesis and OPERATED.keys() & names:
-        parser.error("--slow-links and --quota are not for the pools that have an operator")
+        parser.error("--slow-links, --quota and --harsh are not for the pools that have an operator")
     if options.list:
         print(f"--seconds={options.seconds:g}", *names)
         return

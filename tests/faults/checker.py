@@ -131,6 +131,9 @@ def gaps(
     for name in needed + ["misses of saved keys: evicted"] * full:
         if tally[name] < 10:
             yield "coverage", f"only {tally[name]} {name}"
+    ranks = [process for process in history.processes if "rank" in process.client]
+    if ranks and not any(rank.shared_bytes for rank in ranks):
+        yield "coverage", "nothing came from shared buffers"
     if history.skew > MOST_SKEW_S:
         yield "coverage", f"the clocks are known only to within {history.skew:.3f} s"
     if not history.faults:
@@ -174,6 +177,10 @@ def report(
         group, _, item = name.partition(": ")
         groups[group].append(f"{count} {item}".strip())
     groups["seconds until"] = [f"{audit['seconds']:.1f} {audit['audit']}" for audit in history.audits]
+    if shared_bytes := sum(process.shared_bytes for process in history.processes):
+        groups["from shared buffers"] = [f"{shared_bytes >> 20} MiB"]
+    if ways := [str(fault.name) for fault in history.faults if fault.kind == "hold"]:
+        groups["etcd restored"] = ways
     if history.machines:
         groups["machines"] = [str(len(history.machines)), f"clocks within {history.skew * 1e3:.0f} ms"]
     if history.fills:

@@ -1,4 +1,5 @@
-"""A pool and its clients, each started by itself as docs/operations.md describes, on a host of its own."""
+"""A pool and its clients, each started by itself as docs/operations.md describes, on a
+host of its own."""
 
 import contextlib
 import json
@@ -22,6 +23,7 @@ METAS = ["meta-a", "meta-b", "meta-c"]
 NODES = [f"store-{letter}" for letter in "abcde"]
 CLIENTS = ["client-a", "client-b", "client-c"]
 AUDITOR = "client-audit"
+RANKS = ["client-rank-a", "client-rank-b", "client-rank-c"]  # They share buffers, on the auditor's host.
 SERVERS = ETCDS + METAS + NODES
 _HERE = Path(__file__).parent
 _ROOMY_S = 150
@@ -35,6 +37,8 @@ class Shape:
     full: bool = True
     has_budget: bool = False  # Its SSDs have the default write budget. So it evicts long before it is full.
     has_ailing_drives: bool = False  # They lag, fill and fail, and the nodes of one rack have none.
+    # Clients also hint, wait and share buffers; packets are lost; and etcd is restored.
+    is_harsh: bool = False
     nodes_in_a_rack: int = 1  # There are five racks, which are labelled only if this is more than 1.
     threads: int = 2  # That move bytes, in each node and client. 0 leaves that to them.
     acts: tuple[str, ...] = ()  # What an operator does to it, in place of the nemesis. The first comes first.
@@ -52,6 +56,10 @@ class Shape:
     @property
     def servers(self) -> list[str]:
         return ETCDS + METAS + self.nodes
+
+    @property
+    def clients(self) -> list[str]:
+        return CLIENTS + RANKS * self.is_harsh
 
     def lasting(self, seconds: float) -> "Shape":
         """In a long run, a pool that must not fill gets the same number of prompts, spread more thinly."""
@@ -107,6 +115,8 @@ SPACIOUS = {
     ),
 }
 
+HARSH = {"harsh": Shape(memory="32MiB", ssd="96MiB", prompts_per_s=15, is_harsh=True)}
+
 # It is run only when it is named.
 LARGE = {"hundred": Shape(memory="48MiB", ssd="", prompts_per_s=60, nodes_in_a_rack=20, threads=1)}
 
@@ -161,7 +171,8 @@ class Cluster:
     def start(self, *names: str, flags: tuple[str, ...] = ()) -> None:
         for name in names:
             self.disk(name).mkdir(mode=0o700, parents=True, exist_ok=True)
-            command = ["setpriv", "--pdeathsig=KILL"] * (not self.network.can_cut) + self.network.enter(name)
+            command = ["setpriv", "--pdeathsig=KILL"] * (not self.network.can_cut)
+            command += self.network.enter(_host_of(name))
             if self.shape.has_ailing_drives and name in self.shape.nodes:
                 command += ["env", f"LD_PRELOAD={self._ailing_drive}", f"AILMENTS={self.disk(name)}"]
                 command += [f"ASAN_OPTIONS=verify_asan_link_order=0:{os.environ.get('ASAN_OPTIONS', '')}"]
@@ -183,6 +194,12 @@ class Cluster:
         for name in names:
             code = self._running[name].wait(timeout)
             assert code in (0, -number), f"{name} exited with {code}"
+            del self._running[name]
+
+    def wait_ended(self, *names: str) -> None:
+        """For those that must exit by themselves."""
+        for name in names:
+            self._running[name].wait(60)
             del self._running[name]
 
     def expect_running(self, *names: str) -> None:
@@ -215,7 +232,7 @@ class Cluster:
 
     def replace_etcd(self, name: str) -> None:
         """Brings back a stopped member whose disk cannot be trusted, as a learner first."""
-        others = ",".join(self._url(other, 2379) for other in ETCDS if other != name)
+        others = ",".join(self.url(other, 2379) for other in ETCDS if other != name)
 
         def etcdctl(*words: str) -> str | None:
             command = ["etcdctl", "--endpoints", others, "--write-out=json", "member", *words]
@@ -224,12 +241,12 @@ class Cluster:
 
         def member() -> dict:
             members = json.loads(wait_until(lambda: etcdctl("list"), "etcd's members"))["members"]
-            return next((m for m in members if m["peerURLs"] == [self._url(name, 2380)]), {})
+            return next((m for m in members if m["peerURLs"] == [self.url(name, 2380)]), {})
 
         old = member()["ID"]
         wait_until(lambda: etcdctl("remove", f"{old:x}") or not member(), f"{name} to be removed")
         shutil.rmtree(self.disk(name))
-        add = ("add", name, "--learner", "--peer-urls", self._url(name, 2380))
+        add = ("add", name, "--learner", "--peer-urls", self.url(name, 2380))
         wait_until(lambda: etcdctl(*add) or member(), f"{name} to be added")
         new = wait_until(lambda: (found := member().get("ID")) != old and found, f"{name} to be listed")
 
@@ -246,20 +263,20 @@ class Cluster:
             process.wait()
         shutil.rmtree(self._disks, ignore_errors=True)
 
-    def _url(self, name: str, port: int) -> str:
+    def url(self, name: str, port: int = 2379) -> str:
         return f"http://{self.network.hosts[name]}:{port}"
 
     def _command(self, name: str) -> list[object]:
-        host = self.network.hosts[name]
+        host = self.network.hosts[_host_of(name)]
         if name in ETCDS:
             settings = {
                 "name": name,
                 "data-dir": self.disk(name),
-                "listen-client-urls": self._url(name, 2379),
-                "advertise-client-urls": self._url(name, 2379),
-                "listen-peer-urls": self._url(name, 2380),
-                "initial-advertise-peer-urls": self._url(name, 2380),
-                "initial-cluster": ",".join(f"{one}={self._url(one, 2380)}" for one in ETCDS),
+                "listen-client-urls": self.url(name, 2379),
+                "advertise-client-urls": self.url(name, 2379),
+                "listen-peer-urls": self.url(name, 2380),
+                "initial-advertise-peer-urls": self.url(name, 2380),
+                "initial-cluster": ",".join(f"{one}={self.url(one, 2380)}" for one in ETCDS),
                 "heartbeat-interval": 30,
                 "election-timeout": 300,
                 "pre-vote": "true",
@@ -267,7 +284,7 @@ class Cluster:
             }
             return ["etcd", *_flags(settings)]
         if name in METAS:
-            etcd = ",".join(self._url(one, 2379) for one in ETCDS)
+            etcd = ",".join(self.url(one, 2379) for one in ETCDS)
             return [
                 BINARY,
                 "meta",
@@ -289,7 +306,15 @@ class Cluster:
         settings |= {"out": self.folder, "prompts": self.shape.prompts_per_s, "movers": self.shape.threads}
         if name == AUDITOR:
             return [sys.executable, _HERE / "audit.py", *_flags(settings | {"binary": BINARY})]
-        return [sys.executable, _HERE / "load.py", *_flags(settings | {"seed": f"{self._seed}/{name}"})]
+        settings["seed"] = f"{self._seed}/{name}"
+        if self.shape.is_harsh:  # It has twice as many clients.
+            settings["threads"] = 2
+        more = ["--hints"] * self.shape.is_harsh + ["--share"] * (name in RANKS)
+        return [sys.executable, _HERE / "load.py", *_flags(settings), *more]
+
+
+def _host_of(name: str) -> str:
+    return AUDITOR if name in RANKS else name
 
 
 def _flags(settings: dict[str, object]) -> list[str]:

@@ -40,13 +40,14 @@ class Process:
     client: str
     stalls: list[tuple[float, float]] = field(default_factory=list)
     last_alive: float = -math.inf
+    shared_bytes: int = 0  # That it had copied from shared buffers by then.
 
 
 @dataclass(slots=True)
 class Call:
     """`results` has an entry for each key, and is None if the call never ended.
 
-    A read's entry is the number of the write that it returned, "wrong", True for a lookup's hit, or None.
+    A read's entry is the number of the write that it returned, "wrong", True for any other hit, or None.
     """
 
     process: Process
@@ -102,6 +103,7 @@ class Fault:
     A node in a `split` has lost the clients and the other racks, but no metadata server.
     A node is `torn` from its restart on a torn disk until the pool's status finds nothing wrong with it.
     The targets of a `slow` share one link, which carries `mbit_per_s` each way.
+    A `loss` of packets has no targets. Nor has a `hold`, from a restore of etcd until the release.
     A `stall` is a pause that nobody intended.
     A fault is `allowed_by` the restart "gate" or a healthy "status" if that had just said that its targets
     could be spared, and by "drain" if that had emptied them.
@@ -271,7 +273,7 @@ def _read_recording(path: Path, history: History, corrected: Callable[[float], f
         elif "stall" in line:
             process.stalls.append(tuple(map(corrected, line["stall"])))
         elif "alive" in line:
-            process.last_alive = line["alive"]
+            process.last_alive, process.shared_bytes = line["alive"], line["shared_bytes"]
         elif "whole" in line:
             history.whole_at.append(line["whole"])
         elif "act" in line:

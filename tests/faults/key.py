@@ -86,6 +86,8 @@ def _file(call: Call, i: int, key: Key) -> None:
         key.removes.append(call)
     elif call.results and call.results[i] is not None:
         key.hits.append((call, call.results[i]))
+    elif call.kind == "keep" and call.stopped_by == "overloaded":
+        return  # The wish was declined.
     elif call.results and i == call.results.index(None):
         key.misses.append((call, call.stopped_by))
     elif call.results and call.past_gaps:

@@ -19,6 +19,8 @@ HURRIED_S = 1  # A call with less time than this may simply run out of it.
 # How a read that could not ask may end. A get, and a restore past its first gap, give no reason.
 _NO_ANSWER = ("timeout", "unavailable", "overloaded", None)
 _NODES_FAILED = ("lost", "lost in a rebuild", "superseded", "too many holders out")
+# For how much of a hold a read of a held object may end so. No shard says "miss" while it is being rebuilt.
+_HELD_S = {"miss": math.inf, None: math.inf, "unavailable": REBUILD_S}
 _TOO_SLOW = ("timeout", "overloaded", None)
 
 Violation = tuple[str, str]
@@ -47,6 +49,7 @@ class KeyCheck:
         self._outlives_every_fault = outages.are_all_allowed and key.copies != 1
         self._key, self._outages, self._tally, self._skew, self._full = key, outages, tally, skew, full
         stored = [(call, write) for write, (call, result) in key.puts.items() if result == "stored"]
+        self._maybe_stored = [call for call, result in key.puts.values() if result in ("stored", "unknown")]
         read = [(call, write) for call, write in key.hits if write is not True and write in key.puts]
         # The calls during which the key is known to have held a certain write, and to have held any.
         self._sightings = sorted(stored + read, key=lambda sighting: sighting[0].end)
@@ -56,7 +59,7 @@ class KeyCheck:
         self._put_began = {id(call): key.puts[write][0].begin for call, write in self._sightings}
         self._present = _Latest([call for call, _ in self._sightings] + self._glimpses)
         self._stored = _Latest([call for call, _ in stored])
-        self._leased = _Latest([call for call, write in key.hits if write is True])
+        self._leased = _Latest([call for call, _ in key.hits if call.kind == "lookup"])
 
     def violations(self) -> Iterator[Violation]:
         for check in (
@@ -296,6 +299,8 @@ class KeyCheck:
             return "cut off"
         if reason == "size":
             return None
+        if reason in _HELD_S and self._outages.holds(witness.begin, call.begin, call.end, _HELD_S[reason]):
+            return "held"
         if reason != "corrupt" and self._outages.rebuilding(call.begin, call.end):
             return "rebuilding"
         if reason != "corrupt" and self._outages.frozen(call.begin, call.end):
@@ -333,6 +338,8 @@ class KeyCheck:
                 late = late and put_began <= over
                 if call.begin <= end and (late or begin <= over):
                     return name
+        if any(d.reason == "superseded" and self._replaced_while_held(begin, d.time) for d in drops):
+            return "replaced while held"
         evictions = [drop.time for drop in drops if drop.reason == "evicted"]
         if not leased and any(self._full or self._outages.ssd_behind(time) for time in evictions):
             return "evicted"
@@ -350,6 +357,12 @@ class KeyCheck:
             if harmed and self._key.cannot_outlive(harmed | self._gone(born, end), end):
                 return "lost in a rebuild"
         return None
+
+    def _replaced_while_held(self, seen: float, time: float) -> bool:
+        """Only a Put that lands takes the place of a held object."""
+        return self._outages.holds(seen, time, time) and any(
+            put.begin - self._skew <= time <= put.end + TICKET_S for put in self._maybe_stored
+        )
 
     def _born(self, time: float) -> float:
         """A time at which the object that the key held then had not yet lost a replica."""

@@ -42,7 +42,7 @@ class Links:
         caps = [cap for cap in caps if cap.begin <= call.end and call.begin <= cap.end]
         slow = {name for cap in caps for name in cap.targets if name.startswith("store")}
         name = next(name for name in call.keys if self._keys[call.namespace, name] is key)
-        return call.kind != "lookup" and any(
+        return call.kind in ("restore", "get") and any(
             self._share(call, name, cap, slow) and self.load(call, cap, slow) > 1 for cap in caps
         )
 

@@ -18,12 +18,13 @@ class Worker:
     """One thread. All clients agree on the newest prompt, so they race to publish it."""
 
     def __init__(
-        self, client: recorder.Recorder, dice: random.Random, prompts_per_s: float, largest: int
+        self, client: recorder.Recorder, dice: random.Random, prompts_per_s: float, largest: int, hints: bool
     ) -> None:
         self._client = client
         self._dice = dice
         self._prompts_per_s = prompts_per_s
         self._largest = largest
+        self._hints = hints
         self._appointments = []
 
     def step(self) -> None:
@@ -39,6 +40,8 @@ class Worker:
             self._remove: 2,
             self._clear: 0.03,
         }
+        if self._hints:
+            weights |= {self._probe: 8, self._prefetch: 8, self._keep: 4, self._wait: 10}
         self._dice.choices(list(weights), list(weights.values()))[0]()
 
     def _prompt(self, mean_age_s: float) -> tuple[str, list[str]]:
@@ -81,6 +84,25 @@ class Worker:
         if count := self._client.lookup(namespace, keys, self._timeout()):
             heapq.heappush(self._appointments, (due, namespace, keys[:count]))
 
+    def _probe(self) -> None:
+        self._client.probe(*self._prompt(5), self._timeout())
+
+    def _prefetch(self) -> None:
+        """The restore follows while the promotions are under way, or soon after."""
+        namespace, keys = self._prompt(10)
+        self._client.prefetch(namespace, keys)
+        heapq.heappush(self._appointments, (time.time() + self._dice.uniform(0, 0.1), namespace, keys))
+
+    def _keep(self) -> None:
+        seconds = self._dice.choice([0, 1, 10, 100])
+        if self._dice.random() < 0.5:
+            self._client.keep(*self._prompt(3), seconds, self._timeout())
+        else:
+            self._client.publish(*self._prompt(1), self._timeout(), keep_for=seconds)
+
+    def _wait(self) -> None:
+        self._client.restore(*self._prompt(0), self._timeout(), wait=self._dice.choice([0.01, 1]))
+
     def _remove(self) -> None:
         namespace, keys = self._prompt(0.5)
         self._client.remove(namespace, self._dice.choice(keys), self._timeout())
@@ -96,16 +118,20 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--pause", type=float, default=0.02, help="mean seconds between a thread's steps")
     parser.add_argument("--largest", type=int, default=LARGEST, help="put no object of more bytes")
+    parser.add_argument("--hints", action="store_true", help="also probe, prefetch, keep and wait")
+    parser.add_argument("--share", action="store_true", help="share buffers with others on this host")
     parser.add_argument("--seed", default=None)
     options = parser.parse_args()
 
-    client = recorder.Recorder(options.address, options.name, options.out, options.movers)
+    client = recorder.Recorder(
+        options.address, options.name, options.out, options.movers, shares=options.share
+    )
     seeds = random.Random(options.seed)
     over = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: over.set())
 
     def work(dice: random.Random) -> None:
-        worker = Worker(client, dice, options.prompts, options.largest)
+        worker = Worker(client, dice, options.prompts, options.largest, options.hints)
         try:
             while not over.wait(dice.uniform(0, 2 * options.pause)):
                 worker.step()

@@ -13,12 +13,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
-from cluster import CLIENTS, ETCDS, METAS, Cluster
+from cluster import CLIENTS, ETCDS, METAS, RANKS, Cluster
+from restores import WAYS, restore_etcd
 
 # Mean seconds of peace between one role's faults.
-_PEACE_S = {"meta": 5, "store": 6, "etcd": 10, "client": 6, "links": 4, "drives": 2}
+_PEACE_S = {"meta": 5, "store": 6, "etcd": 10, "client": 6, "links": 4, "drives": 2, "ranks": 3, "packets": 6}
 _CRAWL_MBIT_PER_S = (50, 100, 200)
 _CONGESTED_MBIT_PER_S = 200
+_LOST_BY_ONE_HOST, _LOST_BY_ALL = 0.03, 0.005
 
 
 class Nemesis:
@@ -27,6 +29,10 @@ class Nemesis:
         # A process on loopback dies with its parent thread.
         self._threads = ThreadPoolExecutor(len(_PEACE_S))
         optional = {"links": slow_links, "drives": cluster.shape.has_ailing_drives}
+        optional |= {
+            "ranks": cluster.shape.is_harsh,
+            "packets": cluster.shape.is_harsh and cluster.network.can_cut,
+        }
         roles = [role for role in _PEACE_S if optional.get(role, True)]
         self._lanes = [_Lane(cluster, random.Random(f"{seed}/{role}"), role) for role in roles]
         self._dice = random.Random(seed)
@@ -34,7 +40,7 @@ class Nemesis:
     def run(self, seconds: float, start: float = 0) -> float:
         """Returns when it was due to end, with everything running.
 
-        About once in two minutes, every server or index dies at once.
+        About once in two minutes, every server or index dies at once. A harsh pool has etcd restored instead.
         """
         acts = 1 + max(1, round(seconds / 120))
         now = start
@@ -42,7 +48,9 @@ class Nemesis:
             for lane in self._lanes:
                 lane.wait_until(now)
             first = self._lanes[0]
-            if act:
+            if act and self._cluster.shape.is_harsh:
+                restore_etcd(self._cluster, self._dice.choice(WAYS))
+            elif act:
                 first.strike(first.kill, self._dice.choice([METAS, self._cluster.shape.servers]))
             begin, end = first.now, first.now + seconds / acts
             futures = [self._threads.submit(lane.run, begin, end) for lane in self._lanes]
@@ -54,7 +62,7 @@ class _Lane:
     def __init__(self, cluster: Cluster, dice: random.Random, role: str) -> None:
         self._cluster, self._network, self._dice, self._role = cluster, cluster.network, dice, role
         self._nodes = nodes = cluster.shape.nodes
-        self._names = {"meta": METAS, "etcd": ETCDS, "client": CLIENTS}.get(role, nodes)
+        self._names = {"meta": METAS, "etcd": ETCDS, "client": CLIENTS, "ranks": RANKS}.get(role, nodes)
         self._noise = random.Random(dice.random())  # For draws that depend on what one machine's files hold.
         self._is_alone = self._network.here(list(self._network.hosts)) == list(self._network.hosts)
         self._born = time.time()
@@ -84,6 +92,10 @@ class _Lane:
             self._kinds = [self._crawl, self._crawl, self._congest]
         if role == "drives":
             self._kinds = [self._lag, self._fill]
+        if role == "ranks":
+            self._kinds = [self.kill, self._pause]
+        if role == "packets":
+            self._kinds = [self._lose]
         self._deck = []
 
     @property
@@ -213,6 +225,15 @@ class _Lane:
         others = [name for name in CLIENTS + self._nodes if name not in rack]
         with self._dropping("split", rack, self._either_way(rack, others)):
             self._sleep(self._dice.uniform(6, 10))
+
+    def _lose(self, _: list[str]) -> None:
+        """That excuses nothing, so the fault names no target."""
+        host = self._dice.choice([None, self._dice.choice(METAS + self._nodes + CLIENTS)])
+        with (
+            self._cluster.faults.during("loss", []),
+            self._network.losing(host, _LOST_BY_ONE_HOST if host else _LOST_BY_ALL),
+        ):
+            self._sleep(self._dice.uniform(5, 15))
 
     def _crawl(self, names: list[str]) -> None:
         self._slow(names[:1], self._dice.choice(_CRAWL_MBIT_PER_S))

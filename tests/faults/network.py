@@ -5,6 +5,7 @@ import json
 import os
 import random
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
 # Whatever runs under this has a network of its own, and takes its processes with it when it ends.
@@ -110,6 +111,17 @@ class Routed(_OneMachine):
             else (self.hosts[receiver][:-1] + "1", self.enter(receiver))
         )
         return " ".join([*where, f"iptables -w {{filter}} INPUT -s {source} -j DROP"])
+
+    @contextlib.contextmanager
+    def losing(self, name: str | None, share: float) -> Iterator[None]:
+        """Loses that share of a host's packets, each way and at random. None is every host."""
+        ways = [f"-i {name}", f"-o {name}"] if name else [""]
+        rules = [f"FORWARD {way} -m statistic --mode random --probability {share} -j DROP" for way in ways]
+        _shell("\n".join(f"iptables -w -A {rule}" for rule in rules))
+        try:
+            yield
+        finally:
+            _shell("\n".join(f"iptables -w -D {rule}" for rule in rules))
 
     @contextlib.contextmanager
     def capped(self, names: list[str], mbit_per_s: int):

@@ -99,6 +99,7 @@ class Outages:
         }
         self.are_all_allowed = history.is_all_allowed
         self._ssds_behind = [(time, time + BEHIND_S) for time in history.ssds_behind_at]
+        self._holds = [(fault.begin, fault.end) for fault in history.faults if fault.kind == "hold"]
         self._labellings = history.labellings
         self._whole_at = sorted(history.whole_at)
         self._nodes = [name for name in self._faults if name.startswith("store")]
@@ -179,6 +180,10 @@ class Outages:
     def rebuilding(self, begin: float, end: float) -> bool:
         """Whether a shard may have had no copy, and so have known only what the nodes had told it since."""
         return overlaps(self._rebuilds, begin, end)
+
+    def holds(self, seen: float, begin: float, end: float, first_s: float = math.inf) -> bool:
+        """Whether what was `seen` then may have been held between those times, in a hold's first seconds."""
+        return overlaps([(a, min(b, a + first_s)) for a, b in self._holds if seen <= a], begin, end)
 
     def first_rebuild(self, begin: float, end: float) -> float | None:
         return min((span[0] for span in self._rebuilds if overlaps([span], begin, end)), default=None)

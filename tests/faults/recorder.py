@@ -12,12 +12,13 @@ from pathlib import Path
 
 import kvtarn
 import numpy
-from traffic import REPLICAS, payload, pool_key, size_of, writer_of
+from traffic import LARGEST, REPLICAS, payload, pool_key, size_of, writer_of
 
 PATIENT_S = 5.0
 _TICK_S = 0.02
 _STALL_S = 0.05
 _MARK = 0xA5
+_SHARED_BYTES = 4 * LARGEST  # The least that takes every object, so slots are soon used again.
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -31,13 +32,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 class Recorder:
     """Threads may share it. Each line goes straight to the file, so a kill loses none."""
 
-    def __init__(self, address: str, name: str, folder: Path, movers: int = 2) -> None:
+    def __init__(
+        self, address: str, name: str, folder: Path, movers: int = 2, *, shares: bool = False
+    ) -> None:
         token = os.environ.get("KVTARN_TOKEN")
-        threads = {"threads": movers} if movers else {}
+        options = {"threads": movers} if movers else {}
+        options |= {"share_with": "ranks", "shared_bytes": _SHARED_BYTES} if shares else {}
         self._clients = {
-            namespace: kvtarn.Client(address, namespace, replicas, token=token, **threads)
+            namespace: kvtarn.Client(address, namespace, replicas, token=token, **options)
             for namespace, replicas in REPLICAS.items()
         }
+        self._sharing = list(self._clients.values()) if shares else []
         path = folder / f"{name}.{secrets.token_hex(4)}.history"
         self._file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
         self._ids = itertools.count()
@@ -48,16 +53,21 @@ class Recorder:
     def note(self, **fields: object) -> None:
         os.write(self._file, json.dumps(fields, separators=(",", ":")).encode() + b"\n")
 
-    def publish(self, namespace: str, keys: list[str], timeout: float = PATIENT_S) -> list[str]:
+    def publish(
+        self, namespace: str, keys: list[str], timeout: float = PATIENT_S, keep_for: float = 0
+    ) -> list[str]:
         client = self._clients[namespace]
         writes = [secrets.randbits(62) for _ in keys]
         buffers = [payload(namespace, key, write) for key, write in zip(keys, writes, strict=True)]
         call = self._begin("publish", namespace, keys, timeout, writes=writes)
-        if len(keys) == 1:
+        if len(keys) == 1 and not keep_for:
             results = [client.put(pool_key(keys[0]), buffers[0], timeout=timeout)]
         else:
             results = client.publish(
-                _pool_keys(keys), [_in_pieces(buffer) for buffer in buffers], timeout=timeout
+                _pool_keys(keys),
+                [_in_pieces(buffer) for buffer in buffers],
+                keep_for=keep_for,
+                timeout=timeout,
             )
         self.note(id=call, end=time.time(), results=[result.value for result in results])
         for buffer in buffers:  # They are ours again, so this must harm nothing.
@@ -65,13 +75,18 @@ class Recorder:
         return [result.value for result in results]
 
     def restore(
-        self, namespace: str, keys: list[str], timeout: float = PATIENT_S, past_gaps: bool = False
+        self,
+        namespace: str,
+        keys: list[str],
+        timeout: float = PATIENT_S,
+        past_gaps: bool = False,
+        wait: float = 0,
     ) -> int:
         buffers = [numpy.zeros(size_of(key), numpy.uint8) for key in keys]
         pieces = [_in_pieces(buffer) for buffer in buffers]
         call = self._begin("restore", namespace, keys, timeout, past_gaps=past_gaps)
         result = self._clients[namespace].restore(
-            _pool_keys(keys), pieces, past_gaps=past_gaps, timeout=timeout
+            _pool_keys(keys), pieces, past_gaps=past_gaps, wait=wait, timeout=timeout
         )
         end = time.time()
         seen = [
@@ -93,15 +108,31 @@ class Recorder:
 
     def lookup(self, namespace: str, keys: list[str], timeout: float = PATIENT_S) -> int:
         call = self._begin("lookup", namespace, keys, timeout)
-        result = self._clients[namespace].start_lookup(_pool_keys(keys), timeout=timeout).result()
-        found = [True if found else None for found in result.found]
-        self.note(id=call, end=time.time(), results=found, stopped_by=result.stopped_by)
-        return result.count
+        return self._end(
+            call, self._clients[namespace].start_lookup(_pool_keys(keys), timeout=timeout).result()
+        )
 
-    def remove(self, namespace: str, key: str, timeout: float = PATIENT_S) -> None:
+    def probe(self, namespace: str, keys: list[str], timeout: float) -> None:
+        call = self._begin("probe", namespace, keys, timeout)
+        self._end(call, self._clients[namespace].probe(_pool_keys(keys), timeout=timeout))
+
+    def keep(self, namespace: str, keys: list[str], seconds: float, timeout: float) -> None:
+        call = self._begin("keep", namespace, keys, timeout)
+        self._end(
+            call, self._clients[namespace].start_keep(_pool_keys(keys), seconds, timeout=timeout).result()
+        )
+
+    def prefetch(self, namespace: str, keys: list[str]) -> None:
+        """It tells nothing of its keys, and must return at once."""
+        call = self._begin("prefetch", namespace, [], timeout=0)
+        self._clients[namespace].prefetch(_pool_keys(keys))
+        self.note(id=call, end=time.time(), results=[True])
+
+    def remove(self, namespace: str, key: str, timeout: float = PATIENT_S) -> bool:
         call = self._begin("remove", namespace, [key], timeout)
         confirmed = self._clients[namespace].remove(pool_key(key), timeout=timeout)
         self.note(id=call, end=time.time(), results=[confirmed])
+        return confirmed
 
     def clear(self, namespace: str, timeout: float = PATIENT_S) -> bool:
         call = self._begin("clear", namespace, [], timeout)
@@ -116,6 +147,11 @@ class Recorder:
         )
         return call
 
+    def _end(self, call: int, result: kvtarn.ReadResult) -> int:
+        found = [True if found else None for found in result.found]
+        self.note(id=call, end=time.time(), results=found, stopped_by=result.stopped_by)
+        return result.count
+
     def _watch(self) -> None:
         """Notes when this process did not run, and whether a call wrote to its buffers after it ended."""
         last = time.time()
@@ -126,7 +162,8 @@ class Recorder:
                 self.stalled_s += last - before - _TICK_S
                 self.note(stall=[before + _TICK_S, last])
             if tick % 50 == 0:
-                self.note(alive=last)
+                shared = (each.counters()["bytes_from_shared_buffers"] for each in self._sharing)
+                self.note(alive=last, shared_bytes=sum(shared))
             if self._returned and self._returned[0][0] < last - 2:
                 _, call, buffers = self._returned.popleft()
                 if any((buffer != _MARK).any() for buffer in buffers):

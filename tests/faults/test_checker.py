@@ -674,6 +674,46 @@ def test_cuts_explain_a_rebuild_only_if_the_last_server_led_alone_and_stayed_sil
     assert story.put(20, 2, "refused").broken(full=False) == broken
 
 
+def held() -> Story:
+    """etcd is restored at 10, and what is older is released at 60."""
+    return Story().fault("kill", 9, 10, *METAS).fault("hold", 10, 60)
+
+
+@pytest.mark.parametrize(
+    ("story", "broken"),
+    [
+        (held().miss(40).hit(61), set()),
+        (held().miss(61), {"saved"}),
+        (held().drop(40, "superseded", None).miss(61), {"saved"}),
+        (held().drop(40, "superseded", None).put(40, 2, "unknown").miss(61), set()),
+        (held().miss(24, "unavailable"), set()),
+        (held().miss(26, "unavailable"), {"saved"}),
+        (held().miss(40, "timeout"), {"saved"}),
+        (held().drop(40, "superseded", None).put(40, 2), set()),
+        (held().drop(40, "superseded", None).put(40, 2).miss(41), {"saved"}),
+        (held().drop(40, "superseded", None).put(40, 2).hit(61, 1), {"winners"}),
+        (held().drop(61, "superseded", None).put(61, 2), {"winners"}),
+        (held().call("remove", 5, True).hit(40), {"removed"}),
+        (held().call("clear", 5, True).hit(61), {"cleared"}),
+    ],
+)
+def test_a_hold_excuses_only_misses_of_older_objects_while_it_lasts(story: Story, broken: set[str]) -> None:
+    assert story.broken() == broken
+
+
+def test_lost_packets_excuse_nothing() -> None:
+    assert Story().fault("loss", 1, 9).miss(2, "timeout").broken() == {"saved"}
+
+
+@pytest.mark.parametrize("kind", ["probe", "keep"])
+def test_a_hint_must_tell_the_truth_and_takes_no_lease(kind: str) -> None:
+    assert Story().call(kind, 1, True).evict(1.5).miss(2).broken() == set()
+    assert Story().call(kind, 1, None, stopped_by="miss").broken() == {"saved"}
+    assert emptied("remove", confirmed=True).call(kind, 2, True).broken() == {"removed"}
+    declined = Story().call(kind, 1, None, stopped_by="overloaded")
+    assert declined.broken() == ({"saved"} if kind == "probe" else set())
+
+
 def test_a_pool_with_room_may_evict_only_while_an_ssd_is_behind():
     def broken(time: float) -> set[str]:
         story = Story().evict(time).miss(40)
