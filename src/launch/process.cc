@@ -67,8 +67,13 @@ std::vector<char*> ChildEnvironment() {
   return entries;
 }
 
-// Runs between fork and exec, so it must not allocate.
-[[noreturn]] void Become(char** argv, char** environment, int log, pid_t bound_to) {
+absl::Status CannotStart(const std::string& program) {
+  return absl::UnavailableError(absl::StrCat("cannot start ", program, ": ", strerror(errno)));
+}
+
+// Runs between fork and exec, so it must not allocate. It closes `last` after all of its parent's other
+// files.
+[[noreturn]] void Become(char** argv, char** environment, int log, int last, pid_t bound_to) {
   if (bound_to != 0 && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != bound_to)) _exit(127);
   setsid();
   sigset_t none;
@@ -77,7 +82,9 @@ std::vector<char*> ChildEnvironment() {
   dup2(log, STDOUT_FILENO);
   dup2(log, STDERR_FILENO);
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
-  closefrom(STDERR_FILENO + 1);
+  dup2(last, STDERR_FILENO + 1);
+  closefrom(STDERR_FILENO + 2);
+  close(STDERR_FILENO + 1);
   execve(argv[0], argv, environment);
   perror(argv[0]);
   _exit(127);
@@ -96,10 +103,19 @@ absl::StatusOr<ProcessId> Spawn(const std::vector<std::string>& argv, const std:
   arguments.push_back(nullptr);
   std::vector<char*> environment = ChildEnvironment();
 
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC) != 0) return CannotStart(argv[0]);
+  const net::Fd heard(ends[0]);
+  net::Fd told(ends[1]);
+
   const pid_t bound_to = bound ? getpid() : 0;
   const pid_t pid = fork();
-  if (pid == 0) Become(arguments.data(), environment.data(), output.get(), bound_to);
-  if (pid < 0) return absl::UnavailableError(absl::StrCat("cannot start ", argv[0], ": ", strerror(errno)));
+  if (pid == 0) Become(arguments.data(), environment.data(), output.get(), told.get(), bound_to);
+  if (pid < 0) return CannotStart(argv[0]);
+  // Until the pipe ends the child has our listeners, and would keep their ports even after we had exited.
+  told = net::Fd();
+  char nothing = 0;
+  TEMP_FAILURE_RETRY(read(heard.get(), &nothing, 1));
   return ProcessId{.pid = pid, .birth = Look(pid).birth};
 }
 
