@@ -117,6 +117,17 @@ Claims::Existing Claims::FindExisting(const Object& wanted) {
   return existing;
 }
 
+// A run's own key is random, so only a faulty writer gives it to another object too.
+bool Claims::HasNamesake(const Object& wanted) {
+  const std::optional<Record> namesake = removals_.Find(wanted.key);
+  return namesake && !leadership_.Hides(*namesake);
+}
+
+bool Claims::IsVacant(const Object& wanted) {
+  const Existing existing = FindExisting(wanted);
+  return (existing.readable | existing.absent) == 0 && !HasNamesake(wanted);
+}
+
 // R3.
 bool Claims::AnswerFromIndex(const Writer& writer) {
   if (KVTARN_MUTANT("two_winners")) return false;
@@ -136,9 +147,7 @@ bool Claims::AnswerFromIndex(const Writer& writer) {
     Refuse(writer, counters.claims_refused_absent, existing.absent);
     return true;
   }
-  // A run's own key is random, so only a faulty writer gives it to another object too.
-  const std::optional<Record> namesake = removals_.Find(writer.wanted.key);
-  if (!namesake || leadership_.Hides(*namesake)) return false;
+  if (!HasNamesake(writer.wanted)) return false;
   Refuse(writer, counters.claims_refused_invalid);
   return true;
 }

@@ -60,6 +60,8 @@ class Claims {
   //   3. Some Remove on the shard has come between, so the writer may not try again, and says "unknown".
   void Close() { closed_ = true; }
 
+  // Whether every key of the object misses (R3). A claim and its publish must both find it so.
+  bool IsVacant(const Object& wanted);
   // Later than every ticket so far, this leader's or another's.
   Birth NextBirth() { return {leadership_.epoch(), leadership_.shared_state().NextObjectId()}; }
 
@@ -114,6 +116,7 @@ class Claims {
   bool AnswerFromRebuild(const Writer& writer);
   bool AnswerFromClaims(Writer& writer, bool was_waiting);
   Existing FindExisting(const Object& wanted);
+  bool HasNamesake(const Object& wanted);
   void PlaceAndGrant(const Writer& writer, Quota* quota);
   // If there is no layout, it has answered the writer. It may choose another group.
   std::optional<Placement::Layout> ChooseLayout(const Writer& writer, const Quota* quota, GroupId& group);

@@ -69,13 +69,7 @@ bool IsTaken(Leader& leader, const Object& object) {
   if (KVTARN_MUTANT("put_displaces_released_object") || KVTARN_MUTANT("two_winners") ||
       KVTARN_MUTANT("late_publish_accepted"))
     return false;
-  const std::optional<Record> namesake = leader.removals.Find(object.key);
-  if (namesake && !leader.leadership.Hides(*namesake)) return true;
-  leader.leadership.index().records().PrefetchHomes(object);
-  return std::ranges::any_of(object.members.list(), [&](const RunMember& member) {
-    const auto earlier = leader.removals.FindKey(member.KeyIn(object.key.name_space));
-    return earlier && !leader.leadership.Hides(earlier->record);
-  });
+  return !leader.claims.IsVacant(object);
 }
 
 // A fragment or a held object has kept the keys until now, in case the Put failed.
