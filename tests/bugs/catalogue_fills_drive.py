@@ -1,9 +1,10 @@
 """A node's own catalogue fills its file system, and not even a Clear then gives the drive back.
 
-The segments leave 16 MiB and 2% for the catalogue, but the row of a small object takes 4% of its 4 KiB, and that of
-a small run far more. Once the file system is full no row can be erased, so nothing ever leaves the drive, or
-enters it. Nobody else writes to that file system.
-Passes if a Clear empties the node, and its SSD then keeps new objects. With `control`, --ssd is half of the drive.
+The segments leave 16 MiB and 2% for the catalogue, but the row of a small object takes 4% of its 4 KiB, and
+that of a small run far more. Once the file system is full no row can be erased, so nothing ever leaves the
+drive, or enters it. Nobody else writes to that file system.
+Passes if a Clear empties the node, and its SSD then keeps new objects. With `control`, --ssd is half of the
+drive.
 """
 
 import subprocess

@@ -1,4 +1,5 @@
-"""The Helm chart's etcd on a cluster whose pods have IPv6 addresses: its flags for listening, with POD_IP put in as Kubernetes does.
+"""The Helm chart's etcd on a cluster whose pods have IPv6 addresses: its flags for listening, with POD_IP put
+in as Kubernetes does.
 
 It passes if etcd keeps running. `control` gives the pod an IPv4 address.
 """

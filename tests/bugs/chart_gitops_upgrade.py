@@ -1,7 +1,9 @@
-"""The chart cannot be upgraded by rendering and applying it, as GitOps tools do.   chart_gitops_upgrade [control]
+"""The chart cannot be upgraded by rendering and applying it, as GitOps tools do.   chart_gitops_upgrade
+[control]
 
-`helm template` always has revision 1, so the roll's Job keeps its name, and a Job cannot be changed. The metadata servers and etcd get
-the new image; no roll replaces the nodes. It passes if a Job has the new image. `control` uses `helm upgrade`. See kube.py for its needs.
+`helm template` always has revision 1, so the roll's Job keeps its name, and a Job cannot be changed. The
+metadata servers and etcd get the new image; no roll replaces the nodes. It passes if a Job has the new image.
+`control` uses `helm upgrade`. See kube.py for its needs.
 """
 
 import sys

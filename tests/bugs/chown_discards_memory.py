@@ -1,4 +1,5 @@
-"""A `chown -R` that changes no owner, as in many a container's entry point, makes a node delete its kept memory.
+"""A `chown -R` that changes no owner, as in many a container's entry point, makes a node delete its kept
+memory.
 
 An image is tied to the ctime of its files, besides its signature and checksums. So `chown -R` or `chmod -R`
 between a stop and a start has it discarded as "changed or copied". `fsgroup` does what the kubelet does to a

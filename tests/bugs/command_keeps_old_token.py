@@ -1,4 +1,5 @@
-"""A command that is running does not follow its `--token-file`, so it fails at the last step of a replacement.
+"""A command that is running does not follow its `--token-file`, so it fails at the last step of a
+replacement.
 
 Here that is `kvtarn roll`, which stops part way. Passes if it ends well. With `control`, step 3 is left out.
 """

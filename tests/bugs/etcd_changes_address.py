@@ -1,9 +1,11 @@
-"""Three etcd members are named by host name, as in the Helm chart. They restart one at a time, and each comes back at a new address, as a pod does.
+"""Three etcd members are named by host name, as in the Helm chart. They restart one at a time, and each comes
+back at a new address, as a pod does.
 
 etcd never loses its quorum. 5 s after the last member is back, a metadata server is killed.
 It passes if every metadata server reaches etcd by then, and restores are whole again within 5 s (promise 9).
 `control` restarts the members at their old addresses.
-`descending` takes them in a StatefulSet's order. That shows it only if the servers happen to try each member while it is away.
+`descending` takes them in a StatefulSet's order. That shows it only if the servers happen to try each member
+while it is away.
 The servers' HTTP library keeps a name's address for 60 s, even if connecting to it fails.
 """
 

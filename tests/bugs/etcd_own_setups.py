@@ -1,6 +1,7 @@
 """etcd_own_setups config-file|password|control
 
-A metadata server is given an etcd 3.4 of the operator's own: one that reads its settings from a file, or one with users and passwords.
+A metadata server is given an etcd 3.4 of the operator's own: one that reads its settings from a file, or one
+with users and passwords.
 `config-file` passes if the server runs, or names the setting that it needs (enable-grpc-gateway).
 `password` passes if the server runs, or refuses the URL without printing its password. It needs etcdctl.
 `control` has that setting in the file, and no users.

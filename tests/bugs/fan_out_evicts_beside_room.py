@@ -1,8 +1,8 @@
 """Two readers on one server evict objects from a pool whose SSDs are nearly empty. No Put is made meanwhile.
 
-They share copies in their own node, which may take half of its memory. What those push out is charged to the write
-budget, which is the default one and is full at first. From 90% down it refuses objects, and they are evicted. The
-guides allow a fan-out copy to evict only on a full node, and the budget only for Puts.
+They share copies in their own node, which may take half of its memory. What those push out is charged to the
+write budget, which is the default one and is full at first. From 90% down it refuses objects, and they are
+evicted. The guides allow a fan-out copy to evict only on a full node, and the budget only for Puts.
 Passes if nothing is lost. With `control`, the readers have no node of their own.
 """
 

@@ -1,9 +1,11 @@
 """A read-only token makes a node of 64 MiB take over half a gigabyte, with frames that it never finishes.
 
-A node keeps up to 64 KiB of an unfinished header for each connection, and one token may have all its 20,000. A metadata server
-counts such bytes against the token, but a node does not. Nor are they paced, as finished requests are.
+A node keeps up to 64 KiB of an unfinished header for each connection, and one token may have all its 20,000.
+A metadata server counts such bytes against the token, but a node does not. Nor are they paced, as finished
+requests are.
 
-Passes if the node stays within its --memory, 3% and 128 MiB. With `control`, as many connections send nothing.
+Passes if the node stays within its --memory, 3% and 128 MiB. With `control`, as many connections send
+nothing.
 """
 
 import struct

@@ -1,11 +1,12 @@
 """A graceful restart of a metadata server makes a quota evict objects whose wishes were granted for an hour.
 
-An ordinary client keeps its prompts, within half of its quota, and goes on writing at its limit. A server disregards all
-of a tenant's wishes while those in its own shards are over one and a half times its share of that half. A server that
-has restarted gets its shards back two at a time, so for a while its share is smaller than one kept run.
+An ordinary client keeps its prompts, within half of its quota, and goes on writing at its limit. A server
+disregards all of a tenant's wishes while those in its own shards are over one and a half times its share of
+that half. A server that has restarted gets its shards back two at a time, so for a while its share is smaller
+than one kept run.
 
-The servers are restarted in turn, nine times at most, each once the pool is healthy. Passes if every key whose wish was
-granted is still there. With `control`, nothing restarts.
+The servers are restarted in turn, nine times at most, each once the pool is healthy. Passes if every key
+whose wish was granted is still there. With `control`, nothing restarts.
 """
 
 import itertools

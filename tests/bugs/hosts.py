@@ -1,4 +1,5 @@
-"""Several machines on one bridge, each a network namespace, with a pool started by hand as in docs/operations.md.
+"""Several machines on one bridge, each a network namespace, with a pool started by hand as in
+docs/operations.md.
 
 The script's own namespace is 10.77.0.1. It runs etcd, the metadata servers and the clients.
 """

@@ -1,8 +1,8 @@
 """A node with one drive that does not answer never starts, so its memory and its sound drive are lost too.
 
-It opens each folder and reads its label on its main thread, before anything else, and with no time limit. The 30 s
-after which a silent drive is given up apply only later. The log stays empty. The hung drive here is a FUSE mount
-whose requests nobody answers.
+It opens each folder and reads its label on its main thread, before anything else, and with no time limit. The
+30 s after which a silent drive is given up apply only later. The log stays empty. The hung drive here is a
+FUSE mount whose requests nobody answers.
 Passes if the node serves within 45 s. With `control`, that drive answers with errors instead.
 """
 

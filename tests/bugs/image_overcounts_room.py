@@ -1,8 +1,10 @@
-"""A graceful restart drops small objects for lack of room in a --memory-dir that is twice the size of the memory.
+"""A graceful restart drops small objects for lack of room in a --memory-dir that is twice the size of the
+memory.
 
-Each replica is reckoned to need 8 KiB more than its bytes, though the image lays them out as the memory does, and
-so needs little more than --memory. The start-up warning, which compares with --memory, is not given.
-Passes if every object is read after the restart. With `control`, the folder is eight times the size of the memory.
+Each replica is reckoned to need 8 KiB more than its bytes, though the image lays them out as the memory does,
+and so needs little more than --memory. The start-up warning, which compares with --memory, is not given.
+Passes if every object is read after the restart. With `control`, the folder is eight times the size of the
+memory.
 """
 
 import re

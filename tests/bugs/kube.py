@@ -1,4 +1,5 @@
-"""A real API server, controller manager and scheduler on loopback, with machines that are only records: no kubelet runs.
+"""A real API server, controller manager and scheduler on loopback, with machines that are only records: no
+kubelet runs.
 
 Needs kube-apiserver, kube-controller-manager, kube-scheduler, kubectl, helm, etcd and openssl on the path.
 """

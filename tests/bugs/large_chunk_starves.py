@@ -1,8 +1,9 @@
 """A restore of a large chunk through shared buffers is passed by later restores until it times out.
 
-A call takes room as soon as an eighth of the buffers is free, so one whose next chunk is larger never finds enough.
-With buffers of 256 MiB, four threads restore prompts of 4 MiB chunks again and again. One more restores a chunk of
-40 MiB. Passes if that gets it within the default 5 s. In `control` the chunk has 30 MiB.
+A call takes room as soon as an eighth of the buffers is free, so one whose next chunk is larger never finds
+enough.
+With buffers of 256 MiB, four threads restore prompts of 4 MiB chunks again and again. One more restores a
+chunk of 40 MiB. Passes if that gets it within the default 5 s. In `control` the chunk has 30 MiB.
 """
 
 import sys

@@ -1,9 +1,12 @@
-"""A narrow token makes the SSDs write without limit, whatever their write budget, by giving the pool things to repair.
+"""A narrow token makes the SSDs write without limit, whatever their write budget, by giving the pool things
+to repair.
 
-It claims two copies, writes one, and publishes with a seal that it has made up for the other. The pool makes that copy again,
-and whatever a repair pushes out of memory is written on loan, which has no bound. Half of everybody's allowance pays that back.
+It claims two copies, writes one, and publishes with a seal that it has made up for the other. The pool makes
+that copy again, and whatever a repair pushes out of memory is written on loan, which has no bound. Half of
+everybody's allowance pays that back.
 
-Passes if no node writes more than three buckets, of which the budget allows two. With `control`, both copies are written.
+Passes if no node writes more than three buckets, of which the budget allows two. With `control`, both copies
+are written.
 """
 
 import sys

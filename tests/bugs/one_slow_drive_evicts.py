@@ -1,8 +1,9 @@
 """One of a node's four drives hangs for a few seconds, and objects are evicted although every SSD has room.
 
-For the 3 s until it counts as slow, demotions go on being sent to it, and fill the node's one window. Writers queue,
-while the other drives' writes make the SSD seem alive, so the node calls it "behind". The hung drive's wait then
-has every demotion skipped, also to the three idle drives, and each skipped piece takes its object with it.
+For the 3 s until it counts as slow, demotions go on being sent to it, and fill the node's one window. Writers
+queue, while the other drives' writes make the SSD seem alive, so the node calls it "behind". The hung drive's
+wait then has every demotion skipped, also to the three idle drives, and each skipped piece takes its object
+with it.
 Passes if no object is evicted. With `control`, no drive hangs.
 """
 

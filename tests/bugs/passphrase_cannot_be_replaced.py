@@ -1,4 +1,5 @@
-"""A pool token with a space in it is accepted, but the three steps that replace a token then lock every client out.
+"""A pool token with a space in it is accepted, but the three steps that replace a token then lock every
+client out.
 
 Beside another token such a line "looks like text", so servers ignore the files of steps 1 and 2. The clients
 have moved to the new token by then. Passes if the old token is refused from the start, or if no call fails.

@@ -1,7 +1,8 @@
-"""A server cannot give its Removes back to a restored etcd if it has written one node's key twice since the backup.
+"""A server cannot give its Removes back to a restored etcd if it has written one node's key twice since the
+backup.
 
-A node that was added and then given a rack label does that. Both writes go in one transaction, which etcd refuses
-for its duplicate key, and the server tries the same batch until it gives up. It does log that.
+A node that was added and then given a rack label does that. Both writes go in one transaction, which etcd
+refuses for its duplicate key, and the server tries the same batch until it gives up. It does log that.
 Passes if the server gives everything back, so that no removed key is read after the release.
 With `control`, the nodes have their labels from the start.
 """

@@ -1,10 +1,12 @@
-"""A read-only token on another machine delays every restore on a victim's server by 2 s, by lying about its due time.
+"""A read-only token on another machine delays every restore on a victim's server by 2 s, by lying about its
+due time.
 
-It names that server's node as its own, and asks it for one byte of each of its objects, due an hour ago. The node fetches the
-whole copies, and writes that due time in the server's link file. The victim's client, which reads directly, then gives way.
+It names that server's node as its own, and asks it for one byte of each of its objects, due an hour ago. The
+node fetches the whole copies, and writes that due time in the server's link file. The victim's client, which
+reads directly, then gives way.
 
-The server's inbound link carries 400 Mbit/s. Passes if the victim's restores are whole, and within 10 times their wait beside the
-same reader when it tells the truth (medians). With `control` it goes on telling it.
+The server's inbound link carries 400 Mbit/s. Passes if the victim's restores are whole, and within 10 times
+their wait beside the same reader when it tells the truth (medians). With `control` it goes on telling it.
 """
 
 import ctypes

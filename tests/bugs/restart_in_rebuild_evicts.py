@@ -1,7 +1,8 @@
-"""A node that gets SIGTERM during a rebuild, before its inventory, is repaired at once, and a full pool evicts for it.
+"""A node that gets SIGTERM during a rebuild, before its inventory, is repaired at once, and a full pool
+evicts for it.
 
-The server has heard it, so it no longer counts as yet to report. And the index lists none of its pieces, so their
-repair does not count as standing in for a restart, though `status` says that repair waits.
+The server has heard it, so it no longer counts as yet to report. And the index lists none of its pieces, so
+their repair does not count as standing in for a restart, though `status` says that repair waits.
 Passes if every object is there once the node is back. With `control`, it stops after its inventory.
 """
 

@@ -1,7 +1,7 @@
 """A recovery by the book brings back removed quotas, if over 128 were removed since the backup.
 
-The record keeps only the last 128 removals, and a give-back goes by that list. The server runs throughout, and
-logs that it gave the quotas back, so docs/operations.md says that nothing need be repeated.
+The record keeps only the last 128 removals, and a give-back goes by that list. The server runs throughout,
+and logs that it gave the quotas back, so docs/operations.md says that nothing need be repeated.
 Passes if no quota is left after the release. With `control`, 128 are removed, and not 140.
 """
 

@@ -1,7 +1,9 @@
-"""An engine runs in a rootless container, whose connections slirp4netns makes from the host. The pool has a token.
+"""An engine runs in a rootless container, whose connections slirp4netns makes from the host. The pool has a
+token.
 
 The engine dials every server at the address that it advertises, and one of the six nodes is on its own host.
-It passes if it can publish, and restore what others have. `control` runs it on the host itself. It needs Debian's slirp4netns.
+It passes if it can publish, and restore what others have. `control` runs it on the host itself. It needs
+Debian's slirp4netns.
 """
 
 import sys

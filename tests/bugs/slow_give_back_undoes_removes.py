@@ -1,8 +1,9 @@
 """A server takes up to a minute to write its Removes back to a restored etcd, where the guide allows 10 s.
 
-Meanwhile it logs nothing, ignores SIGTERM, and gives `kvtarn recover` no sign of life, so that does not refuse.
-An operator who makes sure that it has stopped, as step 5 says, cuts the writing short. The server has logged no
-failure, so docs/operations.md says that nothing need be repeated before `kvtarn release`.
+Meanwhile it logs nothing, ignores SIGTERM, and gives `kvtarn recover` no sign of life, so that does not
+refuse.
+An operator who makes sure that it has stopped, as step 5 says, cuts the writing short. The server has logged
+no failure, so docs/operations.md says that nothing need be repeated before `kvtarn release`.
 Passes if no removed key is then read, or if the server has logged that Removes must be repeated.
 With `control`, the operator waits until the server exits. The long namespace only makes fewer Removes do.
 """

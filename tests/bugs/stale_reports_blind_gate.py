@@ -1,10 +1,12 @@
-"""A read-only token that has long since hung up keeps a metadata server deaf, for good, to clients that cannot reach a
-node. `status` is then healthy, the gate lets a second node go, and another tenant's saved objects cannot be read.
+"""A read-only token that has long since hung up keeps a metadata server deaf, for good, to clients that
+cannot reach a node. `status` is then healthy, the gate lets a second node go, and another tenant's saved
+objects cannot be read.
 
-A server keeps 4,096 clients' reports of unreachable nodes, and forgets one only when its connection ends. That end
-overtakes the frames that are waiting, so a report that is sent just before it is never forgotten.
+A server keeps 4,096 clients' reports of unreachable nodes, and forgets one only when its connection ends.
+That end overtakes the frames that are waiting, so a report that is sent just before it is never forgotten.
 
-Passes if the gate says no, or if all stays readable. With `control`, each report is acted on before its connection ends.
+Passes if the gate says no, or if all stays readable. With `control`, each report is acted on before its
+connection ends.
 Needs Debian's nftables.
 """
 
@@ -47,7 +49,7 @@ victim = tenant(pool, "chat", timeout=5)
 keys = list(save(victim, "k", 20, MIB))
 port = pool["store-a"].listen.rpartition(":")[2]
 rule = f"meta skgid {ENGINES_GROUP} tcp dport {port} reject with tcp reset"
-table = "table ip t { chain o { type filter hook output priority 0; %s; }; }" % rule
+table = f"table ip t {{ chain o {{ type filter hook output priority 0; {rule}; }}; }}"
 subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
 victim.close()
 os.setgid(ENGINES_GROUP)

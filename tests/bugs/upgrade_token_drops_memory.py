@@ -1,8 +1,9 @@
 """The upgrade from 0.3.0 discards every node's memory if the token file begins with a byte order mark.
 
-0.3.0 took the mark for part of the token, and signed the image with that. With `comments`, the file begins with
-eight comment lines instead, which took up all eight signatures. The changelog names both kinds of file, but asks
-only for new narrow tokens. Passes if every object is read after the upgrade. With `control`, the file is plain.
+0.3.0 took the mark for part of the token, and signed the image with that. With `comments`, the file begins
+with eight comment lines instead, which took up all eight signatures. The changelog names both kinds of file,
+but asks only for new narrow tokens. Passes if every object is read after the upgrade. With `control`, the
+file is plain.
 It needs the program of 7bf192d, whose path is in KVTARN_OLD_BINARY.
 """
 
