@@ -90,13 +90,14 @@ void Delete(const std::filesystem::path& file) {
   for (const char* suffix : {"-wal", "-journal", ""}) unlink((file.string() + suffix).c_str());
 }
 
-// SQLite's own scan, which found `entries`, ends at the first bad page.
+// SQLite's own scan, which found `entries`, ends at the first bad page, and may have strayed among erased
+// rows.
 void Salvage(const std::filesystem::path& file, std::vector<CatalogueEntry>& entries) {
   std::vector<SequencedEntry> rows;
   ForEachIntactRow(file, [&](int64_t id, std::string_view bytes, int64_t sum) {
     if (std::optional<SequencedEntry> row = Decode(id, bytes, sum)) rows.push_back(*std::move(row));
   });
-  if (rows.size() > entries.size()) PutInOrder(std::move(rows), entries);
+  PutInOrder(std::move(rows), entries);
 }
 
 // A row holds a key's digest, against which a reader could test guesses at a prompt. SQLite would make the
