@@ -291,7 +291,7 @@ Instant StorageNode::Poll(Instant now) {
     reservation_queue_.Tick(now);
     verdict_poller_.Tick(now);
     ssd_.Tick(now, reservation_queue_);
-    evictor_.Tick(now, ssd_.prompt());
+    evictor_.Tick(now, [this](DriveId drive) { return ssd_.IsHeldUp(drive); });
     relays_.Tick(now, counters_.link().sent_bytes_per_s());
     examiner_.Tick(now);
   }
@@ -304,7 +304,8 @@ Instant StorageNode::Poll(Instant now) {
   // Until they hear of its drives, the leaders take the node for much smaller than it is.
   if (std::exchange(drives_opening_, ssd_.opening()) && !drives_opening_) next_heartbeat_ = {};
   copier_.Poll(now, routine_waits);
-  relays_.Poll(now, drainer_.draining());
+  relays_.Poll(now, drainer_.draining(), ssd_.MakesWayForCopies());
+  ssd_.NoteCopies(relays_.bytes(), reservation_queue_.waiting_bytes());
   tickets_.Poll(now);
   unlisted_.ReportNew();
   drainer_.Poll(now);

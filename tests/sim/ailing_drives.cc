@@ -27,8 +27,7 @@ Settings DrawSettings(uint64_t seed) {
 class AilingDrives {
  public:
   explicit AilingDrives(World& world) : world_(world), dice_(world.scheduler) {
-    world.network.on_sent.push_back(
-        [&world](const Packet& packet) { CheckProposals(world.scheduler, *packet.message); });
+    ForbidEvictions(world);
     for (size_t i = kSpaciousNodes; i < world.nodes.size(); ++i) {
       if (dice_.Chance(0.25)) world.nodes[i].disks().clear();
     }
@@ -60,14 +59,6 @@ class AilingDrives {
   }
 
  private:
-  static void CheckProposals(Scheduler& scheduler, const wire::Message& message) {
-    for (const wire::Eviction& proposal : message.evictions()) {
-      if (!proposal.leaving() && !proposal.spare() && proposal.demotion() != wire::Eviction::WANTED)
-        scheduler.Fail("evicted", message.node(), " would drop replica ", proposal.replica(),
-                       " from a pool with room");
-    }
-  }
-
   static bool IsShunnedForNothing(NodeHost& node) {
     const auto ails = [](const SimDisk& disk) { return disk.full() || disk.sick(); };
     return node.Stats().ssd_ailing() && node.Stats().memory_used_bytes() > 0 &&
@@ -148,6 +139,16 @@ class AilingDrives {
 };
 
 }  // namespace
+
+void ForbidEvictions(World& world) {
+  world.network.on_sent.push_back([&world](const Packet& packet) {
+    for (const wire::Eviction& proposal : packet.message->evictions()) {
+      if (!proposal.leaving() && !proposal.spare() && proposal.demotion() != wire::Eviction::WANTED)
+        world.scheduler.Fail("evicted", packet.message->node(), " would drop replica ", proposal.replica(),
+                             " from a pool with room");
+    }
+  });
+}
 
 RunResult RunWithAilingDrives(uint64_t seed, const RunOptions& options) {
   World world(seed, DrawSettings(seed), options.tracing);

@@ -5,8 +5,12 @@
 #pragma once
 
 #include "sim/run.h"
+#include "sim/world.h"
 
 namespace kvtarn::sim {
+
+// From now on, the run fails if a node proposes to drop a replica, and not to move it.
+void ForbidEvictions(World& world);
 
 RunResult RunWithAilingDrives(uint64_t seed, const RunOptions& options);
 

@@ -84,8 +84,9 @@ std::unique_ptr<Source> Relays::Open(Instant now, const wire::Read& request, Sto
   return std::make_unique<Relay>(*this, now, request, std::move(wake));
 }
 
-void Relays::Poll(Instant now, bool draining) {
+void Relays::Poll(Instant now, bool draining, bool may_displace) {
   needs_poll_ = false;
+  may_displace_ = may_displace;
   for (auto it = fetching_.begin(); it != fetching_.end();) {
     Copy& copy = it->second;
     const std::optional<wire::TransferStatus> status = copy.fetch->Poll(now);
@@ -134,6 +135,7 @@ bool Relays::Supply(Instant now, Relay& reader, bool draining) {
   const uint64_t room = FanOutRoom(context_.table.memory().capacity_bytes(), plan.tenant);
   const uint64_t bytes = object.piece_bytes();
   if (draining || bytes > room) return refuse(wire::BUSY);
+  if (!may_displace_ && bytes > bytes_ + context_.table.memory().free_bytes()) return refuse(wire::BUSY);
   // These two wait for fetches that are under way, which end. The server's own readers leave half the room to
   // other nodes, or two nodes could each be full of fetches that wait for the other.
   const auto fetching = fetching_bytes_by_tenant_.find(plan.tenant);
@@ -169,7 +171,8 @@ bool Relays::MakeRoom(uint64_t tenant, uint64_t bytes, Interest spared) {
     const auto held = bytes_by_tenant_.find(tenant);
     const bool over_share =
         held != bytes_by_tenant_.end() && held->second + bytes > FanOutRoom(capacity, tenant);
-    if (!over_share && bytes_ + bytes <= FanOutRoom(capacity)) return true;
+    const bool has_space = may_displace_ || bytes <= context_.table.memory().free_bytes();
+    if (!over_share && has_space && bytes_ + bytes <= FanOutRoom(capacity)) return true;
     it = std::find_if(it, sealed_.end(), [&](const Copy& copy) {
       const Replica* replica = context_.table.Find(copy.id);
       return (!over_share || copy.tenant == tenant) && (replica == nullptr || replica->pins == 0) &&

@@ -42,10 +42,13 @@ class Relays {
   std::unique_ptr<Source> Open(Instant now, const wire::Read& request, Store::Wake wake);
 
   bool needs_poll() const { return needs_poll_; }
-  // A node that is draining makes no copy.
-  void Poll(Instant now, bool draining);
+  // A node that is draining makes no copy. Unless `may_displace`, a copy gets only memory that is free, or
+  // that another copy gives up.
+  void Poll(Instant now, bool draining, bool may_displace);
   void Tick(Instant now, uint64_t link_bytes_per_s);
 
+  // Of the copies that have space, or are waiting for it.
+  uint64_t bytes() const { return bytes_; }
   uint64_t bytes_received() const { return context_.bytes_received; }
   uint64_t sources_failed() const { return context_.sources_failed; }
 
@@ -92,6 +95,7 @@ class Relays {
   absl::btree_map<uint64_t, Relay*> unsupplied_;
   uint64_t opened_ = 0;
   bool needs_poll_ = false;
+  bool may_displace_ = true;  // As of the last Poll.
 };
 
 }  // namespace kvtarn::node

@@ -1,41 +1,67 @@
 #include "node/eviction/eviction_rule.h"
 
+#include "base/log.h"
 #include "base/probe.h"
 
 namespace kvtarn::node {
+namespace {
+
+const char* NameOf(EvictionCause cause) {
+  switch (cause) {
+    case EvictionCause::kPoolHasNoRoom:
+      return "the pool has no room";
+    case EvictionCause::kDrivesHaveNoRoom:
+      return "the drives have no room";
+    case EvictionCause::kPutsOutranBudget:
+      return "Puts have outrun the write budget";
+    case EvictionCause::kPutsOutranDrives:
+      return "Puts have outrun the drives";
+  }
+  return "";
+}
+
+}  // namespace
 
 std::optional<wire::Eviction::Demotion> EvictionRule::WishFor(Replica& replica, Instant now) {
   using enum SsdTier::Admission;
   const SsdTier::Admission admission = replica.tier == wire::MEMORY ? ssd_.Admit(replica, now) : kNoRoom;
-  switch (admission) {
-    case kAdmitted:
-      return wire::Eviction::WANTED;
-    // Puts have outrun the write budget, or a sound drive.
-    case kOnlyToMatch:
-      return wire::Eviction::TO_MATCH;
-    case kNotWorthAWrite:
-      return wire::Eviction::NONE;
-    case kDamaged:
-      return wire::Eviction::UNABLE;
-    case kNoRoom:
-    case kNoWorkingDrive:
-      break;
+  // Neither of these costs the object.
+  if (admission == kAdmitted) return wire::Eviction::WANTED;
+  if (admission == kDamaged) return wire::Eviction::UNABLE;
+
+  const bool lacks_space = admission == kNoRoom || admission == kNoWorkingDrive;
+  const std::optional<EvictionCause> cause =
+      lacks_space ? CauseToMakeRoom(now) : CauseToSkipWrite(replica, now);
+  if (!cause) {
+    KVTARN_REACHED("eviction_lacks_a_cause");
+    replica.found_no_ssd_space = replica.demotion_skipped = false;
+    return std::nullopt;
   }
-  if (MayMakeRoom(now)) return admission == kNoRoom ? wire::Eviction::NONE : wire::Eviction::UNABLE;
-  KVTARN_REACHED("eviction_lacks_a_cause");
-  replica.found_no_ssd_space = false;
+  KVTARN_LOG(kDebug, "proposing an eviction", {"key", ToString(replica.object.key)},
+             {"cause", NameOf(*cause)});
+  if (admission == kOnlyToMatch) return wire::Eviction::TO_MATCH;
+  return admission == kNoWorkingDrive ? wire::Eviction::UNABLE : wire::Eviction::NONE;
+}
+
+std::optional<EvictionCause> EvictionRule::CauseToMakeRoom(Instant now) const {
+  // A drive that lags soon recovers, or is given up. Until then, whoever needs the space waits.
+  if (ssd_.stalled() && !KVTARN_MUTANT("lagging_drive_evicts")) return std::nullopt;
+  // The last ticket may be long past, and what memory lacks since then has gone to promotions.
+  if (ssd_.full_and_idle() && !arrivals_.NewReplicasWait()) return std::nullopt;
+  if (arrivals_.overfilled(now) || KVTARN_MUTANT("evicts_without_cause"))
+    return EvictionCause::kPoolHasNoRoom;
+  // A leader adds up the room on all of a node's drives, but a replica lies on one. So with sound drives, a
+  // client may need what none of them has. The pool's own copies can be made later.
+  if (ssd_.sound() && (arrivals_.Waits(Urgency::kPut) || arrivals_.Waits(Urgency::kFanOut)))
+    return EvictionCause::kDrivesHaveNoRoom;
   return std::nullopt;
 }
 
-bool EvictionRule::MayMakeRoom(Instant now) const {
-  // A drive that lags soon recovers, or is given up. Until then, whoever needs the space waits.
-  if (ssd_.stalled() && !KVTARN_MUTANT("lagging_drive_evicts")) return false;
-  // The last ticket may be long past, and what memory lacks since then has gone to promotions.
-  if (ssd_.full_and_idle() && !arrivals_.NewReplicasWait()) return false;
-  if (arrivals_.overfilled(now) || KVTARN_MUTANT("evicts_without_cause")) return true;
-  // A leader adds up the room on all of a node's drives, but a replica lies on one. So with sound drives, a
-  // client may need what none of them has.
-  return ssd_.sound() && arrivals_.ClientsWait();
+std::optional<EvictionCause> EvictionRule::CauseToSkipWrite(const Replica& replica, Instant now) const {
+  if (ssd_.last_arrival() == Arrival::kPut || arrivals_.Waits(Urgency::kPut))
+    return replica.demotion_skipped ? EvictionCause::kPutsOutranDrives : EvictionCause::kPutsOutranBudget;
+  if (arrivals_.overfilled(now)) return EvictionCause::kPoolHasNoRoom;
+  return std::nullopt;
 }
 
 }  // namespace kvtarn::node

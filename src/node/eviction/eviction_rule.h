@@ -9,6 +9,13 @@
 
 namespace kvtarn::node {
 
+enum class EvictionCause {
+  kPoolHasNoRoom,     // For a Put or a repair, as its leader has found.
+  kDrivesHaveNoRoom,  // For what a Put or a fan-out copy pushes out.
+  kPutsOutranBudget,
+  kPutsOutranDrives,
+};
+
 class EvictionRule {
  public:
   // `arrivals` is the queue for space in memory.
@@ -18,9 +25,13 @@ class EvictionRule {
   std::optional<wire::Eviction::Demotion> WishFor(Replica& replica, Instant now);
 
   // Whether a lack of space is a cause just now.
-  bool MayMakeRoom(Instant now) const;
+  bool MayMakeRoom(Instant now) const { return CauseToMakeRoom(now).has_value(); }
 
  private:
+  std::optional<EvictionCause> CauseToMakeRoom(Instant now) const;
+  // For a replica that a drive has space for, but no budget or no time.
+  std::optional<EvictionCause> CauseToSkipWrite(const Replica& replica, Instant now) const;
+
   const ReservationQueue& arrivals_;
   SsdTier& ssd_;
 };

@@ -117,7 +117,7 @@ Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
   return aside_.empty() || shortfall.needed_bytes == 0 ? kNever : std::max(now, aside_.begin()->first);
 }
 
-void Evictor::Tick(Instant now, bool await_demotions) {
+void Evictor::Tick(Instant now, const std::function<bool(DriveId)>& held_up) {
   silent_.clear();
   // A late answer more often means a leader that is behind than a lost proposal. If a thousand nodes then
   // repeated theirs, and proposed others too, it would never catch up. So a node that can afford to, waits.
@@ -128,7 +128,8 @@ void Evictor::Tick(Instant now, bool await_demotions) {
     Replica& replica = *table_.Find(id);
     if (BeingCopied(replica)) {  // That was the leader's answer.
       proposal.sent = now;
-      if (!await_demotions) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
+      if (held_up && held_up(table_.Find(replica.counterpart)->drive))
+        expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
       continue;
     }
     if (OutlivesCounterpart(replica)) {

@@ -59,9 +59,9 @@ class Evictor {
 
   // Returns when to call again.
   Instant Poll(Instant now, const Shortfall& shortfall);
-  // Repeats unanswered proposals. Unless `await_demotions`, others are proposed in place of those being
-  // demoted.
-  void Tick(Instant now, bool await_demotions = true);
+  // Repeats unanswered proposals. Others are proposed in place of those on their way to a drive that is
+  // `held_up`.
+  void Tick(Instant now, const std::function<bool(DriveId)>& held_up = nullptr);
 
   // The next to go, if there is one.
   Replica* Coldest() const { return recency_.Coldest(); }

@@ -21,6 +21,9 @@ enum class ReplicaState : uint8_t {
 enum class DriveId : uint8_t {};
 inline constexpr size_t kMaxDrives = 64;
 
+// What brings new bytes into a node's memory, and so pushes others out.
+enum class Arrival : uint8_t { kNone, kPut, kRepair, kFanOut };
+
 struct Replica {
   bool IsOn(DriveId which) const { return tier == wire::SSD && drive == which; }
 
@@ -40,10 +43,10 @@ struct Replica {
   bool unchecked = false;
   bool catalogued = false;  // The SSD's catalogue may list it.
   bool was_read = false;
-  bool cold = false;                // A repair of what was on SSD: it is only passing through memory.
-  bool found_no_ssd_space = false;  // For its demotion, which is not tried again unless it is read.
-  bool demotion_skipped = false;    // When it was last proposed, the disk had no time for it.
-  bool displaced = false;           // It is proposed to make room for a repair, and so is demoted on loan.
+  bool cold = false;                     // A repair of what was on SSD: it is only passing through memory.
+  bool found_no_ssd_space = false;       // For its demotion, which is not tried again unless it is read.
+  bool demotion_skipped = false;         // When it was last proposed, the disk had no time for it.
+  Arrival on_loan_for = Arrival::kNone;  // It makes way for that, so the write budget cannot refuse it.
   bool exposed = false;  // The kernel may still refer to its pages, so they must be replaced before reuse.
   uint32_t pins = 0;
   // Leading bytes that will not change. All of them once sealed; before that, only a relay has any.

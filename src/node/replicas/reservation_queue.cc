@@ -119,10 +119,9 @@ bool ReservationQueue::IsCrowded(size_t lone_puts) const {
   return false;
 }
 
-bool ReservationQueue::ClientsWait() const {
-  return std::ranges::any_of(line_, [](const auto& waiting) {
-    return waiting.first.first == Urgency::kPut || waiting.first.first == Urgency::kFanOut;
-  });
+bool ReservationQueue::Waits(Urgency urgency) const {
+  const auto first = line_.lower_bound({urgency, 0});
+  return first != line_.end() && first->first.first == urgency;
 }
 
 void ReservationQueue::Cancel(Replica& replica) {

@@ -86,8 +86,8 @@ class ReservationQueue {
 
   // Whether more than `lone_puts` Puts wait for space, and are not all of one publish.
   bool IsCrowded(size_t lone_puts) const;
-  // Whether a Put or a fan-out copy waits for space. The pool's own copies can be made later.
-  bool ClientsWait() const;
+  // Whether one of that kind waits for space.
+  bool Waits(Urgency urgency) const;
   // Whether any that wait are more than a move between this node's tiers.
   bool NewReplicasWait() const {
     return !line_.empty() && line_.begin()->first.first != Urgency::kBackground;

@@ -14,6 +14,9 @@ constexpr size_t kMostPromptDemotions = 256;
 // part may shrink a little.
 constexpr uint64_t kFreeShare = 256;
 constexpr uint64_t kLeastFreeShare = 320;
+constexpr int kTrailingFactor = 4;
+
+bool IsOnLoan(const Replica& replica) { return replica.on_loan_for != Arrival::kNone; }
 
 SsdStore::Events RestoringInto(Evictor& evictor, SsdStore::Events events) {
   events.restored = [&evictor](Replica& replica) { evictor.Restored(replica); };
@@ -63,8 +66,21 @@ bool SsdTier::Ailing() const {
          std::ranges::none_of(drives_, works);
 }
 
+bool SsdTier::Trails(const Drive& drive) const {
+  const Duration wait = drive.store.longest_wait();
+  if (wait <= timing_.claim_term / 4 || KVTARN_MUTANT("trailing_drive_evicts")) return false;
+  return std::ranges::any_of(drives_, [&](const Drive& other) {
+    return other.store.takes_writes() && !other.store.full() &&
+           kTrailingFactor * other.store.longest_wait() < wait;
+  });
+}
+
+bool SsdTier::IsHeldUp(DriveId drive) const {
+  return !store(drive).takes_writes() || Trails(drives_[Raw(drive)]);
+}
+
 bool SsdTier::prompt() const {
-  const auto stalls = [](const Drive& drive) { return drive.store.usable() && !drive.store.takes_writes(); };
+  const auto stalls = [&](const Drive& drive) { return drive.store.usable() && IsHeldUp(drive.id); };
   return takes_writes() && std::ranges::none_of(drives_, stalls);
 }
 
@@ -84,20 +100,22 @@ std::optional<DriveId> SsdTier::DriveFor(const Object& object) const {
       able.push_back(drive.id);
   }
   if (able.empty()) return std::nullopt;
+  std::ranges::rotate(able, able.begin() + object.key.low % able.size());
+  const auto keeps_up = [&](DriveId drive) { return !IsHeldUp(drive); };
+  if (!std::ranges::all_of(able, keeps_up)) std::ranges::stable_partition(able, keeps_up);
   // A small drive has no room for it until it has evicted, while a spare may have left some on another.
   for (const bool keeps_headroom : {true, false}) {
-    for (size_t i = 0; i < able.size(); ++i) {
-      const DriveId drive = able[(object.key.low % able.size() + i) % able.size()];
+    for (const DriveId drive : able) {
       const uint64_t wanted = table_.drive(drive).space.Footprint(object.piece_bytes()) +
                               drives_[Raw(drive)].reservation_queue.waiting_bytes();
       if (RoomOn(drive) >= wanted + (keeps_headroom ? table_.CapacityOf(drive) / kFreeShare / 2 : 0))
         return drive;
     }
   }
-  return able[object.key.low % able.size()];
+  return able.front();
 }
 
-SsdTier::Admission SsdTier::Admit(Replica& replica, Instant now) {
+void SsdTier::FindBorrower(Replica& replica, Instant now) {
   // What leaves memory is not exactly what came. So while only repairs arrive they answer for all of it, and
   // until a Put does, for all that the budget would refuse.
   const auto for_repairs = [&] {
@@ -105,10 +123,35 @@ SsdTier::Admission SsdTier::Admit(Replica& replica, Instant now) {
     return now < *last_repair_ + 2 * timing_.claim_term ||
            (Affordable(replica, now) != Admission::kAdmitted && !KVTARN_MUTANT("loan_ends_by_the_clock"));
   };
-  if (!replica.displaced && for_repairs()) {
-    replica.displaced = true;
-    repaired_bytes_ -= std::min(repaired_bytes_, table_.memory().Footprint(replica.object.piece_bytes()));
+  const auto for_copies = [&] {
+    return LendsToCopies() && (copies_lack_bytes_ > 0 || (last_arrival_ == Arrival::kFanOut &&
+                                                          Affordable(replica, now) != Admission::kAdmitted));
+  };
+  const uint64_t bytes = table_.memory().Footprint(replica.object.piece_bytes());
+  if (for_repairs()) {
+    replica.on_loan_for = Arrival::kRepair;
+    repaired_bytes_ -= std::min(repaired_bytes_, bytes);
+  } else if (for_copies()) {
+    replica.on_loan_for = Arrival::kFanOut;
+    copies_lack_bytes_ -= std::min(copies_lack_bytes_, bytes);
   }
+}
+
+void SsdTier::NoteCopies(uint64_t bytes, uint64_t waiting_bytes) {
+  if (KVTARN_MUTANT("copies_count_as_puts")) return;
+  const ExtentAllocator& memory = table_.memory();
+  const uint64_t before = std::exchange(copies_bytes_, bytes);
+  if (bytes > before) {
+    last_arrival_ = Arrival::kFanOut;
+    copies_lack_bytes_ += bytes - before;
+  }
+  // What lands in empty memory displaces nothing.
+  const uint64_t wanted = waiting_bytes + DemotionHeadroom(memory.capacity_bytes());
+  copies_lack_bytes_ = std::min({copies_lack_bytes_, bytes, wanted - std::min(wanted, memory.free_bytes())});
+}
+
+SsdTier::Admission SsdTier::Admit(Replica& replica, Instant now) {
+  if (!IsOnLoan(replica)) FindBorrower(replica, now);
   const Admission affordable = Affordable(replica, now);
   const Admission admission = behind() ? InTime(replica, affordable) : affordable;
   replica.demotion_skipped = admission != affordable;
@@ -119,7 +162,7 @@ SsdTier::Admission SsdTier::Admit(Replica& replica, Instant now) {
 SsdTier::Admission SsdTier::InTime(const Replica& replica, Admission affordable) const {
   if (affordable != Admission::kAdmitted && affordable != Admission::kOnlyToMatch) return affordable;
   if (Busy(2)) return Admission::kNotWorthAWrite;
-  if (replica.displaced) return affordable;
+  if (IsOnLoan(replica)) return affordable;
   const bool likely = IsLikely(replica.depth, replica.was_read, pace_.level());
   return likely && !Busy(1) ? affordable : Admission::kOnlyToMatch;
 }
@@ -180,7 +223,7 @@ SsdTier::Admission SsdTier::Affordable(const Replica& replica, Instant now) cons
   if (!drive) return Admission::kNoRoom;
   const WriteBudget budget = Budget(*drive, now);
   const uint64_t tenant = table_.OwnerOf(replica).tenant;
-  if (replica.displaced || budget.Admits(replica.depth, replica.was_read, now, tenant))
+  if (IsOnLoan(replica) || budget.Admits(replica.depth, replica.was_read, now, tenant))
     return Admission::kAdmitted;
   KVTARN_REACHED("demotion_not_admitted");
   return budget.CanFollow(now, tenant) ? Admission::kOnlyToMatch : Admission::kNotWorthAWrite;
@@ -190,13 +233,14 @@ std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const R
   const Object& object = source.object;
   const std::optional<DriveId> chosen = DriveFor(object);
   const uint64_t tenant = table_.OwnerOf(source).tenant;
-  if (!chosen || !(source.displaced || Budget(*chosen, now).CanFollow(now, tenant))) return nullptr;
+  if (!chosen || !(IsOnLoan(source) || Budget(*chosen, now).CanFollow(now, tenant))) return nullptr;
   Drive& drive = drives_[Raw(*chosen)];
   auto reservation = drive.reservation_queue.Begin(now, id, object, Urgency::kBackground, {});
   if (!reservation) return nullptr;
   const uint64_t bytes = table_.drive(drive.id).space.Footprint(object.piece_bytes());
   drive.budget = Budget(drive.id, now);
-  source.displaced ? drive.budget->Borrow(bytes, now) : drive.budget->Spend(bytes, now, tenant);
+  IsOnLoan(source) ? drive.budget->Borrow(bytes, now) : drive.budget->Spend(bytes, now, tenant);
+  if (source.on_loan_for == Arrival::kFanOut) copies_loan_bytes_ += bytes;
   bytes_written_ += bytes;
   memory_evictor_.Demoting(source);
   return reservation;
@@ -252,8 +296,11 @@ void SsdTier::Published(Replica& replica, Instant now) {
 // A demotion that a reader has overtaken ends as a promotion does.
 void SsdTier::Kept(Replica& replica, Instant now) {
   // Unless it has been demoted, another has to make way in its place.
-  if (std::exchange(replica.displaced, false) && table_.Find(replica.counterpart) == nullptr)
-    repaired_bytes_ += table_.memory().Footprint(replica.object.piece_bytes());
+  const Arrival borrower = std::exchange(replica.on_loan_for, Arrival::kNone);
+  if (borrower != Arrival::kNone && table_.Find(replica.counterpart) == nullptr) {
+    (borrower == Arrival::kRepair ? repaired_bytes_ : copies_lack_bytes_) +=
+        table_.memory().Footprint(replica.object.piece_bytes());
+  }
   Replica* spare = table_.Find(replica.counterpart);
   if (replica.tier == wire::MEMORY && !replica.damaged && spare != nullptr &&
       spare->state == ReplicaState::kPublished)
@@ -326,6 +373,11 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool write
   if (writers_wait) inflow_.Press(now);
   inflow_.Poll(now);
   admits_all_ = AdmitsAll(now);
+  if (copies_loan_bytes_ > 0) {
+    uint64_t owed = 0;
+    for (const Drive& drive : drives_) owed += Budget(drive.id, now).LoanBytes(now);
+    copies_loan_bytes_ = std::min(copies_loan_bytes_, owed);
+  }
   Instant next = kNever;
   for (Drive& drive : drives_) {
     next = std::min(next, drive.store.Poll(now));
@@ -346,7 +398,11 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool write
 
 void SsdTier::Tick(Instant now, const ReservationQueue& writers) {
   const bool crowded = writers.IsCrowded(policy_.lone_puts) && memory_evictor_.demotions() > 0;
-  stalled() ? pace_.Excuse() : pace_.Tick(now, crowded, Busy(1));
+  // Only sound drives can be outrun. Any other holds writers up by itself, whatever the rest could take.
+  const auto at_fault = [&](const Drive& drive) {
+    return drive.store.usable() && (drive.store.ailing() || Trails(drive));
+  };
+  std::ranges::any_of(drives_, at_fault) ? pace_.Excuse() : pace_.Tick(now, crowded, Busy(1));
   for (Drive& drive : drives_) {
     drive.store.Tick(now);
     drive.reservation_queue.Tick(now);

@@ -37,7 +37,9 @@ class SsdTier {
   bool opening() const { return Any(&SsdStore::opening); }
   bool usable() const { return Any(&SsdStore::usable); }
   bool takes_writes() const { return Any(&SsdStore::takes_writes); }
-  // Whether the demotions under way can be expected to end soon: no drive in use is lagging or resting.
+  // Whether demotions to the drive cannot be expected to end soon: it lags, rests or trails the others.
+  bool IsHeldUp(DriveId drive) const;
+  // Whether some drive is in use, and none in use is held up.
   bool prompt() const;
   // Whether, besides, no file system is full.
   bool sound() const { return prompt() && !Any(&SsdStore::full); }
@@ -73,7 +75,15 @@ class SsdTier {
   // What enters memory decides who pays for what has to leave it: the budget's bucket, or a loan.
   void RepairArrives(const wire::CopyOrder& order, Instant now);
   void RepairFailed(uint64_t size_bytes);
-  void PutArrives() { last_repair_.reset(); }
+  void PutArrives() {
+    last_repair_.reset();
+    last_arrival_ = Arrival::kPut;
+  }
+  // Fan-out copies now take or await `bytes` of the memory, for which `waiting_bytes` of any kind wait.
+  void NoteCopies(uint64_t bytes, uint64_t waiting_bytes);
+  // Whether the budget would let all be written that another fan-out copy pushed out of memory.
+  bool MakesWayForCopies() const { return admits_all_ || LendsToCopies(); }
+  Arrival last_arrival() const { return last_arrival_; }
 
   // These take replicas of either tier. The first is called in place of Evictor::Published.
   void Published(Replica& replica, Instant now);
@@ -131,6 +141,12 @@ class SsdTier {
   bool Any(bool (SsdStore::*is)() const) const;
   // Whether there are drives, and none takes writes, through a fault of their own or a full file system.
   bool Ailing() const;
+  // Whether it keeps an operation waiting far longer than another drive does. That shows long before it lags.
+  bool Trails(const Drive& drive) const;
+  // Puts a replica that is to leave memory on loan, if a repair or a fan-out copy answers for it.
+  void FindBorrower(Replica& replica, Instant now);
+  // Without a limit, Puts that filled the memory which copies had left would never meet the budget.
+  bool LendsToCopies() const { return copies_loan_bytes_ < table_.memory().capacity_bytes(); }
   // The drive to which the object would be demoted just now, if any would take it.
   std::optional<DriveId> DriveFor(const Object& object) const;
   // Whether the demotions under way come to this many times what the disk can do promptly.
@@ -153,6 +169,10 @@ class SsdTier {
   bool admits_all_ = true;       // As of the last Poll.
   uint64_t repaired_bytes_ = 0;  // That have entered memory, and for which nothing has been displaced yet.
   std::optional<Instant> last_repair_;  // When it arrived, unless a Put has since.
+  Arrival last_arrival_ = Arrival::kNone;
+  uint64_t copies_bytes_ = 0;       // As last noted.
+  uint64_t copies_lack_bytes_ = 0;  // The part of those for which something has yet to be displaced.
+  uint64_t copies_loan_bytes_ = 0;  // Their part of the drives' loans.
   Instant prefetching_until_ = Instant::min();
   uint64_t bytes_written_ = 0;
   uint64_t demotions_skipped_ = 0;
