@@ -95,7 +95,7 @@ class SsdTier {
   // push out of memory would be admitted, and no reader is being turned away.
   void Prefetch(const Replica& replica, bool only_if_cheap, Instant now);
   // Whether a reader may be waiting for promotions, which are then not routine.
-  bool prefetching(Instant now) const { return now < prefetching_until_; }
+  bool prefetching(Instant now) const { return promoter_.prefetching(now); }
   // Whether to turn a client's read away (read_queue.h).
   bool Sheds(const Replica& replica, const wire::Read& read, Party reader);
 
@@ -173,7 +173,6 @@ class SsdTier {
   uint64_t copies_bytes_ = 0;       // As last noted.
   uint64_t copies_lack_bytes_ = 0;  // The part of those for which something has yet to be displaced.
   uint64_t copies_loan_bytes_ = 0;  // Their part of the drives' loans.
-  Instant prefetching_until_ = Instant::min();
   uint64_t bytes_written_ = 0;
   uint64_t demotions_skipped_ = 0;
 };
