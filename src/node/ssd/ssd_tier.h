@@ -81,8 +81,9 @@ class SsdTier {
   }
   // Fan-out copies now take or await `bytes` of the memory, for which `waiting_bytes` of any kind wait.
   void NoteCopies(uint64_t bytes, uint64_t waiting_bytes);
-  // Whether the budget would let all be written that another fan-out copy pushed out of memory.
-  bool MakesWayForCopies() const { return admits_all_ || LendsToCopies(); }
+  // Whether what another fan-out copy pushed out of memory would be written on loan. Without a limit, Puts
+  // that filled the memory which copies had left would never meet the budget.
+  bool LendsToCopies() const { return copies_loan_bytes_ < table_.memory().capacity_bytes(); }
   Arrival last_arrival() const { return last_arrival_; }
 
   // These take replicas of either tier. The first is called in place of Evictor::Published.
@@ -145,8 +146,6 @@ class SsdTier {
   bool Trails(const Drive& drive) const;
   // Puts a replica that is to leave memory on loan, if a repair or a fan-out copy answers for it.
   void FindBorrower(Replica& replica, Instant now);
-  // Without a limit, Puts that filled the memory which copies had left would never meet the budget.
-  bool LendsToCopies() const { return copies_loan_bytes_ < table_.memory().capacity_bytes(); }
   // The drive to which the object would be demoted just now, if any would take it.
   std::optional<DriveId> DriveFor(const Object& object) const;
   // Whether the demotions under way come to this many times what the disk can do promptly.
