@@ -207,9 +207,10 @@ std::vector<std::string> Remarks(const Survey& survey) {
   const std::string debtors =
       Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_loan_bytes() > 0; });
   if (!debtors.empty()) {
-    remarks.push_back(debtors +
-                      ": repairs or a drain have borrowed from the SSD's write budget, half of which goes to "
-                      "pay that back.");
+    remarks.push_back(
+        debtors +
+        ": fan-out, repairs or a drain have borrowed from the SSD's write budget, half of which goes to "
+        "pay that back.");
   }
   const std::string cramped =
       Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().memory_dir_lacks_bytes() > 0; });
