@@ -21,5 +21,5 @@ These options were weighed, and only the last of each table was built.
 | Call a drive slow after 250 ms, not 3 s. | A saturated drive would never count as behind, and Puts would be refused. |
 | **Compare it with the node's other drives.** | Nothing changes for a node with one drive, or whose drives are all equally busy. |
 
-**A wrong guess.** The first scenario for crowds set no speed for the links. The first for the loan's limit borrowed nothing, until its objects had one replica
+**A wrong guess.** The first scenario for the loan's limit borrowed nothing, until its objects had one replica
 each: with pieces, other nodes' evictions make the room.

@@ -2,7 +2,7 @@
 
 **How it showed.** A bit flipped in the count of the root page's children. The next start replaced the catalogue by one with a single leaf's rows.
 
-**Found by** a tester, on real processes.
+**Found by** a tester of the data path and the storage node.
 
 **Cause.** The salvage looked for leaves outside the tree only if the tree had led it to a bad page. A wrong count leads to none.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Two readers on one server restored 40 MiB, with no Put under way. Up to 60 of 200 other chunks went, with the fullest SSD at 3%.
 
-**Found by** a tester, on real processes.
+**Found by** a tester of the data path and the storage node.
 
 **Cause.** What fan-out copies pushed out of memory was charged to the write budget, and whatever that refused was evicted.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Seven nodes took 100 Puts a second, and one drive hung for 5 s. About 270 of 900 objects went, with the fullest SSD at 15%.
 
-**Found by** a tester, on real processes.
+**Found by** a tester of the data path and the storage node.
 
 **Cause.** The drive got demotions for 3 s, which filled the node's window. Writers queued while the other drives wrote, so the node called itself behind, and skipped demotions.
 

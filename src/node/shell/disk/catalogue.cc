@@ -158,6 +158,7 @@ absl::Status Catalogue::Replace(const std::filesystem::path& file, const std::ve
 }
 
 absl::Status Catalogue::Commit(const Changes& changes) {
+  errno = 0;
   if (Execute("BEGIN") && Apply(changes) && Execute("COMMIT")) return absl::OkStatus();
   const absl::Status error = LastError();
   Execute("ROLLBACK");
@@ -234,6 +235,7 @@ bool Catalogue::Execute(const char* sql) {
 }
 
 absl::Status Catalogue::LastError() const {
+  const bool lacked_room = errno == EDQUOT || errno == ENOSPC;
   const std::string message = absl::StrCat("catalogue: ", sqlite3_errmsg(database_.get()));
   switch (sqlite3_errcode(database_.get())) {
     case SQLITE_CORRUPT:
@@ -243,6 +245,8 @@ absl::Status Catalogue::LastError() const {
       return absl::DataLossError(message);
     case SQLITE_FULL:
       return absl::ResourceExhaustedError(message);
+    case SQLITE_IOERR:  // Also its word for a quota, and for a lack of room that shows only in a flush.
+      return lacked_room ? absl::ResourceExhaustedError(message) : absl::UnavailableError(message);
     default:
       return absl::UnavailableError(message);
   }

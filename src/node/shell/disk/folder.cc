@@ -237,7 +237,14 @@ absl::Status Folder::JoinPool(PoolId pool) {
 }
 
 absl::Status Folder::MarkClean() const {
-  KVTARN_TRY(WriteDurably(path_ / kCleanFile, DataFingerprint(path_)));
+  // This comes first, so that it cannot match a drive which is mounted after the check.
+  const std::string fingerprint = DataFingerprint(path_);
+  struct stat locked = {}, named = {};
+  if (fstat(lock_.get(), &locked) != 0 || stat(path_.c_str(), &named) != 0)
+    return FileError("examine", path_);
+  if (locked.st_dev != named.st_dev || locked.st_ino != named.st_ino)
+    return absl::FailedPreconditionError(path_.string() + " is no longer the folder that the node opened");
+  KVTARN_TRY(WriteDurably(path_ / kCleanFile, fingerprint));
   return Sync();
 }
 
