@@ -90,13 +90,14 @@ void Delete(const std::filesystem::path& file) {
   for (const char* suffix : {"-wal", "-journal", ""}) unlink((file.string() + suffix).c_str());
 }
 
-// SQLite's own scan, which found `entries`, ends at the first bad page.
+// SQLite's own scan, which found `entries`, ends at the first bad page, and may have strayed among erased
+// rows.
 void Salvage(const std::filesystem::path& file, std::vector<CatalogueEntry>& entries) {
   std::vector<SequencedEntry> rows;
   ForEachIntactRow(file, [&](int64_t id, std::string_view bytes, int64_t sum) {
     if (std::optional<SequencedEntry> row = Decode(id, bytes, sum)) rows.push_back(*std::move(row));
   });
-  if (rows.size() > entries.size()) PutInOrder(std::move(rows), entries);
+  PutInOrder(std::move(rows), entries);
 }
 
 // A row holds a key's digest, against which a reader could test guesses at a prompt. SQLite would make the
@@ -157,6 +158,7 @@ absl::Status Catalogue::Replace(const std::filesystem::path& file, const std::ve
 }
 
 absl::Status Catalogue::Commit(const Changes& changes) {
+  errno = 0;
   if (Execute("BEGIN") && Apply(changes) && Execute("COMMIT")) return absl::OkStatus();
   const absl::Status error = LastError();
   Execute("ROLLBACK");
@@ -233,6 +235,7 @@ bool Catalogue::Execute(const char* sql) {
 }
 
 absl::Status Catalogue::LastError() const {
+  const bool lacked_room = errno == EDQUOT || errno == ENOSPC;
   const std::string message = absl::StrCat("catalogue: ", sqlite3_errmsg(database_.get()));
   switch (sqlite3_errcode(database_.get())) {
     case SQLITE_CORRUPT:
@@ -242,6 +245,8 @@ absl::Status Catalogue::LastError() const {
       return absl::DataLossError(message);
     case SQLITE_FULL:
       return absl::ResourceExhaustedError(message);
+    case SQLITE_IOERR:  // Also its word for a quota, and for a lack of room that shows only in a flush.
+      return lacked_room ? absl::ResourceExhaustedError(message) : absl::UnavailableError(message);
     default:
       return absl::UnavailableError(message);
   }
