@@ -8,8 +8,9 @@ namespace {
 
 // Each of these is for an item that came under the node's current session.
 void Act(Leader& leader, Slot from, const wire::Inventory& item) {
+  const uint64_t adopted = leader.leadership.counters().replicas_adopted;
   leader.inventories.Receive(from, item);
-  if (!item.replicas().empty()) leader.repairs.HoldOff();
+  if (leader.leadership.counters().replicas_adopted > adopted) leader.repairs.HoldOff();
 }
 void Act(Leader& leader, Slot from, const wire::KeyQuestion& item) {
   leader.rebuild.Hear(leader.sessions.NodeIdOf(from), item);

@@ -61,6 +61,13 @@ bool Repairs::MayLeave(const Record& record, const Replica& replica) {
          !(WouldExpose(record, replica) && ChooseTarget(record, &replica, /*must_be_apart=*/true));
 }
 
+void Repairs::HoldOff() {
+  const Instant now = leadership_.now();
+  const Timing& timing = leadership_.timing();
+  if (now >= hold_began_ + timing.grace || KVTARN_MUTANT("inventories_stop_repair")) hold_began_ = now;
+  next_search_ = std::max(next_search_, std::min(now + timing.claim_term, hold_began_ + timing.grace / 4));
+}
+
 Instant Repairs::due() const {
   if (queue_.empty()) return SearchDue();
   return std::min(SearchDue(),

@@ -44,8 +44,9 @@ class Repairs {
     return IsShort(record) && ChooseTarget(record, nullptr, /*must_be_apart=*/false).has_value();
   }
 
-  // An inventory has brought replicas, so the next ones may bring those that their objects lack.
-  void HoldOff() { next_search_ = leadership_.now() + leadership_.timing().claim_term; }
+  // An inventory has brought replicas that the index lacked, so the next ones may bring the rest of their
+  // objects. However often this is called, it holds searches up for only a quarter of each grace period.
+  void HoldOff();
 
   // When Step next has something to do.
   Instant due() const;
@@ -118,6 +119,7 @@ class Repairs {
   Instant search_began_{};
   uint64_t made_before_search_ = 0;
   Instant next_search_{};
+  Instant hold_began_ = kLongAgo;
 };
 
 }  // namespace kvtarn::meta
