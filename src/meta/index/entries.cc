@@ -133,7 +133,10 @@ void Layout(Io& io, Kind& entry) {
     io.Past(entry.record.used_at);
     io.Deadline(entry.record.leased_until);
     io.Length(entry.record.replicas);
-    for (auto& replica : entry.record.replicas) io.Fields(replica.id, replica.slot, replica.tier);
+    for (auto& replica : entry.record.replicas) {
+      io.Fields(replica.id, replica.slot, replica.tier);
+      io.Flag(replica.unconfirmed);
+    }
   } else if constexpr (std::is_same_v<Bare, EraseRecord> || std::is_same_v<Bare, EraseBar> ||
                        std::is_same_v<Bare, EraseWish>) {
     io.Fields(entry.key);

@@ -18,7 +18,7 @@ inline constexpr size_t kMaxReplicasPerRecord = 1024;
 
 // A session's place in its shard's table. It is reused once nothing refers to it.
 enum class Slot : uint32_t {};
-inline constexpr uint32_t kMaxSlots = 1 << 20;
+inline constexpr uint32_t kMaxSlots = (1 << 20) - 1;
 
 enum class Tier : uint8_t { kMemory, kSsd };
 
@@ -26,6 +26,8 @@ struct Replica {
   ReplicaId id{};
   Slot slot{};
   Tier tier = Tier::kMemory;
+  // It was copied from another node, and its own has yet to say that it knows it to be published.
+  bool unconfirmed = false;
 
   bool operator==(const Replica&) const = default;
 };

@@ -12,10 +12,12 @@ using Ticks = std::chrono::duration<int64_t, std::ratio<1, 100'000>>;
 constexpr Ticks kMaxLease = 80s;
 constexpr int64_t kMaxClockMs = (int64_t{1} << 40) - 1;
 
-uint32_t PlaceOf(const Replica& replica) { return Raw(replica.slot) << 1 | Raw(replica.tier); }
+uint32_t PlaceOf(const Replica& replica) {
+  return Raw(replica.slot) << 2 | uint32_t{replica.unconfirmed} << 1 | Raw(replica.tier);
+}
 
 Replica ReplicaAt(ReplicaId id, uint32_t place) {
-  return {id, Slot{place >> 1}, static_cast<Tier>(place & 1)};
+  return {id, Slot{place >> 2}, static_cast<Tier>(place & 1), (place & 2) != 0};
 }
 
 // Takes an item off a list of vacant ones that is threaded through `next`, or makes a new one.

@@ -65,13 +65,13 @@ class RecordTable {
   static constexpr size_t kInlineReplicas = kMaxDataPieces + 1;
   static constexpr uint32_t kNoExtra = (1 << 28) - 1;
 
-  // A replica's slot and tier. The row has no other room for the record's depth, so each place has two bits
-  // of that.
+  // A replica's slot and tier, and whether it is unconfirmed. The row has no other room for the record's
+  // depth, so each place has two bits of that.
   struct [[gnu::packed]] PackedPlace {
     uint32_t bits : 22;
     uint32_t of_depth : 2;
   };
-  static constexpr uint32_t kNoPlace = 2 * kMaxSlots;
+  static constexpr uint32_t kNoPlace = 4 * kMaxSlots;
 
   // What Locate reads comes first, so that passing over a row seldom costs a second cache line.
   struct Row {
