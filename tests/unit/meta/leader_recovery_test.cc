@@ -14,6 +14,14 @@ class RecoveryTest : public LeaderTest {
     nodes_[node].silent = true;
     Pass(timing_.node_absent + timing_.grace + 500ms);
   }
+
+  void Report(const std::string& node, const wire::CopyOrder& order, CopyProgress::State state) {
+    wire::Message message;
+    CopyProgress& progress = About(node, order.object().key().low(), message.add_copy_progress());
+    progress.set_replica(order.replica());
+    progress.set_state(state);
+    SendFromNode(node, message);
+  }
 };
 
 TEST_F(RecoveryTest, RepairGoesOnWhileInventoriesKeepBringingReplicas) {
@@ -32,6 +40,55 @@ TEST_F(RecoveryTest, RepairGoesOnWhileInventoriesKeepBringingReplicas) {
     Restart("flaky", /*keeps_replicas=*/true);
   }
   EXPECT_EQ(Readable(1), (Names{"b", "c"}));
+}
+
+// Key 1's only replica is being drained. Its copy on b is listed, and b has missed the verdict.
+class UnconfirmedCopyTest : public RecoveryTest {
+ protected:
+  UnconfirmedCopyTest() {
+    AddNodes({"a"});
+    drained_ = Put(1, 1).at(0);
+    nodes_["a"].draining = true;
+    nodes_["b"].copies = false;
+    AddNodes({"b"});
+    ProposeToLeave();
+    Pass(10ms);
+    nodes_["b"].silent = true;
+    Report("b", nodes_["b"].orders.at(0), CopyProgress::SEALED);
+  }
+
+  Verdict::Outcome ProposeToLeave() {
+    wire::Eviction leaving;
+    leaving.set_leaving(true);
+    return Evict(1, drained_, leaving).outcome();
+  }
+
+  void ExpectDrainToWaitForAnAnswer() {
+    ASSERT_EQ(ProposeToLeave(), Verdict::KEEP);
+    nodes_["b"].silent = false;
+    Pass(500ms);
+    EXPECT_EQ(ProposeToLeave(), Verdict::FREE);
+    EXPECT_EQ(nodes_["b"].orders.size(), 1);
+    Restart("b", /*keeps_replicas=*/true);
+    EXPECT_EQ(Readable(1), Names{"b"});
+  }
+
+  wire::Target drained_;
+};
+
+TEST_F(UnconfirmedCopyTest, IsNotConfirmedByATimeout) {
+  Pass(timing_.claim_term + 100ms);
+  ExpectDrainToWaitForAnAnswer();
+}
+
+TEST_F(UnconfirmedCopyTest, IsNotConfirmedByAFailover) {
+  FailOver();
+  FailOver();  // This leader had the record from a snapshot.
+  Pass(10ms);
+  nodes_["b"].silent = false;
+  AddNodes({});
+  nodes_["b"].silent = true;
+  ExpectDrainToWaitForAnAnswer();
 }
 
 }  // namespace

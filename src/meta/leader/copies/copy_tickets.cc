@@ -190,7 +190,9 @@ void CopyTickets::Renew(const Name& name) {
 // frees it.
 bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot target) {
   std::optional<Record> record = removals_.Find(name.first);
-  const Replica replica{name.second, target, ticket.tier};
+  const bool unconfirmed =
+      ticket.purpose == wire::CopyOrder::REPAIR && !KVTARN_MUTANT("silence_confirms_copy");
+  const Replica replica{name.second, target, ticket.tier, unconfirmed};
   const bool stale = record && record->object.id != ticket.object &&
                      !(record->object.IsParity(replica.id) && KVTARN_MUTANT("stale_parity_published"));
   // The object may also have lost more pieces while this one was made. Readers have then been told that it is
@@ -234,12 +236,13 @@ bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot targe
 
 // A piece that the object lacks is worth more on its node than one that another node has too.
 void CopyTickets::ReplaceDuplicate(Record& record, const Replica& rebuilt) {
-  const auto elsewhere = [&](const Replica& replica) { return replica.slot != rebuilt.slot; };
-  if (std::ranges::all_of(record.replicas, elsewhere) || ListsPieceOf(record, rebuilt.id) ||
-      CountPieces(record, elsewhere) < CountPieces(record))
+  const auto here = [&](const Replica& replica) { return replica.slot == rebuilt.slot; };
+  const auto duplicate = std::ranges::find_if(record.replicas, here);
+  if (duplicate == record.replicas.end() || ListsPieceOf(record, rebuilt.id) ||
+      !CanSpare(sessions_, record, *duplicate))
     return;
   KVTARN_REACHED("repair_replaced_a_duplicate");
-  removals_.Drop(record, Cause::kDrained, std::not_fn(elsewhere));
+  removals_.Drop(record, Cause::kDrained, here);
 }
 
 // A repair from a bad source would fail for ever, so the source is rechecked.

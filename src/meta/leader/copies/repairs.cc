@@ -31,23 +31,6 @@ void Repairs::TryToBypass(const Key& key, ReplicaId slow) {
   if (HasRoomToStart()) Start(key, slow);
 }
 
-Replicas Repairs::SuccessorsOf(const Record& record, const Replica& replica) const {
-  const Object& object = record.object;
-  Replicas successors;
-  for (const Replica& other : record.replicas) {
-    if (other.slot != replica.slot && object.PieceOf(other.id) == object.PieceOf(replica.id) &&
-        sessions_.IsOpen(other.slot) && sessions_.NodeOf(other.slot).takes_replicas() &&
-        std::ranges::count(successors, other.slot, &Replica::slot) == 0)
-      successors.push_back(other);
-  }
-  return successors;
-}
-
-bool Repairs::CanSpare(const Record& record, const Replica& replica) const {
-  return SuccessorsOf(record, replica).size() >=
-         (record.object.has_parity() ? 1 : record.object.wanted_replicas);
-}
-
 bool Repairs::WouldExpose(const Record& record, const Replica& leaving) const {
   const Racks& racks = leadership_.racks();
   return racks.OutliveAny(record, [](const Replica&) { return true; }) &&
@@ -57,7 +40,7 @@ bool Repairs::WouldExpose(const Record& record, const Replica& leaving) const {
 // A successor goes into a rack that is shared only for want of another. But another may have come since, and
 // the pool is then reported as healthy, so that the shared rack may be taken away at any moment.
 bool Repairs::MayLeave(const Record& record, const Replica& replica) {
-  return CanSpare(record, replica) &&
+  return CanSpare(sessions_, record, replica) &&
          !(WouldExpose(record, replica) && ChooseTarget(record, &replica, /*must_be_apart=*/true));
 }
 
@@ -128,6 +111,7 @@ void Repairs::Search() {
     if (!records.Holds(cursor_)) continue;
     const Record record = records.At(cursor_);
     const bool tidy = removals_.IsTidy(record);
+    if (tidy) confirmations_.Pursue(record);
     if (IsShort(record) || (tidy && leadership_.racks().Crowded(record) != nullptr)) {
       Enqueue(record, ReplicaId{});
     } else if (tidy && (surplus_.CanTrim(record) || surplus_.Knot(record) != nullptr)) {
@@ -194,7 +178,7 @@ std::optional<Slot> Repairs::FindDuplicate(const Record& record) const {
   std::optional<Slot> chosen;
   ptrdiff_t most_neighbours = -1;  // Or it would undo the spreading of a piece to another rack.
   for (const Replica& replica : record.replicas) {
-    if (!CanSpare(record, replica) || !sessions_.NodeOf(replica.slot).takes_replicas()) continue;
+    if (!CanSpare(sessions_, record, replica) || !sessions_.NodeOf(replica.slot).takes_replicas()) continue;
     const ptrdiff_t neighbours = std::ranges::count_if(record.replicas, [&](const Replica& other) {
       return other.slot != replica.slot && leadership_.racks().Shared(other.slot, replica.slot);
     });
@@ -206,13 +190,13 @@ std::optional<Slot> Repairs::FindDuplicate(const Record& record) const {
 // The restart gate may be counting on the duplicate, in which case a drain has to wait for another node.
 void Repairs::MakeWay(const Record& record, const Replica& duplicate) {
   if (WouldExpose(record, duplicate)) return;
-  const Replicas successors = SuccessorsOf(record, duplicate);
+  const Replicas successors = StandInsFor(sessions_, record, duplicate);
   rechecks_.Begin(record.object, successors,
                   [this, key = record.object.key, duplicate, successors](const auto&) {
                     std::optional<Record> latest = removals_.Find(key);
                     if (!latest || latest->Find(duplicate.id) == nullptr ||
-                        SuccessorsOf(*latest, duplicate) != successors || WouldExpose(*latest, duplicate) ||
-                        confirmations_.IsAwaiting(key))
+                        StandInsFor(sessions_, *latest, duplicate) != successors ||
+                        WouldExpose(*latest, duplicate) || confirmations_.IsAwaiting(key))
                       return;
                     KVTARN_REACHED("duplicate_piece_made_way");
                     removals_.Drop(*latest, Cause::kDrained,
@@ -267,7 +251,9 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   if (!record || copies_.IsRepairing(key)) return true;
   const Object& object = record->object;
   const Replica* moving = record->Find(leaving);
-  const bool has_successor = moving != nullptr && CanSpare(*record, *moving);
+  // A copy that is about to count may be all that is needed.
+  if ((moving != nullptr || !IsShort(*record)) && confirmations_.Pursue(*record)) return true;
+  const bool has_successor = moving != nullptr && CanSpare(sessions_, *record, *moving);
   if (has_successor && !WouldExpose(*record, *moving)) return true;
   const bool spreading = moving == nullptr && !IsShort(*record);
   if (spreading) moving = leadership_.racks().Crowded(*record);

@@ -19,7 +19,7 @@ namespace kvtarn::meta {
 class Repairs {
  public:
   Repairs(Leadership& leadership, Sessions& sessions, Removals& removals, CopyTickets& copies,
-          const Confirmations& confirmations, Rechecks& rechecks, Surplus& surplus)
+          Confirmations& confirmations, Rechecks& rechecks, Surplus& surplus)
       : leadership_(leadership),
         sessions_(sessions),
         removals_(removals),
@@ -36,8 +36,6 @@ class Repairs {
   // Whether a draining node's replica may go: it has a successor, in a rack of its own if there is a node for
   // that.
   bool MayLeave(const Record& record, const Replica& replica);
-  // The same piece on other nodes, one from each, not counting nodes that are draining or absent.
-  Replicas SuccessorsOf(const Record& record, const Replica& replica) const;
 
   // Whether the object has lost a piece, and there is a node on which to make it again.
   bool CanMend(const Record& record) {
@@ -77,8 +75,6 @@ class Repairs {
   void Enqueue(const Record& record, ReplicaId leaving, bool only_surplus = false);
   // Returns false if the job must wait its turn.
   bool Start(const Key& key, ReplicaId leaving);
-  // Whether the replica has enough successors.
-  bool CanSpare(const Record& record, const Replica& replica) const;
   // Whether the object outlives any rack, and would not without that replica's node.
   bool WouldExpose(const Record& record, const Replica& leaving) const;
   // A node for a new replica, other than the holders. If possible, or if `must_be_apart`, it is in none of
@@ -103,7 +99,7 @@ class Repairs {
   Sessions& sessions_;
   Removals& removals_;
   CopyTickets& copies_;
-  const Confirmations& confirmations_;
+  Confirmations& confirmations_;
   Rechecks& rechecks_;
   Surplus& surplus_;
 

@@ -9,8 +9,7 @@ Replicas Surplus::StandIns(const Record& record, Slot holder) const {
   const auto going = std::ranges::find(record.replicas, holder, &Replica::slot);
   if (going == record.replicas.end() || !sessions_.IsReachable(holder)) return {};
   const auto stays = [&](const Replica& replica) {
-    return replica.slot != holder && sessions_.IsOpen(replica.slot) &&
-           sessions_.NodeOf(replica.slot).takes_replicas();
+    return replica.slot != holder && IsDependable(sessions_, replica);
   };
   if (CountPieces(record, stays) < object.wanted_replicas) return {};
   if (!leadership_.racks().OutliveAny(record, stays) && !KVTARN_MUTANT("surplus_freed_across_racks"))
@@ -18,14 +17,9 @@ Replicas Surplus::StandIns(const Record& record, Slot holder) const {
 
   // A replica on a slow node is no stand-in: the surplus may have been made in order to bypass it.
   Replicas stand_ins;
-  const size_t needed = object.has_parity() ? 1 : object.wanted_replicas;
-  for (const Replica& replica : record.replicas) {
-    if (stays(replica) && object.PieceOf(replica.id) == object.PieceOf(going->id) &&
-        !sessions_.NodeOf(replica.slot).slow &&
-        std::ranges::count(stand_ins, replica.slot, &Replica::slot) == 0)
-      stand_ins.push_back(replica);
-  }
-  return stand_ins.size() >= needed ? stand_ins : Replicas{};
+  std::ranges::remove_copy_if(StandInsFor(sessions_, record, *going), std::back_inserter(stand_ins),
+                              [&](const Replica& replica) { return sessions_.NodeOf(replica.slot).slow; });
+  return stand_ins.size() >= StandInsNeeded(object) ? stand_ins : Replicas{};
 }
 
 bool Surplus::SharesARack(const Record& record, Slot holder) const {

@@ -54,13 +54,13 @@ void Unlist(const Proposal& proposal, Record& record, Cause cause) {
 //   3. N is drained, and its piece goes since A has that too. The object is lost.
 // So the successors must first answer. From then on the drain is known, and the gate says no.
 void DrainOnceSuccessorsAnswer(Leader& leader, const Record& record, const Replica& leaving) {
-  const Replicas successors = leader.repairs.SuccessorsOf(record, leaving);
+  const Replicas successors = StandInsFor(leader.sessions, record, leaving);
   leader.rechecks.Begin(
       record.object, successors, [&leader, key = record.object.key, leaving, successors](const auto&) {
         std::optional<Record> latest = leader.removals.Find(key);
         if (!latest || latest->Find(leaving.id) == nullptr || !leader.sessions.IsOpen(leaving.slot) ||
             !leader.sessions.NodeOf(leaving.slot).draining || leader.confirmations.IsAwaiting(key) ||
-            leader.repairs.SuccessorsOf(*latest, leaving) != successors ||
+            StandInsFor(leader.sessions, *latest, leaving) != successors ||
             !leader.repairs.MayLeave(*latest, leaving))
           return;
         KVTARN_REACHED("replica_drained_into_a_shared_rack");
@@ -90,13 +90,8 @@ void Drain(const Proposal& proposal, Record& record) {
 // Whether the object is as well protected without the replica, as after a drain or a node's return.
 bool IsSurplus(const Leader& leader, const Record& record, const Replica& replica) {
   const auto other = [&](const Replica& each) { return each.id != replica.id; };
-  const Object& object = record.object;
-  const auto stands_in = [&](const Replica& each) {
-    return other(each) && object.PieceOf(each.id) == object.PieceOf(replica.id) &&
-           leader.sessions.IsOpen(each.slot) && leader.sessions.NodeOf(each.slot).takes_replicas();
-  };
-  if (CountPieces(record, other) < object.wanted_replicas ||
-      CountPieces(record, stands_in) < (object.has_parity() ? 1 : object.wanted_replicas))
+  if (CountPieces(record, other) < record.object.wanted_replicas ||
+      !CanSpare(leader.sessions, record, replica))
     return false;
   const Racks& racks = leader.leadership.racks();
   return racks.OutliveAny(record, other) || !racks.OutliveAny(record, [](const Replica&) { return true; });
@@ -115,7 +110,7 @@ bool WantsDemotion(const Leader& leader, const Record& record, wire::Eviction::D
 bool MustOutstayBadDisk(Leader& leader, const Record& record, ReplicaId leaving) {
   const auto other = [&](const Replica& replica) { return replica.id != leaving; };
   const auto stays = [&](const Replica& replica) {
-    return other(replica) && leader.sessions.IsReachable(replica.slot) &&
+    return other(replica) && !replica.unconfirmed && leader.sessions.IsReachable(replica.slot) &&
            !leader.sessions.NodeOf(replica.slot).about_to_go(leader.leadership.now());
   };
   const uint32_t needed = record.object.data_pieces;
@@ -213,6 +208,7 @@ void Evict(Leader& leader, Slot from, const wire::Eviction& request) {
   // These must not cost the object, and a rebuild may have yet to list its other replicas.
   if (leader.leadership.rebuilding() && (request.leaving() || request.demotion() == wire::Eviction::UNABLE))
     return proposal.KeepBriefly();
+  leader.confirmations.Pursue(*record);
   if (request.leaving()) return Drain(proposal, *record);
   EvictCold(proposal, *record, request);
 }

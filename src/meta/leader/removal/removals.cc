@@ -86,8 +86,26 @@ void Removals::DropAll(Record& record, Cause cause) {
   Drop(record, cause, [](const Replica&) { return true; });
 }
 
+bool Removals::CostsNothing(const Record& record, absl::FunctionRef<bool(const Replica&)> goes) const {
+  Record rest{.object = record.object};
+  std::ranges::remove_copy_if(record.replicas, std::back_inserter(rest.replicas), goes);
+  return std::ranges::all_of(record.replicas, [&](const Replica& replica) {
+    return std::ranges::count(rest.replicas, replica.slot, &Replica::slot) > 0 ||
+           CanSpare(sessions_, rest, replica);
+  });
+}
+
 void Removals::Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Replica&)> goes,
                     std::optional<ReplicaId> proposed) {
+  const bool optional =
+      cause == Cause::kDrained || (cause == Cause::kEvicted && !std::ranges::all_of(record.replicas, goes));
+  const bool allowed = !optional || CostsNothing(record, goes);
+  KVTARN_INVARIANT(allowed);
+  if (!allowed) {
+    KVTARN_LOG(kError, "refusing to drop a replica that its object needs; this is a bug",
+               {"key", ToString(record.object.key)});
+    return;
+  }
   Replicas staying;
   for (const Replica& replica : record.replicas) {
     if (goes(replica)) {

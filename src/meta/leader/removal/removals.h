@@ -21,7 +21,7 @@
 
 #include <deque>
 
-#include "meta/leader/nodes/sessions.h"
+#include "meta/leader/removal/stand_ins.h"
 #include "meta/leader/timers.h"
 
 namespace kvtarn::meta {
@@ -50,6 +50,9 @@ class Removals {
   // Takes the replicas that `goes` accepts out of the index, and out of `record`. The node of `proposed`
   // has asked to free it, and is told at once. That one needs its tombstone too: the proposal may be a late
   // repeat of one that was declined, and its node would then not ask again.
+  //
+  // A drain, and an eviction of less than the whole, must cost the object nothing. If one would, its caller
+  // has a bug, and nothing is dropped.
   void Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Replica&)> goes,
             std::optional<ReplicaId> proposed = std::nullopt);
   void DropOne(Record& record, Cause cause, ReplicaId replica);
@@ -82,6 +85,7 @@ class Removals {
   Instant Poll();
 
  private:
+  bool CostsNothing(const Record& record, absl::FunctionRef<bool(const Replica&)> goes) const;
   // The index must still have the record.
   void NoteDepartures(const Record& record, MemberSet keys, Cause cause);
   void Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed);

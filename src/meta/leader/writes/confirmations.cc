@@ -25,9 +25,28 @@ void Confirmations::Await(const Object& object, const Replicas& replicas, std::o
   for (const Replica& replica : replicas) {
     if (std::ranges::find(awaited.replicas, replica.id, &Unconfirmed::replica) != awaited.replicas.end())
       continue;
-    awaited.replicas.push_back({replica.id, replica.slot, sessions_.IdOf(replica.slot)});
+    awaited.replicas.push_back({replica.id, replica.slot, sessions_.IdOf(replica.slot), replica.unconfirmed});
   }
   Tell(key, awaited);
+}
+
+bool Confirmations::Pursue(const Record& record) {
+  Replicas copies;
+  std::ranges::copy_if(record.replicas, std::back_inserter(copies), [&](const Replica& replica) {
+    return replica.unconfirmed && sessions_.IsReachable(replica.slot);
+  });
+  if (!copies.empty() && !IsAwaiting(record.object.key)) {
+    KVTARN_REACHED("unconfirmed_copy_pursued");
+    Await(record.object, copies, std::nullopt);
+  }
+  return !copies.empty();
+}
+
+void Confirmations::Unmark(const Key& key, ReplicaId replica) {
+  std::optional<Record> record = leadership_.index().Find(key);
+  if (!record || record->Find(replica) == nullptr) return;
+  std::ranges::find(record->replicas, replica, &Replica::id)->unconfirmed = false;
+  leadership_.Commit(SetRecord{*record});
 }
 
 void Confirmations::Held(const Key& key, ReplicaId replica) {
@@ -35,7 +54,10 @@ void Confirmations::Held(const Key& key, ReplicaId replica) {
   if (found == awaited_.end()) return;
   auto& replicas = found->second.replicas;
   const auto confirmed = std::ranges::find(replicas, replica, &Unconfirmed::replica);
-  if (confirmed != replicas.end()) replicas.erase(confirmed);
+  if (confirmed != replicas.end()) {
+    if (confirmed->marked) Unmark(key, replica);
+    replicas.erase(confirmed);
+  }
   const bool lacks_only_parity =
       replicas.size() == 1 && found->second.object.IsParity(replicas.front().replica);
   if (!replicas.empty() && !KVTARN_MUTANT("stored_after_one_node") &&
@@ -78,7 +100,7 @@ Instant Confirmations::Poll() {
 }
 
 void Confirmations::Tell(const Key& key, Awaited& awaited) {
-  for (const auto& [replica, slot, session] : awaited.replicas) {
+  for (const auto& [replica, slot, session, marked] : awaited.replicas) {
     if (!sessions_.IsOpen(slot) || sessions_.IdOf(slot) != session) return GiveUp(key);
     sessions_.TellVerdict(slot, awaited.object, replica, wire::Verdict::PUBLISHED);
   }

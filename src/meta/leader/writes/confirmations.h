@@ -21,6 +21,10 @@ class Confirmations {
   // The replicas are in the object's record, and their sessions are open. `writer` gets a PublishAnswer.
   void Await(const Object& object, const Replicas& replicas, std::optional<Caller> writer);
 
+  // Asks again about the record's unconfirmed copies, since a wait for them may have ended, or been another
+  // leader's. Returns whether any is on a node that can be reached, and so should soon be confirmed.
+  bool Pursue(const Record& record);
+
   void Held(const Key& key, ReplicaId replica);
   void NotHeld(const Key& key, ReplicaId replica);
 
@@ -36,6 +40,7 @@ class Confirmations {
     ReplicaId replica;
     Slot slot;
     SessionId session;
+    bool marked;  // In the index too.
   };
 
   struct Awaited {
@@ -48,6 +53,7 @@ class Confirmations {
   };
 
   void Tell(const Key& key, Awaited& awaited);
+  void Unmark(const Key& key, ReplicaId replica);
   void GiveUp(const Key& key);
   std::string NodesOf(const Key& key) const;  // For the log.
 

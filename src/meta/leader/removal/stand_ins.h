@@ -1,0 +1,28 @@
+// The one test of whether an object can do without a replica (R13). Drains, the trimming of a surplus, moves
+// and evictions may each ask for more, but Removals::Drop lets none of them get by with less.
+//
+// It takes a node's answer to make its copy count. If the end of a wait were enough:
+//   1. A drained replica's copy is listed. The verdict is lost, and the leader stops waiting or is replaced.
+//   2. The drained replica is freed.
+//   3. The copy's node gets a new session. To it the copy is merely sealed, so its inventory leaves it out.
+#pragma once
+
+#include "meta/leader/nodes/sessions.h"
+
+namespace kvtarn::meta {
+
+// Whether its node is known to hold it as published, can be reached, and is not about to leave.
+bool IsDependable(const Sessions& sessions, const Replica& replica);
+
+// The dependable replicas of the same piece on other nodes, one from each.
+Replicas StandInsFor(const Sessions& sessions, const Record& record, const Replica& replica);
+
+inline size_t StandInsNeeded(const Object& object) {
+  return object.has_parity() ? 1 : object.wanted_replicas;
+}
+
+inline bool CanSpare(const Sessions& sessions, const Record& record, const Replica& replica) {
+  return StandInsFor(sessions, record, replica).size() >= StandInsNeeded(record.object);
+}
+
+}  // namespace kvtarn::meta
