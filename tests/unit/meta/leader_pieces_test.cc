@@ -349,6 +349,18 @@ TEST_F(PiecesTest, AFragmentIsDemotedLikeAnyObjectForAnHour) {
   EXPECT_EQ(Evict(1, pieces[3], demotion).outcome(), wire::Verdict::FREE);
 }
 
+TEST_F(PiecesTest, AWishKeepsAFragmentUntilItsNodesReturn) {
+  MakePool(8);
+  const Targets pieces = Put(1);
+  TellBackup(SetWish{FromWire(KeyOf(1)), now_ + 10min});
+  FailOver();
+  nodes_[pieces[0].node()].silent = true;
+  Lose(pieces[1].node());
+  EXPECT_TRUE(Evict(1, pieces[2]).by_wish());
+  Restart(pieces[0].node(), /*keeps_replicas=*/true);
+  EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::HIT);
+}
+
 TEST_F(PiecesTest, AFragmentOutlivesAPutThatFails) {
   MakePool(8);
   const Targets pieces = Put(1);

@@ -91,5 +91,45 @@ TEST_F(UnconfirmedCopyTest, IsNotConfirmedByAFailover) {
   ExpectDrainToWaitForAnAnswer();
 }
 
+// Key 1 has lost one of its two copies, and c has been ordered to make another.
+class SlowRepairTest : public RecoveryTest {
+ protected:
+  SlowRepairTest() {
+    AddNodes({"a", "b"});
+    Put(1);
+    nodes_["c"].copies = false;
+    Lose("a");
+  }
+};
+
+TEST_F(SlowRepairTest, ALateCopyIsPublishedAndItsTwinIsNot) {
+  Pass(5 * timing_.claim_term);
+  const std::vector<wire::CopyOrder> orders = nodes_["c"].orders;
+  ASSERT_GT(orders.size(), 1) << "a silent ticket must not hold up its object";
+  Report("c", orders.front(), CopyProgress::ADVANCING);
+  Report("c", orders.front(), CopyProgress::SEALED);
+  EXPECT_TRUE(nodes_["c"].published.contains(orders.front().replica()));
+  Report("c", orders.back(), CopyProgress::SEALED);
+  EXPECT_EQ(nodes_["c"].verdicts.back().outcome(), Verdict::FREE);
+  Pass(2 * timing_.grace);
+  EXPECT_EQ(Status().counters().at("live_copies"), 0);
+  const Fleet& fleet = leader_->fleet();
+  for (const char* name : {"b", "c"}) EXPECT_EQ(fleet[fleet.Find(name).value()].repairs.get(), 0);
+}
+
+TEST_F(RecoveryTest, ARepairThatFailsTriesAnotherSource) {
+  AddNodes({"a", "b", "c"});
+  Put(1, 3);
+  nodes_["d"].copies = false;
+  Lose("a");
+  const std::vector<wire::CopyOrder>& orders = nodes_["d"].orders;
+  for (size_t failures = 1; failures < 4; ++failures) {
+    ASSERT_EQ(orders.size(), failures);
+    Report("d", orders.back(), CopyProgress::FAILED);
+    Pass(timing_.claim_term);
+    EXPECT_NE(orders.at(failures).source().node(), orders.at(failures - 1).source().node());
+  }
+}
+
 }  // namespace
 }  // namespace kvtarn::meta

@@ -108,7 +108,7 @@ bool CopyTickets::Progress(Slot from, const wire::CopyProgress& progress) {
       Renew(name);
       return true;
     case wire::CopyProgress::SEALED:
-      JudgeTarget(*ticket, /*sealed=*/true);
+      JudgeNodes(*ticket, /*sealed=*/true);
       return Publish(name, End(name), from);
     case wire::CopyProgress::NO_ROOM:
       KVTARN_REACHED("repair_declined_for_lack_of_room");
@@ -123,25 +123,36 @@ bool CopyTickets::Progress(Slot from, const wire::CopyProgress& progress) {
 bool CopyTickets::IsSource(const Key& key, ReplicaId replica) const {
   const auto needs = [&](const CopyTicket& ticket) {
     const bool fresh = leadership_.now() - ticket.ordered_at < leadership_.timing().claim_term / 2;
-    return ticket.Reads(replica) && (fresh || ticket.purpose != wire::CopyOrder::REPAIR);
+    return !ticket.overdue && ticket.Reads(replica) && (fresh || ticket.purpose != wire::CopyOrder::REPAIR);
   };
   return Find(key, needs) != nullptr;
 }
 
 bool CopyTickets::IsRepairing(const Key& key) const {
-  const auto repairs = [](const CopyTicket& ticket) { return ticket.purpose == wire::CopyOrder::REPAIR; };
+  const auto repairs = [](const CopyTicket& ticket) {
+    return ticket.purpose == wire::CopyOrder::REPAIR && !ticket.overdue;
+  };
   return Find(key, repairs) != nullptr;
 }
 
 Instant CopyTickets::Poll() {
-  while (const std::optional<Name> name = lapses_.TakeDue(leadership_.now())) {
-    const CopyTicket* ticket = Find(*name);
-    if (ticket == nullptr || ticket->lapses_at > leadership_.now()) continue;
-    KVTARN_REACHED("copy_ticket_lapsed");
-    ++leadership_.counters().copies_failed;
-    JudgeTarget(End(*name), /*sealed=*/false);
+  for (Timers<Name>* timers : {&lapses_, &last_lapses_}) {
+    while (const std::optional<Name> name = timers->TakeDue(leadership_.now())) {
+      const CopyTicket* ticket = Find(*name);
+      if (ticket == nullptr || ticket->lapses_at > leadership_.now()) continue;
+      JudgeNodes(*ticket, /*sealed=*/false);
+      const std::optional<Slot> target = sessions_.OpenOf(ticket->target_node);
+      if (!ticket->overdue && target && sessions_.IdOf(*target) == ticket->target_session &&
+          !KVTARN_MUTANT("late_copy_freed")) {
+        MarkOverdue(*name);
+      } else {
+        KVTARN_REACHED("copy_ticket_lapsed");
+        ++leadership_.counters().copies_failed;
+        End(*name);
+      }
+    }
   }
-  return lapses_.next();
+  return std::min(lapses_.next(), last_lapses_.next());
 }
 
 const CopyTickets::CopyTicket* CopyTickets::Find(const Key& key,
@@ -173,8 +184,24 @@ void CopyTickets::Send(const Object& object, Slot target, const CopyTicket& tick
     order.set_name_space(std::string(namespaces.NameOf(object.key.name_space)));
 }
 
+CopyTickets::CopyTicket& CopyTickets::At(const Name& name) {
+  return *std::ranges::find(tickets_.at(name.first), name.second, &CopyTicket::replica);
+}
+
+void CopyTickets::MarkOverdue(const Name& name) {
+  CopyTicket& ticket = At(name);
+  CountRepair(ticket, -1);
+  ticket.overdue = true;
+  ticket.lapses_at = leadership_.now() + leadership_.timing().node_absent + leadership_.timing().grace;
+  last_lapses_.Set(ticket.lapses_at, name);
+}
+
 void CopyTickets::Renew(const Name& name) {
-  CopyTicket& ticket = *std::ranges::find(tickets_.at(name.first), name.second, &CopyTicket::replica);
+  CopyTicket& ticket = At(name);
+  if (std::exchange(ticket.overdue, false)) {
+    KVTARN_REACHED("overdue_copy_goes_on");
+    CountRepair(ticket, +1);
+  }
   ticket.lapses_at = leadership_.now() + leadership_.timing().claim_term;
   lapses_.Set(ticket.lapses_at, name);
 }
@@ -200,7 +227,10 @@ bool CopyTickets::Publish(const Name& name, const CopyTicket& ticket, Slot targe
   const bool revives = record && IsFragment(*record) && !ListsPieceOf(*record, replica.id) &&
                        !KVTARN_MUTANT("repair_revives_fragment");
   if (record && !stale && !revives && record->object.has_parity()) ReplaceDuplicate(*record, replica);
-  if (!record || stale || revives || !sessions_.MayAdd(*record, replica)) {
+  // While this ticket was overdue, another may have been given for the same copy.
+  const bool twin = record && ticket.purpose == wire::CopyOrder::REPAIR &&
+                    std::ranges::count(record->replicas, target, &Replica::slot) > 0;
+  if (!record || stale || revives || twin || !sessions_.MayAdd(*record, replica)) {
     KVTARN_REACHED("copy_of_unpublished_object");
     return false;
   }
@@ -249,7 +279,7 @@ void CopyTickets::ReplaceDuplicate(Record& record, const Replica& rebuilt) {
 void CopyTickets::Fail(const Name& name, const CopyTicket& ticket) {
   KVTARN_REACHED("copy_failed");
   ++leadership_.counters().copies_failed;
-  JudgeTarget(ticket, /*sealed=*/false);
+  JudgeNodes(ticket, /*sealed=*/false);
   if (ticket.purpose != wire::CopyOrder::REPAIR) return;
   const std::optional<Record> record = removals_.Find(name.first);
   if (!record || confirmations_.IsAwaiting(name.first)) return;
@@ -271,9 +301,12 @@ CopyTickets::CopyTicket CopyTickets::End(const Name& name) {
 }
 
 // A node that is heard may yet be unable to reach any other. It then stays empty, and so would draw every
-// repair.
-void CopyTickets::JudgeTarget(const CopyTicket& ticket, bool sealed) {
-  if (ticket.purpose != wire::CopyOrder::REPAIR) return;
+// repair. It also stays idle, and so would be every repair's source. Which end was at fault is not known.
+void CopyTickets::JudgeNodes(const CopyTicket& ticket, bool sealed) {
+  // One that is overdue has been counted as a failure already.
+  if (ticket.purpose != wire::CopyOrder::REPAIR || (ticket.overdue && !sealed)) return;
+  for (const Source& source : ticket.sources)
+    leadership_.fleet()[source.node].failed_as_source_at = sealed ? Instant::min() : leadership_.now();
   Node& target = leadership_.fleet()[ticket.target_node];
   target.failed_repairs = sealed ? 0 : target.failed_repairs + 1;
   target.avoided_until =
@@ -281,7 +314,7 @@ void CopyTickets::JudgeTarget(const CopyTicket& ticket, bool sealed) {
 }
 
 void CopyTickets::CountRepair(const CopyTicket& ticket, int change) {
-  if (ticket.purpose != wire::CopyOrder::REPAIR) return;
+  if (ticket.purpose != wire::CopyOrder::REPAIR || ticket.overdue) return;
   leadership_.shared_state().repairs += change;
   repairs_ended_ += change < 0;
   // A node reads its sources one after another, so each of them is busy for only its share of the time.

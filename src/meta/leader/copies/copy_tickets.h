@@ -3,6 +3,10 @@
 //
 // Like a claim, a ticket lives only in its leader (R2). Meanwhile it keeps its source from eviction: see
 // IsSource.
+//
+// A ticket of which nothing is heard for a claim term is *overdue*. It then holds nothing: neither its
+// sources, nor a place among the repairs, nor its object's turn. But its copy is still welcome (R15), until
+// its session ends or it has been silent for as long as a node may be.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -66,6 +70,7 @@ class CopyTickets {
     bool into_room = false;
     Instant ordered_at;
     Instant lapses_at;
+    bool overdue = false;
 
     bool Reads(ReplicaId id) const {
       return std::ranges::any_of(sources, [&](const Source& source) { return source.replica.id == id; });
@@ -77,12 +82,14 @@ class CopyTickets {
   const CopyTicket* Find(const Key& key, absl::FunctionRef<bool(const CopyTicket&)> matches) const;
   const CopyTicket* Find(const Name& name) const;
   void Send(const Object& object, Slot target, const CopyTicket& ticket);
+  CopyTicket& At(const Name& name);
   void Renew(const Name& name);
+  void MarkOverdue(const Name& name);
   bool Publish(const Name& name, const CopyTicket& ticket, Slot target);
   void ReplaceDuplicate(Record& record, const Replica& rebuilt);
   void Fail(const Name& name, const CopyTicket& ticket);
   CopyTicket End(const Name& name);
-  void JudgeTarget(const CopyTicket& ticket, bool sealed);
+  void JudgeNodes(const CopyTicket& ticket, bool sealed);
   void CountRepair(const CopyTicket& ticket, int change);
 
   Leadership& leadership_;
@@ -92,6 +99,7 @@ class CopyTickets {
   absl::flat_hash_map<Key, std::vector<CopyTicket>> tickets_;  // No list is empty.
   size_t size_ = 0;
   Timers<Name> lapses_;
+  Timers<Name> last_lapses_;  // Of those that are overdue.
   uint64_t repairs_made_ = 0;
   uint64_t repairs_ended_ = 0;
 };

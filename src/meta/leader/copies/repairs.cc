@@ -152,7 +152,11 @@ bool Repairs::IsShort(const Record& record) const {
 Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const {
   const Object& object = record.object;
   const auto load = [&](const Replica* replica) {
-    return std::pair(sessions_.NodeOf(replica->slot).repairs.get(), replica->tier);
+    const Node& node = sessions_.NodeOf(replica->slot);
+    const Instant failed_at =
+        KVTARN_MUTANT("repair_clings_to_source") ? Instant::min() : node.failed_as_source_at.get();
+    const bool failed_lately = leadership_.now() < failed_at + leadership_.timing().grace;
+    return std::tuple(failed_lately, node.repairs.get(), failed_at, replica->tier);
   };
   std::array<const Replica*, kMaxDataPieces + 1> best{};  // Of each piece.
   for (const Replica& replica : record.replicas) {

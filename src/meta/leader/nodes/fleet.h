@@ -70,6 +70,8 @@ struct alignas(64) Node {
   // heartbeat. These belong to Claims.
   Relaxed<uint64_t> claimed_bytes = 0;
   Relaxed<uint64_t> published_bytes = 0;
+  // When a repair that read from it last failed, unless one has succeeded since.
+  Relaxed<Instant> failed_as_source_at = Instant::min();
   Relaxed<bool> lacked_room = false;  // For a repair, since its last heartbeat.
   // How much of this server's Puts it has had no room for, less what repairs have since evicted on the
   // strength of that (copies/repairs.h).

@@ -179,8 +179,9 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
     ++counters.evictions_declined_busy;
     return proposal.KeepBriefly();
   }
+  const bool heeds_wish = !IsFragment(record) || !KVTARN_MUTANT("fragment_ignores_wish");
+  if (!alone && !lost && heeds_wish && HonoursWish(leader, request)) return proposal.KeepByWish();
   if (!alone && !lost && !IsFragment(record)) {
-    if (HonoursWish(leader, request)) return proposal.KeepByWish();
     counters.evictions += record.live_keys();
     Observe(counters.eviction_age, proposal.idle);
     leader.leadership.namespaces()
