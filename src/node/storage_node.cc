@@ -52,10 +52,18 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   for (const auto& answer : message.notebook_answers()) {
     if (pool_ != PoolId{} && notebooks_.Hear(from, answer, outbox())) OfferNewInventories();
   }
-  for (const auto& request : message.inventory_requests()) OnInventoryRequest(now, from, request);
+  for (const auto& request : message.inventory_requests()) {
+    if (request.scope().shard() < leaders_.shard_count()) page_pacer_.Hear(now, from, request);
+  }
   for (const auto& attached : message.attacheds()) {
+    page_pacer_.Hear(now, from, attached);
     if (sessions_.OnAttached(from, attached)) vetting_.Attached(attached, leaders_.shard_count());
   }
+  page_pacer_.Serve(now, tickets_.Stamp(now), [&](const Address& server, const auto& request) {
+    const uint64_t before = sessions_.page_bytes_sent();
+    OnInventoryRequest(now, server, request);
+    return sessions_.page_bytes_sent() - before;
+  });
   for (const auto& order : message.copy_orders()) {
     if (!sessions_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;
     if (drainer_.draining() && order.purpose() != wire::CopyOrder::CHANGE_TIER) {

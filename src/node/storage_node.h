@@ -18,6 +18,7 @@
 #include "node/replicas/warm_restart.h"
 #include "node/rest.h"
 #include "node/sessions/notebooks.h"
+#include "node/sessions/page_pacer.h"
 #include "node/sessions/tickets.h"
 #include "node/sessions/unlisted.h"
 #include "node/sessions/vetting.h"
@@ -150,6 +151,7 @@ class StorageNode final : public Actor, private Store {
 
   ReplicaTable table_;
   Sessions sessions_;
+  PagePacer page_pacer_{config_.timing};
   ReservationQueue reservation_queue_;
   VerdictPoller verdict_poller_;
   Unlisted unlisted_{table_, sessions_};

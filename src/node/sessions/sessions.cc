@@ -5,7 +5,7 @@
 namespace kvtarn::node {
 namespace {
 
-// After a restart every shard asks for a page at once, and they must all fit in the node's spare memory.
+// A heartbeat may have to wait behind a whole page, which is 70 KB at most.
 constexpr uint64_t kReplicasPerPage = 256;
 
 }  // namespace
@@ -81,6 +81,7 @@ void Sessions::SendPage(ShardId id, uint32_t page, InDoubt in_doubt) {
     listed.set_in_doubt(in_doubt(*replica));
     ToWire(replica->object, listed.mutable_object());
   }
+  page_bytes_sent_ += inventory.ByteSizeLong();
 }
 
 // A process that has not begun the session may have yet to read its drives.

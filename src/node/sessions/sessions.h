@@ -20,6 +20,7 @@ class Sessions {
   // Answers with a page. Returns whether the request ended a session and began another.
   using InDoubt = absl::FunctionRef<bool(const Replica& replica)>;
   bool OnInventoryRequest(const Address& from, const wire::InventoryRequest& request, InDoubt in_doubt);
+  uint64_t page_bytes_sent() const { return page_bytes_sent_; }
   void OnKeyQuestion(const Address& from, const wire::KeyQuestion& question);
   // Returns whether that opened the session.
   bool OnAttached(const Address& from, const wire::Attached& attached);
@@ -71,6 +72,7 @@ class Sessions {
   ReplicaTable& table_;
   Outbox& outbox_;
   std::vector<Shard> shards_;
+  uint64_t page_bytes_sent_ = 0;
 };
 
 }  // namespace kvtarn::node

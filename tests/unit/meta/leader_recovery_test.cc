@@ -1,4 +1,5 @@
 // Repairs, drains and inventories, when messages are late or lost (R15).
+#include "meta/leader/nodes/fleet.h"
 #include "unit/meta/leader_fixture.h"
 
 namespace kvtarn::meta {
@@ -129,6 +130,20 @@ TEST_F(RecoveryTest, ARepairThatFailsTriesAnotherSource) {
     Pass(timing_.claim_term);
     EXPECT_NE(orders.at(failures).source().node(), orders.at(failures - 1).source().node());
   }
+}
+
+TEST_F(RecoveryTest, AnInventoryGoesOnFromItsPageAfterAnAbsence) {
+  AddNodes({"a"});
+  for (uint64_t key = 0; key < 30; ++key) Put(key, 1);
+  nodes_["a"].pages = 5;
+  Restart("a", /*keeps_replicas=*/true);
+  nodes_["a"].silent = true;
+  Pass(2 * timing_.node_absent);
+  EXPECT_TRUE(Status().leads(0).settled());
+  nodes_["a"].silent = false;
+  nodes_["a"].pages = 5;
+  Pass(1s);
+  for (uint64_t key = 0; key < 30; ++key) EXPECT_EQ(Readable(key), Names{"a"});
 }
 
 }  // namespace

@@ -32,6 +32,11 @@ bool Inventories::IsAttached(NodeId node) const {
   return slot && leadership_.index().session(*slot).incarnation == leadership_.fleet()[node].incarnation;
 }
 
+bool Inventories::settled() const {
+  const auto present = [&](const Taking& taking) { return leadership_.fleet()[taking.node].present(); };
+  return waiting_.empty() && std::ranges::none_of(taking_, present);
+}
+
 void Inventories::Review(NodeId node) {
   if (!leadership_.fleet()[node].present() || IsAttached(node)) return;
   // A restarted node may have lost everything, so its replicas are hidden now, not when its turn comes.
@@ -226,7 +231,7 @@ void Inventories::EndClaimsOn(const Object& object, MemberSet keys) {
 
 Instant Inventories::Poll() {
   const Instant now = leadership_.now();
-  if (settled() || !bars_.known()) return kNever;
+  if ((waiting_.empty() && taking_.empty()) || !bars_.known()) return kNever;
   if (!leadership_.Admits(Leadership::Priority::kBackground))
     return now + leadership_.timing().copy_heartbeat;
 
@@ -261,23 +266,27 @@ Instant Inventories::Poll() {
   return std::ranges::min(taking_, {}, &Taking::ask_at).ask_at + leadership_.shared_state().unread;
 }
 
-// Nothing if the inventory can no longer be finished.
+// Nothing if the inventory can no longer be finished. An absence only suspends it (R15).
 std::optional<Slot> Inventories::SlotOf(const Taking& taking) const {
   const Node& node = leadership_.fleet()[taking.node];
   const std::optional<Slot> slot = sessions_.CurrentOf(taking.node);
-  const bool intact = slot && node.present() && sessions_.IdOf(*slot) == taking.session &&
+  const bool intact = slot && (node.present() || !KVTARN_MUTANT("absence_voids_inventory")) &&
+                      sessions_.IdOf(*slot) == taking.session &&
                       leadership_.index().session(*slot).incarnation == node.incarnation;
   return intact ? slot : std::nullopt;
 }
 
 void Inventories::Ask(Slot slot, Taking& taking) {
+  taking.ask_at = leadership_.now() + 3 * leadership_.timing().resend;
+  ++taking.asks;
+  const Node& node = sessions_.NodeOf(slot);
+  if (!node.present()) return;
   auto& request = sessions_.Tell<wire::InventoryRequest>(slot);
   request.set_incarnation(Raw(leadership_.index().session(slot).incarnation));
   request.set_page(taking.page);
   if (bars_.horizon() != Birth{}) ToWire(bars_.horizon(), request.mutable_horizon());
   request.set_first_rebuild(bars_.in_first_rebuild());
-  taking.ask_at = leadership_.now() + 3 * leadership_.timing().resend;
-  ++taking.asks;
+  request.set_stamp(node.stamp);
 }
 
 }  // namespace kvtarn::meta

@@ -35,7 +35,7 @@ class Inventories {
   void Receive(Slot from, const wire::Inventory& page);
 
   // Whether every node that is present has been attached.
-  bool settled() const { return waiting_.empty() && taking_.empty(); }
+  bool settled() const;
 
   Instant Poll();
 
