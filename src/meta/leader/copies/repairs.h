@@ -19,7 +19,7 @@ namespace kvtarn::meta {
 class Repairs {
  public:
   Repairs(Leadership& leadership, Sessions& sessions, Removals& removals, CopyTickets& copies,
-          const Confirmations& confirmations, Rechecks& rechecks, Surplus& surplus)
+          Confirmations& confirmations, Rechecks& rechecks, Surplus& surplus)
       : leadership_(leadership),
         sessions_(sessions),
         removals_(removals),
@@ -36,16 +36,15 @@ class Repairs {
   // Whether a draining node's replica may go: it has a successor, in a rack of its own if there is a node for
   // that.
   bool MayLeave(const Record& record, const Replica& replica);
-  // The same piece on other nodes, one from each, not counting nodes that are draining or absent.
-  Replicas SuccessorsOf(const Record& record, const Replica& replica) const;
 
   // Whether the object has lost a piece, and there is a node on which to make it again.
   bool CanMend(const Record& record) {
     return IsShort(record) && ChooseTarget(record, nullptr, /*must_be_apart=*/false).has_value();
   }
 
-  // An inventory has brought replicas, so the next ones may bring those that their objects lack.
-  void HoldOff() { next_search_ = leadership_.now() + leadership_.timing().claim_term; }
+  // An inventory has brought replicas that the index lacked, so the next ones may bring the rest of their
+  // objects. However often this is called, it holds searches up for only a quarter of each grace period.
+  void HoldOff();
 
   // When Step next has something to do.
   Instant due() const;
@@ -76,8 +75,6 @@ class Repairs {
   void Enqueue(const Record& record, ReplicaId leaving, bool only_surplus = false);
   // Returns false if the job must wait its turn.
   bool Start(const Key& key, ReplicaId leaving);
-  // Whether the replica has enough successors.
-  bool CanSpare(const Record& record, const Replica& replica) const;
   // Whether the object outlives any rack, and would not without that replica's node.
   bool WouldExpose(const Record& record, const Replica& leaving) const;
   // A node for a new replica, other than the holders. If possible, or if `must_be_apart`, it is in none of
@@ -102,7 +99,7 @@ class Repairs {
   Sessions& sessions_;
   Removals& removals_;
   CopyTickets& copies_;
-  const Confirmations& confirmations_;
+  Confirmations& confirmations_;
   Rechecks& rechecks_;
   Surplus& surplus_;
 
@@ -118,6 +115,7 @@ class Repairs {
   Instant search_began_{};
   uint64_t made_before_search_ = 0;
   Instant next_search_{};
+  Instant hold_began_ = kLongAgo;
 };
 
 }  // namespace kvtarn::meta
