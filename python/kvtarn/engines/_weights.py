@@ -9,18 +9,22 @@ import logging
 from collections.abc import Callable
 from typing import Any
 
-_changed = False
+_changed = 0  # How many times, since they last had a name.
 
 
 def have_changed() -> bool:
+    return _changed > 0
+
+
+def changes() -> int:
     return _changed
 
 
 def note_change() -> None:
     """This process neither loads nor saves until note_name()."""
     global _changed
-    if not _changed:
-        _changed = True
+    _changed += 1
+    if _changed == 1:
         logging.getLogger("kvtarn").error(
             "kvtarn: the weights have changed, so the pool is not used until they have a new name. "
             "See docs/engines.md"
@@ -30,7 +34,7 @@ def note_change() -> None:
 def note_name() -> None:
     """The caller sees to it that all keys from now on name the weights that the process has now."""
     global _changed
-    _changed = False
+    _changed = 0
 
 
 def watch(owner: type, method: str, changes: Callable[..., bool] = lambda *_, **__: True) -> None:

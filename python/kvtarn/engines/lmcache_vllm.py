@@ -11,6 +11,7 @@ import kvtarn.engines._lmcache_version  # noqa: F401
 
 # isort: split
 
+import functools
 import itertools
 import secrets
 import time
@@ -37,7 +38,10 @@ from vllm.v1.request import Request
 from kvtarn.engines import _identity, _weights
 from kvtarn.engines._cache import log
 from kvtarn.engines._callers import held_by_callers
+from kvtarn.engines._ledger import Ledger
 from kvtarn.engines.vllm import _combined
+from kvtarn.engines.vllm._adapters import confine_adapters
+from kvtarn.engines.vllm._first_steps import watch_first_steps
 from kvtarn.engines.vllm._reuse import (
     check_layers,
     check_model,
@@ -107,6 +111,11 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
             self._workers = _Workers(engine.model_executor)
             self.scheduler_adapter.model_name = self._workers.sealed_name()
             self._goes_without_lmcache = self._would_store_missing_states()
+            self._ledger = Ledger()
+            # Once, at the first request. The engine has yet to make its scheduler.
+            self._watch_first_steps = functools.cache(
+                lambda: watch_first_steps(engine.scheduler, self._ledger, self._hear_of_weights)
+            )
 
     def _would_store_missing_states(self) -> bool:
         """LMCache leaves out a chunk's missing recurrent state only if the model has other groups of layers.
@@ -124,8 +133,14 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
 
     def on_new_request(self, request: Request) -> None:
         keep_apart(request, self._harmless)
+        self._watch_first_steps()
         if self._may_share(request):
+            self._ledger.enter(request.request_id)
             super().on_new_request(request)
+
+    def _hear_of_weights(self, _output: Any) -> None:
+        if self._ledger.model.name is not None and self._workers.have_new_weights():
+            self._ledger.replace_model()
 
     def _get_or_create_request_tracker(self, request: Request) -> LMCacheMPRequestTracker:
         tracker = super()._get_or_create_request_tracker(request)
@@ -194,6 +209,7 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
             self._loading.add(request.request_id)
 
     def request_finished(self, request: Request, block_ids: Any) -> Any:
+        self._ledger.leave(request.request_id)
         if request.request_id in self._loading and self._can_store:
             self._aborted_in_load.add(request.request_id)
         return super().request_finished(request, block_ids)
@@ -211,6 +227,7 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
         self._steps = watched_steps(self._vllm_config)
         watch_weights(self._vllm_config)
+        self._adapter_facts = confine_adapters(self._vllm_config)
         self._copies_in_step = _copy_in_step(self.worker_adapter, kv_caches)
         self.worker_adapter.model_name += _identity.SEAL_MARK + self._seal(kv_caches)
         super().register_kv_caches(kv_caches)
@@ -261,7 +278,7 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         if self._recurrent_groups:  # The pool may still hold wrong states under the seal that lacked this.
             settings["recurrent_states"] = "only at the ends of steps"
         harmless = _identity.harmless("kvtarn.engines.vllm", [*_HARMLESS, *self._harmless])
-        return _identity.facts_of(settings, harmless)
+        return _identity.facts_of(settings | self._adapter_facts, harmless)
 
     def bind_connector_metadata(self, connector_metadata: Any) -> None:
         super().bind_connector_metadata(connector_metadata)

@@ -5,11 +5,17 @@ when the adapter is added, and again whenever it has evicted it. So the worker h
 read, each time.
 """
 
+import functools
 import hashlib
 import os
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import torch
+import vllm
+from vllm.config import VllmConfig
+from vllm.lora.ops.torch_ops import lora_ops
+from vllm.lora.punica_wrapper import punica_cpu
 
 Files = tuple[tuple[str, int, int], ...]
 
@@ -60,6 +66,30 @@ class LoadedAdapters:
             self._adapters[number] = Adapter(files, digest, old.replacements + 1 if old else 0)
             self.have_news = True
             self.were_replaced |= old is not None
+
+
+def confine_adapters(config: VllmConfig) -> dict[str, Any]:
+    """Keeps a worker's adapters off the base model's tokens. Gives the facts that say so.
+
+    On a CPU, vLLM 0.32 takes a token's slot of -1, which means no adapter, for the last one. It compiles no
+    model that has adapters there, so the kernels can be replaced after the model has been loaded.
+    """
+    leaks = vllm.__version__.startswith("0.32.") and config.device_config.device_type == "cpu"
+    if config.lora_config is None or not leaks:
+        return {}
+    _mask_kernels()
+    return {"adapters": "only on their own tokens"}  # The pool may hold wrong state under facts without this.
+
+
+@functools.cache
+def _mask_kernels() -> None:
+    def masked(kernel: Callable[..., None], inputs: torch.Tensor, *rest: Any, **options: Any) -> None:
+        _weights, _output, slots, *_ = rest
+        kernel(inputs.masked_fill(slots[:, None] < 0, 0), *rest, **options)
+
+    for module in (lora_ops, punica_cpu):
+        for name in ("bgmv_shrink", "bgmv_expand", "bgmv_expand_slice"):
+            setattr(module, name, functools.partial(masked, getattr(module, name)))
 
 
 def _detach_and_hash(model: Any) -> str:

@@ -27,6 +27,7 @@ from kvtarn.engines._metrics import Observations, Series, Tally
 from kvtarn.engines._parts import Keeps
 from kvtarn.engines.vllm import _combined
 from kvtarn.engines.vllm._adapters import Adapter
+from kvtarn.engines.vllm._first_steps import watch_first_steps
 from kvtarn.engines.vllm._layout import groups_of, layout_of
 from kvtarn.engines.vllm._names import Namer
 from kvtarn.engines.vllm._plan import Plan, Report, Share
@@ -90,6 +91,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         is_trained = self._vllm_config.weight_transfer_config is not None
         self._namer = Namer(layout, shares, self._settings.harmless, self._remote, is_trained=is_trained)
         self._namer.watch(core)
+        watch_first_steps(core.scheduler, self._namer.ledger, self._hear_of_weights)
         # Once, at the first request. Until its start has ended, vLLM cannot hash a prompt.
         self._log_keys = functools.cache(functools.partial(self._namer.log_keys, core, self._cache.namespace))
         self._saves = Saves(layout, self._kv_cache_manager, len(shares))
@@ -126,9 +128,14 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Plan:
         return self._planner.plan_step(scheduler_output)
 
+    def _hear_of_weights(self, output: KVConnectorOutput | None) -> None:
+        reports = output and output.kv_connector_worker_meta
+        for report in getattr(reports, "metadata", [reports]):  # A MultiConnector has one of each connector.
+            if isinstance(report, Report):
+                self._namer.hear(report)
+
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
         report = connector_output.kv_connector_worker_meta or Report()
-        self._namer.hear(report)
         self._saves.hear(report)
         stages = self._vllm_config.parallel_config.pipeline_parallel_size
         self._planner.hear(report, connector_output.finished_recving or set(), stages)
@@ -146,6 +153,10 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         """Keeps an idle engine stepping, and a pause waiting, until the workers have let go of every
         block."""
         return self._saves.hold_blocks() or bool(self._planner.loading())
+
+    def has_pending_block_frees(self) -> bool:
+        """A running request has found no room. If this says so, it waits, and vLLM preempts nobody."""
+        return self._planner.hurry_saves()
 
     def free_blocks_of_saves(self) -> None:
         self._saves.free_blocks(before=self._remote.let_go_of_blocks())

@@ -7,10 +7,8 @@ those, are named by their contents, as the workers have hashed them.
 import copy
 import functools
 import hashlib
-import secrets
 import struct
 from collections.abc import Sequence
-from dataclasses import dataclass, field
 from typing import Any
 
 from vllm import SamplingParams
@@ -20,6 +18,7 @@ from vllm.v1.request import Request
 from kvtarn import group_keys
 from kvtarn.engines import _weights
 from kvtarn.engines._cache import log
+from kvtarn.engines._ledger import Ledger, Weights
 from kvtarn.engines._parts import Keeps, Layout, Part
 from kvtarn.engines.keys import VllmKeys
 from kvtarn.engines.vllm._adapters import Adapter, files_in
@@ -28,21 +27,10 @@ from kvtarn.engines.vllm._remote import RemoteWorkers
 from kvtarn.engines.vllm._reuse import add_salt, keep_apart, may_share, takes_remote_state
 
 
-@dataclass(eq=False)
-class _Weights:
-    """The model's or an adapter's, from when the workers got them until they are replaced."""
-
-    name: bytes  # The same on every server. Empty for those that the namespace names.
-    # vLLM's own cache does not know of a change, and a request that runs through one leaves state there that
-    # is right for neither weights. So their requests get a salt that no others ever have.
-    salt: str = field(default_factory=secrets.token_hex)
-    are_replaced: bool = False
-
-
 class Names:
     """Those of one request."""
 
-    def __init__(self, namer: "Namer", request: Request, weights: list[_Weights]) -> None:
+    def __init__(self, namer: "Namer", request: Request, weights: list[Weights]) -> None:
         self._namer, self._weights = namer, weights
         self._name_of_weights = b"".join(one.name for one in weights)
         self._hashed = request
@@ -50,12 +38,11 @@ class Names:
             # It shares the request's tokens, but is hashed without the adapter's path, and without our salt.
             self._hashed = copy.copy(request)
             self._hashed.lora_request, self._hashed.block_hashes = None, []
-            add_salt(request, [one.salt for one in weights])
         self._chunks: list[bytes] = []
 
     def are_current(self) -> bool:
         """If not, the request's weights have been replaced, and it must neither load nor save."""
-        return not any(one.are_replaced for one in self._weights)
+        return Ledger.is_true(self._weights)
 
     def chunks_in(self, tokens: int) -> int:
         """Names the whole chunks among so many of the request's tokens, and counts them."""
@@ -103,8 +90,10 @@ class Namer:
         self.tags = [sorted({tag for share in shares for tag in share.tags[group]}) for group in groups]
         self.prefix_group = (layout.keeping(Keeps.ALL) or [0])[0]
         self.prefix_tags = next(tags for share in shares if (tags := share.tags[self.prefix_group]))
-        self._model, self._model_number = _Weights(b""), 0
-        self._adapters: dict[int, tuple[list[Adapter], _Weights]] = {}  # With what each worker has read.
+        self.ledger = Ledger()
+        self._model_number = 0  # How many versions have been named.
+        self._changes = 0  # How often the weights have changed since the last of them.
+        self._read: dict[int, list[Adapter]] = {}  # What each worker has read of each adapter.
 
     def watch(self, core: Any) -> None:
         """vLLM tells a connector neither of a new adapter, nor of a new version of the weights."""
@@ -119,7 +108,7 @@ class Namer:
         @functools.wraps(set_weight_version)
         def set_and_name(weight_version: str) -> None:
             set_weight_version(weight_version)
-            self._model.are_replaced = True
+            self.ledger.replace_model()
             if "weights" in core.model_executor.sleeping_tags:
                 log.error("kvtarn: the pool is not used until a version is set while the weights are awake")
             else:
@@ -146,51 +135,57 @@ class Namer:
     def names_of(self, request: Request) -> Names | None:
         """Call it once, before vLLM looks in its own cache. None if the request must not use the pool."""
         keep_apart(request, self._harmless)
-        if self._model.are_replaced or _weights.have_changed() or not may_share(request, self._harmless):
-            return None
-        if self._model_number > 0 and request.mm_features:
-            return None  # vLLM may still have what the earlier weights made of the medium.
-        may_change = self._is_trained or self._model_number > 0 or request.lora_request is not None
-        if may_change and takes_remote_state(request):
+        self._note_changes(_weights.changes())  # Those of a worker in this process.
+        adapter = request.lora_request
+        weights = self.ledger.enter(request.request_id, adapter.lora_int_id if adapter else None)
+        salts = [one.salt for one in weights if one.salt]
+        names = None
+        if (salts or self._is_trained) and takes_remote_state(request):
             # Nothing says which weights the other server had. No request that saves may find that state.
-            add_salt(request, "from another server")
-            return None
-        if request.lora_request is None:
-            return Names(self, request, [self._model])
-        adapter = self._adapter_for(request.lora_request)
-        return Names(self, request, [self._model, adapter]) if adapter else None
+            salts.append("from another server")
+        elif all(one.name is not None for one in weights) and self._may_share(request):
+            names = Names(self, request, weights)
+        if salts:
+            add_salt(request, salts)
+        return names
 
     def hear(self, report: Report) -> None:
-        self._model.are_replaced |= self._model_number in report.changed_weights
+        for number, changes in report.changed_weights:
+            if number == self._model_number:
+                self._note_changes(changes)
         if report.has_new_adapters:
             self._name_adapters()
 
-    def _adapter_for(self, wanted: Any) -> _Weights | None:
-        """None if a worker might read other weights for this request than it last did."""
-        if wanted.lora_int_id not in self._adapters:
-            return None
-        read, weights = self._adapters[wanted.lora_int_id]
-        files = files_in(wanted.lora_path)
-        return weights if files and any(one.files == files for one in read) else None
+    def _note_changes(self, changes: int) -> None:
+        if changes > self._changes:
+            self._changes = changes
+            self.ledger.replace_model()
+
+    def _may_share(self, request: Request) -> bool:
+        if self._model_number > 0 and request.mm_features:
+            return False  # vLLM may still have what the earlier weights made of the medium.
+        if (adapter := request.lora_request) is not None:
+            files = files_in(adapter.lora_path)
+            if not files or all(one.files != files for one in self._read[adapter.lora_int_id]):
+                return False  # A worker might read other weights for this request than it last did.
+        return may_share(request, self._harmless)
 
     def _name_adapters(self) -> None:
         by_worker = self._workers.take_adapters()
         for number in set.intersection(*map(set, by_worker)):
-            read = [adapters[number] for adapters in by_worker]
-            if number in self._adapters:
-                old, weights = self._adapters[number]
-                if old == read:
-                    continue
-                weights.are_replaced = True
-            # Ranks read the same tensors, unless they share out the experts.
-            digests = dict.fromkeys(one.digest for one in read)
-            self._adapters[number] = read, _Weights(_digest("adapter", *digests))
+            old, read = self._read.get(number), [adapters[number] for adapters in by_worker]
+            if old != read:
+                self._read[number] = read
+                # Ranks read the same tensors, unless they share out the experts.
+                digests = dict.fromkeys(one.digest for one in read)
+                is_first = old is None and not any(one.replacements for one in read)
+                self.ledger.name_adapter(number, _digest("adapter", *digests), is_first_read=is_first)
 
     def _name_model(self, version: str) -> None:
-        self._model_number += 1
+        self._model_number, self._changes = self._model_number + 1, 0
         checksums = [sorted(one.items()) for one in self._workers.take_weights(self._model_number)]
-        self._model = _Weights(_digest("model", version, checksums))
-        log.warning("kvtarn: the weights of version %r have the name %s", version, self._model.name.hex())
+        self.ledger.replace_model(name := _digest("model", version, checksums))
+        log.warning("kvtarn: the weights of version %r have the name %s", version, name.hex())
 
 
 def _label(part: Part) -> bytes:

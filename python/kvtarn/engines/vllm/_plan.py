@@ -75,8 +75,8 @@ class Report(KVConnectorWorkerMetadata):
     # For each load: the seconds for each byte, and whether the load was too slow to finish.
     load_speeds: list[tuple[float, bool]] = field(default_factory=list)
     step_times: list[tuple[Prefill, float]] = field(default_factory=list)
-    # The scheduler's numbers for the weights that a worker had, and has since changed.
-    changed_weights: frozenset[int] = frozenset()
+    # The scheduler's numbers for the weights that a worker had, and how often it has changed them since.
+    changed_weights: frozenset[tuple[int, int]] = frozenset()
     has_new_adapters: bool = False
     has_failed: bool = False
 

@@ -52,6 +52,7 @@ class Planner:
         self._new_loads: list[PlannedLoad] = []
         self._loading: dict[str, int] = {}  # Each load's bytes.
         self._wait_until: float | None = None  # For all the lookups of the step that is being scheduled.
+        self._lacks_room = False  # For a running request, in that step.
 
     def visit(self, request: Request) -> Visit | None:
         """The first call starts the lookup, and must come before vLLM looks in its own cache."""
@@ -81,6 +82,7 @@ class Planner:
     def forget(self, request: Request) -> None:
         """It has finished, and still has its blocks."""
         self._requests.pop(request.request_id, None)
+        self._namer.ledger.leave(request.request_id)
         visit = self._visits.pop(request.request_id, None)
         if self._may_save and visit is not None and not visit.is_over():
             self._saves.save_rest(visit)
@@ -234,6 +236,11 @@ class Planner:
 
     # Steps.
 
+    def hurry_saves(self) -> bool:
+        """Has the saves let go of their blocks without waiting for the pool. False if they hold none."""
+        self._lacks_room = True
+        return self._saves.hold_blocks()
+
     def plan_step(self, step: SchedulerOutput) -> Plan:
         plan = Plan(self._cache.namespace, self._new_loads, prefill=self._prefill_in(step))
         self._new_loads, self._wait_until = [], None
@@ -247,7 +254,7 @@ class Planner:
                 if self._settings.wait_for_saves and first < visit.prompt_tokens <= first + scheduled:
                     plan.awaited.add(name)
         self._saves.add_to(plan, computes=bool(step.num_scheduled_tokens))
-        is_full = self._block_pool.get_usage() > 0.9
+        is_full, self._lacks_room = self._lacks_room or self._block_pool.get_usage() > 0.9, False
         plan.short_of_blocks = is_full and self._saves.hold_blocks() and not self._settings.wait_for_saves
         return plan
 

@@ -9,10 +9,10 @@ from typing import Any
 
 from vllm import envs
 from vllm.distributed.kv_transfer import get_kv_transfer_group
-from vllm.model_executor.model_loader.weight_checksum import compute_tensor_digests
 
 from kvtarn.engines._metrics import Observations
 from kvtarn.engines.vllm._adapters import Adapter
+from kvtarn.engines.vllm._checksums import checksums
 from kvtarn.engines.vllm._combined import ours_in
 
 # The scheduler reads no reply while it sends. So with more calls unread than vLLM's queues to and from a
@@ -66,10 +66,10 @@ class RemoteWorkers:
         return list(adapters)
 
     def take_weights(self, number: int) -> list[dict[str, str]]:
-        """Each worker's SHA-256 of each parameter. The caller must plan no more saves for earlier weights."""
-        checksums: list[dict[str, str]] = self._executor.collective_rpc(_checksums)
+        """Each worker's checksums. The caller must plan no more saves for earlier weights."""
+        by_worker: list[dict[str, str]] = self._executor.collective_rpc(checksums)
         self._call("accept_weights", number)
-        return checksums
+        return by_worker
 
     def _call(self, method: str, *arguments: Any, non_block: bool = False) -> Any:
         # A worker whose peer has failed may wait for ever. A call that does not block is read only later.
@@ -79,7 +79,3 @@ class RemoteWorkers:
 
 def _in_worker(_worker: Any, method: str, *arguments: Any) -> Any:
     return getattr(ours_in(get_kv_transfer_group()), method)(*arguments)
-
-
-def _checksums(worker: Any) -> dict[str, str]:
-    return dict(compute_tensor_digests(worker.get_model()))

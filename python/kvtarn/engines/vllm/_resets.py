@@ -31,7 +31,7 @@ def watch_resets() -> None:
         if connector.has_pending_push_work():
             connector.free_blocks_of_saves()
         for name in connector.end_loads() if reset_running_requests else ():
-            _discard_load(scheduler, scheduler.requests[name])
+            _discard_load(core, scheduler.requests[name])
         if not (scheduler.deferred_frees or (scheduler.defer_block_free and reset_running_requests)):
             return reset(core, reset_running_requests, reset_connector)
         connector.wait_for_steps()
@@ -55,9 +55,16 @@ def _freeing_at_once(scheduler: Any) -> Iterator[None]:
         scheduler.processed_step_seq = processed
 
 
-def _discard_load(scheduler: Any, request: Request) -> None:
+def _discard_load(core: EngineCore, request: Request) -> None:
     """vLLM preempts only running requests, and a paused scheduler never runs this one. So it is left as after
     a load that failed altogether, and will be computed."""
+    scheduler = core.scheduler
+    # A failure is reported by its blocks. If vLLM read of one later, it would wind back their next owner.
+    for step, *_ in core.batch_queue or ():
+        if (output := step.result()) and (unread := output.kv_connector_output):
+            unread.invalid_block_ids.difference_update(
+                *scheduler.kv_cache_manager.get_block_ids(request.request_id)
+            )
     scheduler.kv_cache_manager.free(request)
     request.num_computed_tokens = 0
     # Otherwise it was aborted, or vLLM has taken it up already and then found no room for it in a step.

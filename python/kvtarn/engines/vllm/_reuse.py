@@ -158,6 +158,8 @@ def keep_apart(request: Request, harmless: Sequence[str]) -> None:
     """
     if arguments := _unhashed_arguments(request, harmless):
         add_salt(request, arguments)
+    if request.resumable:  # Its tokens and its arguments are rewritten after its blocks have been hashed.
+        add_salt(request, "streamed")
 
 
 def add_salt(request: Request, salt: object) -> None:

@@ -23,7 +23,7 @@ from kvtarn.engines._mover import Load, Loader, Save, Saver
 from kvtarn.engines._paged import BlockGroup, Chunk, Mark, Ring
 from kvtarn.engines._parts import Group, Keeps, chunk_tokens
 from kvtarn.engines._steps import Steps
-from kvtarn.engines.vllm._adapters import LoadedAdapters
+from kvtarn.engines.vllm._adapters import LoadedAdapters, confine_adapters
 from kvtarn.engines.vllm._layout import refuse
 from kvtarn.engines.vllm._plan import Plan, PlannedSave, Prefill, Report, Share
 from kvtarn.engines.vllm._reuse import check_layers, watch_weights
@@ -54,7 +54,7 @@ class Worker:
         heads = heads_of_layers(modules, ranks)
         check_layers(modules[name] for group in groups for name in group.specs)
         watch_weights(config)
-        facts = {"hardware": hardware(), "env": _identity.environment("VLLM_")}
+        facts = {"hardware": hardware(), "env": _identity.environment("VLLM_")} | confine_adapters(config)
         self._shards: list[Shards] = []
         self._groups: list[BlockGroup | None] = []
         slot_bytes = 0
@@ -258,7 +258,7 @@ class Worker:
         report, self._report = self._report, Report()
         report.has_failed, report.has_new_adapters = self.steps.has_failed, self.adapters.have_news
         if _weights.have_changed():
-            report.changed_weights = frozenset([self._weights_number])
+            report.changed_weights = frozenset([(self._weights_number, _weights.changes())])
         report.released.update(save.number for save in (self._saver.take_results() if self._cache else ()))
         while self._timed_steps and self._timed_steps[0][2].reached():
             prefill, began, ended = self._timed_steps.popleft()
