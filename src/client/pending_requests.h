@@ -51,6 +51,8 @@ class PendingRequests {
   void Withdraw(Tag& tag);
   // The batch for the key's leader, for what needs no answer.
   wire::Message& ToLeaderOf(const Key& key) { return outbox_.To(leaders_.LeaderOf(key)); }
+  // Sends a lookup that has no answer.
+  void Advise(const Key& key, wire::Lookup::Intent intent);
   // Tells every server, since each places and ranks replicas by itself.
   void ReportSlow(const Address& node);
   void ReportUnreachable(const std::vector<Address>& nodes);
@@ -91,6 +93,7 @@ class PendingRequests {
   void CheckAt(Tag tag, PendingRequest& pending_request, Instant when);
   void Check(Instant now, Tag tag, PendingRequest& pending_request);
   bool IsTooLateToSend(const PendingRequest& pending_request) const;
+  bool HasWaitedOutFailover(Instant now, const PendingRequest& pending_request) const;
   Epoch EpochOf(const Key& key) const;
   // Or kNever. With no leader, since when every server has been.
   Instant RefusingSince(const Address& leader) const;
