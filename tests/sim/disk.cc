@@ -11,9 +11,11 @@ class Buffer final : public node::DiskBuffer {
  public:
   Buffer(std::vector<std::byte> bytes, const Process& owner, std::shared_ptr<SimDisk::Pages> kept)
       : bytes_(std::move(bytes)), owner_(owner), kept_(std::move(kept)) {}
-  // The kernel keeps lent pages that their process has given up, or has died with.
+  // The kernel may still read lent pages, as for a flow that its reader has closed. They keep their contents
+  // only if their process has given them up, or has died with them.
   ~Buffer() override {
-    if (exposed_ || !owner_.running()) kept_->push_back(std::move(bytes_));
+    if (!exposed_ && owner_.running()) std::ranges::fill(bytes_, std::byte{0xdd});
+    kept_->push_back(std::move(bytes_));
   }
 
   std::span<const std::byte> bytes() const override { return bytes_; }
@@ -83,14 +85,15 @@ void SimDisk::StoreNotebook(std::string notebook, Done done) {
   });
 }
 
-void SimDisk::Load(node::CatalogueEntry entry, Pieces into, Done done) {
+void SimDisk::Load(node::CatalogueEntry entry, Pieces into, Loaded loaded) {
   Step([=, this](Instant now, bool fails) {
-    if (fails) return done(now, DiskError());
+    if (fails) return loaded(now, DiskError());
     const ConstPieces payload = AsConst(At(entry.extents, entry.object.piece_bytes()));
     CopyInto(into, 0, Gather(payload));
-    done(now, PayloadSum(payload, 0, entry.object.grid()) == entry.payload_sum
-                  ? absl::OkStatus()
-                  : absl::DataLossError("wrong sum"));
+    PayloadSummer summer(0, entry.object.piece_bytes(), entry.object.grid());
+    for (const auto piece : payload) summer.Add(piece);
+    if (summer.sum() != entry.payload_sum) return loaded(now, absl::DataLossError("wrong sum"));
+    loaded(now, summer.stride_sums());
   });
 }
 
