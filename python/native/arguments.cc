@@ -113,6 +113,10 @@ template <typename Pieces>
 std::vector<Pieces> Borrowed::BorrowAll(PyObject* buffers, bool writable) {
   std::vector<Pieces> borrowed;
   ForEach(buffers, [&](PyObject* buffer) {
+    // For a row of an array of strings, NumPy gives a copy that lacks the row's trailing zeros.
+    const bool is_string = PyUnicode_Check(buffer) || (PyBytes_Check(buffer) && !PyBytes_CheckExact(buffer));
+    if (is_string && PyObject_CheckBuffer(buffers))
+      WrongType("the rows of an array must be numbers; view an array of strings as uint8", buffer);
     Pieces& pieces = borrowed.emplace_back();
     if (PyList_Check(buffer) || PyTuple_Check(buffer)) {
       ForEach(buffer, [&](PyObject* piece) { pieces.emplace_back(Borrow(piece, writable)); });

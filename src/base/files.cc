@@ -11,21 +11,29 @@
 #include "base/units.h"
 
 namespace kvtarn {
+namespace {
+
+absl::Status CannotRead(const std::string& name) {
+  return absl::InvalidArgumentError(absl::StrCat("cannot read ", name, ": ", std::strerror(errno)));
+}
+
+}  // namespace
 
 absl::StatusOr<std::string> ReadFile(const std::string& path, size_t max_bytes) {
-  const auto failure = [&] {
-    return absl::InvalidArgumentError(absl::StrCat("cannot read ", path, ": ", std::strerror(errno)));
-  };
   const int fd = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (fd < 0) return failure();
+  if (fd < 0) return CannotRead(path);
   const absl::Cleanup closer = [fd] { close(fd); };
+  return ReadRest(fd, path, max_bytes);
+}
+
+absl::StatusOr<std::string> ReadRest(int fd, const std::string& name, size_t max_bytes) {
   std::string contents;
   char block[1 << 16];
   while (const ssize_t count = read(fd, block, sizeof(block))) {
-    if (count < 0) return failure();
+    if (count < 0) return CannotRead(name);
     contents.append(block, count);
     if (contents.size() > max_bytes) {
-      return absl::InvalidArgumentError(absl::StrCat(path, " is over the limit of ", FormatSize(max_bytes)));
+      return absl::InvalidArgumentError(absl::StrCat(name, " is over the limit of ", FormatSize(max_bytes)));
     }
   }
   return contents;

@@ -10,6 +10,8 @@ namespace kvtarn {
 
 // Also reads pipes. The error is InvalidArgument.
 absl::StatusOr<std::string> ReadFile(const std::string& path, size_t max_bytes = size_t{16} << 20);
+// The same for a file that is open, from its present position. `name` is for messages.
+absl::StatusOr<std::string> ReadRest(int fd, const std::string& name, size_t max_bytes);
 
 // Readers, and a crash, see either the old contents or the new. Writers must not race.
 absl::Status ReplaceFile(const std::string& path, std::string_view contents, unsigned mode = 0644);

@@ -22,8 +22,9 @@ struct ObjectFlags {
 };
 
 absl::Status Put(Client& client, const ObjectFlags& flags) {
-  const absl::StatusOr<std::string> data =
-      ReadFile(flags.file == "-" ? "/dev/stdin" : flags.file, kMaxObjectBytes);
+  const absl::StatusOr<std::string> data = flags.file == "-"
+                                               ? ReadRest(fileno(stdin), "standard input", kMaxObjectBytes)
+                                               : ReadFile(flags.file, kMaxObjectBytes);
   KVTARN_TRY(data.status());
   const PutResult result = client.Put(flags.key.bytes, std::as_bytes(std::span(*data)));
   absl::PrintF("%s\n", std::string(ToString(result)));
