@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 from pathlib import Path
+from typing import Any
 
 import pytest
 import vllm
@@ -17,7 +18,10 @@ class BugShowsError(Exception):
     """The script's verdict. One that breaks has shown nothing, and fails even where its bug is open."""
 
 
-MARKS = {"fixed": (), "open": pytest.mark.xfail(raises=BugShowsError, strict=True, reason="an open bug")}
+MARKS: dict[str, Any] = {
+    "fixed": (),
+    "open": pytest.mark.xfail(raises=BugShowsError, strict=True, reason="an open bug"),
+}
 
 
 @pytest.mark.parametrize(

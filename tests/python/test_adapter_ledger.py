@@ -31,7 +31,8 @@ def test_weights_that_come_back_have_their_old_name_but_not_their_old_salt() -> 
 def test_it_agrees_with_counting_the_changes() -> None:
     dice, ledger = random.Random(0), Ledger()
     changes = dict.fromkeys(["model", None, 1, 2], 0)
-    arrivals, salted = {}, {}
+    arrivals: dict[str, tuple[int | None, int, int]] = {}
+    salted: dict[tuple[str, ...], object] = {}
     for request in map(str, range(2000)):
         adapter, roll = dice.choice([None, 1, 2]), dice.random()
         if roll < 0.05:

@@ -1,14 +1,16 @@
-"""On a CPU, a base model's prompt that shares a step with an adapter's request is saved with that adapter's state.
+"""On a CPU, a base model's prompt that shares a step with an adapter's request is saved with that adapter's
+state.
 
     adapter_leaks_into_base_state [control | plain]
 
-One server gets a prompt for the base model while it answers for an adapter. Another, which is idle and has never had an
-adapter, then gets that prompt. It passes if the second answers as under a fresh salt. `control` leaves the first server
-idle too, and `plain` has no connector.
+One server gets a prompt for the base model while it answers for an adapter. Another, which is idle and has
+never had an adapter, then gets that prompt. It passes if the second answers as under a fresh salt. `control`
+leaves the first server idle too, and `plain` has no connector.
 """
 
 import sys
 import time
+from typing import Any
 
 import kvtarn
 import requests
@@ -27,7 +29,7 @@ with running(Server("a", model, config, *flags, adapter), Server("b", model, con
     second,
 ):
     length = 1 if "control" in sys.argv else 4000
-    other = {"model": "tuned", "prompt": [5], "max_tokens": length, "ignore_eos": True, "stream": True}
+    other: Any = {"model": "tuned", "prompt": [5], "max_tokens": length, "ignore_eos": True, "stream": True}
     with requests.post(f"{first.url}/v1/completions", json=other, stream=True) as busy:
         next(lines := busy.iter_lines())
         print("the first server's answer:", first.ask(prompt, 6)[0])

@@ -1,12 +1,14 @@
-"""A request that goes without the pool gets no salt for its weights, and is answered from the state of the old ones.
+"""A request that goes without the pool gets no salt for its weights, and is answered from the state of the
+old ones.
 
     bypassed_request_keeps_old_state [control]
 
-A prompt is asked with `vllm_xargs`, the weights are reloaded and given a version, and it is asked again. It passes if
-the answer is that under a fresh salt. `control` leaves out `vllm_xargs`.
+A prompt is asked with `vllm_xargs`, the weights are reloaded and given a version, and it is asked again. It
+passes if the answer is that under a fresh salt. `control` leaves out `vllm_xargs`.
 """
 
 import sys
+from typing import Any
 
 import kvtarn
 import requests
@@ -22,7 +24,7 @@ with running(Server("a", tiny("llama"), config, "--dtype=float32", VLLM_RELOAD_M
 ):
     for step in (1, 2):
         trained = tiny_models.save(tiny_models.build("llama", seed=step), FOLDER / str(step))
-        reload = {"method": "reload_weights", "kwargs": {"weights_path": str(trained)}}
+        reload: Any = {"method": "reload_weights", "kwargs": {"weights_path": str(trained)}}
         requests.post(f"{server.url}/collective_rpc", json=reload).raise_for_status()
         requests.post(
             f"{server.url}/update_weight_version", json={"new_version": f"step {step}"}

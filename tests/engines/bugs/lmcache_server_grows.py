@@ -2,8 +2,9 @@
 
     lmcache_server_grows [control]
 
-vLLM gets new prompts until LMCache's own memory and the pool are both full, and then 150,000 more chunks. It passes if
-those add under 15 MB to LMCache's server. `control` has no kvtarn adapter. Chunks are small, to get many soon.
+vLLM gets new prompts until LMCache's own memory and the pool are both full, and then 150,000 more chunks. It
+passes if those add under 15 MB to LMCache's server. `control` has no kvtarn adapter. Chunks are small, to get
+many soon.
 """
 
 import re

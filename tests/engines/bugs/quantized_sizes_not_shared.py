@@ -2,15 +2,16 @@
 
     quantized_sizes_not_shared [control | dtype]
 
-The server of one rank keeps its worker in the scheduler's process, as it does on a GPU. It passes if the server of two
-ranks restores its prompt. `control` has the same model, not quantized. So has `dtype`, but its files are in
-float32, which in vLLM 0.36 also keeps the two apart.
+The server of one rank keeps its worker in the scheduler's process, as it does on a GPU. It passes if the
+server of two ranks restores its prompt. `control` has the same model, not quantized. So has `dtype`, but its
+files are in float32, which in vLLM 0.36 also keeps the two apart.
 """
 
 import json
 import subprocess
 import sys
 import time
+from typing import Any
 
 import kvtarn
 import safetensors.torch
@@ -21,7 +22,7 @@ from verdict import verdict
 from vllm_server import AS_ON_A_GPU
 
 
-def quantize(folder):
+def quantize(folder: Any) -> Any:
     """To 8-bit weights and activations, in the format of compressed-tensors."""
     weights = {
         name: one.clone() for name, one in safetensors.torch.load_file(folder / "model.safetensors").items()

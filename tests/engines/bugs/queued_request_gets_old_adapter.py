@@ -1,15 +1,18 @@
-"""A request that is queued while its adapter is retrained loads the old adapter's state, and runs on the new adapter.
+"""A request that is queued while its adapter is retrained loads the old adapter's state, and runs on the new
+adapter.
 
     queued_request_gets_old_adapter [control | plain]
 
-The server has room for one adapter, and a long answer holds that. A request for another adapter waits. Meanwhile that
-one is unloaded, retrained in its folder, and loaded again. It passes if the request gets the answer of the old adapter or
-of the new. `control` sends it after the retraining, and `plain` has no connector.
+The server has room for one adapter, and a long answer holds that. A request for another adapter waits.
+Meanwhile that one is unloaded, retrained in its folder, and loaded again. It passes if the request gets the
+answer of the old adapter or of the new. `control` sends it after the retraining, and `plain` has no
+connector.
 """
 
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import kvtarn
 import requests
@@ -23,18 +26,18 @@ flags = ["--dtype=bfloat16", "--enable-lora", "--lora-modules", f"tuned={tuned}"
 config = None if "plain" in sys.argv else readme_config(pool.address)
 with running(Server("a", tiny("llama"), config, *flags, VLLM_ALLOW_RUNTIME_LORA_UPDATING="1")) as (server,):
 
-    def ask(**options):
+    def ask(**options: Any) -> Any:
         return server.ask(prompt, 6, model="tuned", **options)[:2]
 
-    def retrain():
+    def retrain() -> Any:
         requests.post(f"{server.url}/v1/unload_lora_adapter", json={"lora_name": "tuned"}).raise_for_status()
-        again = {"lora_name": "tuned", "lora_path": str(save_adapter(tuned, seed=2))}
+        again: Any = {"lora_name": "tuned", "lora_path": str(save_adapter(tuned, seed=2))}
         requests.post(f"{server.url}/v1/load_lora_adapter", json=again).raise_for_status()
 
     old = [ask()[0] for _ in range(2)]  # In bfloat16 a hit may round in its own way, so both count.
     time.sleep(2)
     server.forget()
-    long = {"model": "other", "prompt": [5], "max_tokens": 4000, "ignore_eos": True, "stream": True}
+    long: Any = {"model": "other", "prompt": [5], "max_tokens": 4000, "ignore_eos": True, "stream": True}
     with requests.post(f"{server.url}/v1/completions", json=long, stream=True) as busy:
         next(lines := busy.iter_lines())
         if "control" in sys.argv:

@@ -1,10 +1,12 @@
-"""A reset frees the blocks of a load whose failure is still on its way to the scheduler, which then blames their next owner.
+"""A reset frees the blocks of a load whose failure is still on its way to the scheduler, which then blames
+their next owner.
 
     reset_beside_failed_load [control] [async]
 
-A pipeline of two stages, or with `async` one rank that schedules as on a GPU, serves some long answers. Meanwhile other
-requests' loads fail, for an object that is missing, and the cache is reset with its running requests. It passes if, for
-60 s, the server lives and every answer agrees with transformers. `control` leaves no object missing.
+A pipeline of two stages, or with `async` one rank that schedules as on a GPU, serves some long answers.
+Meanwhile other requests' loads fail, for an object that is missing, and the cache is reset with its running
+requests. It passes if, for 60 s, the server lives and every answer agrees with transformers. `control` leaves
+no object missing.
 """
 
 import os
@@ -12,6 +14,7 @@ import random
 import sys
 import threading
 import time
+from typing import Any
 
 import kvtarn
 import requests
@@ -39,24 +42,24 @@ with running(Server("a", folder, config, "--dtype=float32", flag, cache_mib=16, 
     keys = VllmKeys.from_log(server.log.read_text())
     client, end, counts = pool.client(keys.namespace), time.monotonic() + 60, {"answers": 0, "resets": 0}
 
-    def answer(n):
+    def answer(n: Any) -> Any:
         tokens = server.ask(prompts[n], 40)[0]
         if tokens != expected[n]:
             verdict(True, f"after {counts}: {tokens}, and not {expected[n]}")
         counts["answers"] += 1
 
-    def load():
+    def load() -> Any:
         saved.append(prompt := saved.pop(0))
         if "control" not in sys.argv:
             client.remove(keys.of_prompt(prompt)[0][random.randrange(2)])
         server.ask(prompt)
 
-    def reset():
+    def reset() -> Any:
         time.sleep(random.uniform(0.05, 0.3))
         requests.post(f"{server.url}/reset_prefix_cache?reset_running_requests=true")
         counts["resets"] += 1
 
-    def repeat(call, *arguments):
+    def repeat(call: Any, *arguments: Any) -> Any:
         while time.monotonic() < end:
             try:
                 call(*arguments)

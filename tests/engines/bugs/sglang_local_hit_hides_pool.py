@@ -2,9 +2,10 @@
 
     sglang_local_hit_hides_pool [control | no-prefix-keys]
 
-One server answers conversations that begin with a system prompt. Another, which has served that system prompt to
-someone else, then gets each conversation. It passes if the second restores all their whole pages. `control` leaves
-the second server's own cache empty. `no-prefix-keys` keeps the trigger, and turns the documented setting off.
+One server answers conversations that begin with a system prompt. Another, which has served that system prompt
+to someone else, then gets each conversation. It passes if the second restores all their whole pages.
+`control` leaves the second server's own cache empty. `no-prefix-keys` keeps the trigger, and turns the
+documented setting off.
 """
 
 import subprocess
@@ -42,7 +43,8 @@ for n, length in enumerate([64, 200, 512, 1024, 1100]):
     answer = second.ask(prompt)
     assert agree(answer, expected)
     print(
-        f"system prompt of {length}: {local} tokens were local, {answer.cached_tokens - local} of {2048 - local} restored"
+        f"system prompt of {length}: {local} tokens were local, "
+        f"{answer.cached_tokens - local} of {2048 - local} restored"
     )
     wanted, restored = wanted + 2048 - local, restored + answer.cached_tokens - local
 verdict(restored < wanted, f"{restored} of {wanted} saved tokens were restored")

@@ -1,13 +1,15 @@
-"""Two fine-tunes that differ only in their linear layers have the same hashes on a CPU, so under one version they share.
+"""Two fine-tunes that differ only in their linear layers have the same hashes on a CPU, so under one version
+they share.
 
     weight_version_reused [control]
 
-Two servers start alike. Each reloads another fine-tune, and calls it version "1". It passes if the second answers as
-it does under a fresh salt. `control` gives the second another version.
+Two servers start alike. Each reloads another fine-tune, and calls it version "1". It passes if the second
+answers as it does under a fresh salt. `control` gives the second another version.
 """
 
 import sys
 import time
+from typing import Any
 
 import kvtarn
 import requests
@@ -26,7 +28,7 @@ with running(*servers) as (first, second):
         for name, weight in tuned.named_parameters():
             if "_proj" in name:  # As a merged LoRA adapter would.
                 weight.data += torch.randn_like(weight) / 30
-        reload = {
+        reload: Any = {
             "method": "reload_weights",
             "kwargs": {"weights_path": str(tiny_models.save(tuned, FOLDER / str(n)))},
         }

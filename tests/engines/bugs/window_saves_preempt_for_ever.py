@@ -1,9 +1,11 @@
-"""Saves hold blocks that have left the window, so a lone request preempts itself: for ever, if the pool is down.
+"""Saves hold blocks that have left the window, so a lone request preempts itself: for ever, if the pool is
+down.
 
     window_saves_preempt_for_ever [control | healthy]
 
-The model has a sliding window in every layer, and the cache has room for the window and 1.5 steps. It passes if one
-long prompt is answered within 60 s, with no preemption. `control` has no connector. `healthy` leaves the pool up.
+The model has a sliding window in every layer, and the cache has room for the window and 1.5 steps. It passes
+if one long prompt is answered within 60 s, with no preemption. `control` has no connector. `healthy` leaves
+the pool up.
 """
 
 import os
@@ -32,5 +34,6 @@ with running(Server("a", tiny("mistral", max_position_embeddings=8192), config, 
     preemptions = server.metric("num_preemptions_total")
     verdict(
         not answered or preemptions > 0,
-        f"{'answered' if answered else 'no answer'} after {seconds:.1f} s, with {preemptions:.0f} preemptions",
+        f"{'answered' if answered else 'no answer'} after {seconds:.1f} s, "
+        f"with {preemptions:.0f} preemptions",
     )
