@@ -52,10 +52,18 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   for (const auto& answer : message.notebook_answers()) {
     if (pool_ != PoolId{} && notebooks_.Hear(from, answer, outbox())) OfferNewInventories();
   }
-  for (const auto& request : message.inventory_requests()) OnInventoryRequest(now, from, request);
+  for (const auto& request : message.inventory_requests()) {
+    if (request.scope().shard() < leaders_.shard_count()) page_pacer_.Hear(now, from, request);
+  }
   for (const auto& attached : message.attacheds()) {
+    page_pacer_.Hear(now, from, attached);
     if (sessions_.OnAttached(from, attached)) vetting_.Attached(attached, leaders_.shard_count());
   }
+  page_pacer_.Serve(now, tickets_.Stamp(now), [&](const Address& server, const auto& request) {
+    const uint64_t before = sessions_.page_bytes_sent();
+    OnInventoryRequest(now, server, request);
+    return sessions_.page_bytes_sent() - before;
+  });
   for (const auto& order : message.copy_orders()) {
     if (!sessions_.Accept(from, order.scope(), FromWire(order.object().key()))) continue;
     if (drainer_.draining() && order.purpose() != wire::CopyOrder::CHANGE_TIER) {
@@ -294,7 +302,7 @@ Instant StorageNode::Poll(Instant now) {
     reservation_queue_.Tick(now);
     verdict_poller_.Tick(now);
     ssd_.Tick(now, reservation_queue_);
-    evictor_.Tick(now, ssd_.prompt());
+    evictor_.Tick(now, [this](DriveId drive) { return ssd_.IsHeldUp(drive); });
     relays_.Tick(now, counters_.link().sent_bytes_per_s());
     examiner_.Tick(now);
   }
@@ -307,7 +315,8 @@ Instant StorageNode::Poll(Instant now) {
   // Until they hear of its drives, the leaders take the node for much smaller than it is.
   if (std::exchange(drives_opening_, ssd_.opening()) && !drives_opening_) next_heartbeat_ = {};
   copier_.Poll(now, routine_waits);
-  relays_.Poll(now, drainer_.draining());
+  relays_.Poll(now, drainer_.draining(), ssd_.LendsToCopies());
+  ssd_.NoteCopies(relays_.bytes(), reservation_queue_.waiting_bytes());
   tickets_.Poll(now);
   unlisted_.ReportNew();
   drainer_.Poll(now);
