@@ -22,7 +22,7 @@ from verdict import verdict
 
 if "control" in sys.argv:
     popen = subprocess.Popen
-    subprocess.Popen = lambda words, **options: popen(
+    vars(subprocess)["Popen"] = lambda words, **options: popen(
         [w for w in words if "--l2-adapter" not in str(w)], **options
     )
 pool = kvtarn.local_pool(memory="64MiB")
@@ -48,10 +48,12 @@ with running(Server("a", model, cache.connector(), "--dtype=bfloat16", "--block-
             server.ask([new_prompt(4001, (part, n, one)) for one in range(4)])
         time.sleep(2)
         sizes.append(
-            int(re.search(r"RssAnon:\s+(\d+)", Path(f"/proc/{cache.process.pid}/status").read_text())[1])
+            int(re.findall(r"RssAnon:\s+(\d+)", Path(f"/proc/{cache.process.pid}/status").read_text())[0])
             * 1024
         )
-        stored = re.findall(r'lmcache_kvtarn_saved_objects_total{outcome="stored"} (\S+)', cache.metrics())
+        stored = re.findall(
+            r'lmcache_kvtarn_saved_objects_total{outcome="stored"} (\S+)', cache.metrics() or ""
+        )
         print(
             f"{sizes[-1] / 1e6:.0f} MB; stored so far: {stored}; in the pool now: {pool.status()['objects']}"
         )

@@ -74,6 +74,8 @@ with running(Server("a", folder, config, "--dtype=float32", flag, cache_mib=16, 
     threads = [
         threading.Thread(target=repeat, args=job) for job in [(answer, 0), (answer, 1), (load,), (reset,)]
     ]
-    [thread.start() for thread in threads]
-    [thread.join() for thread in threads]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
     verdict(False, f"{counts}, and {server.metric('kvtarn_loads_total', 'miss'):.0f} loads failed")

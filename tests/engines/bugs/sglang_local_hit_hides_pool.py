@@ -21,7 +21,7 @@ from vllm_server import agree
 
 if "no-prefix-keys" in sys.argv:
     popen = subprocess.Popen
-    subprocess.Popen = lambda command, **options: popen(
+    vars(subprocess)["Popen"] = lambda command, **options: popen(
         [str(word).replace('prefix_keys": true', 'prefix_keys": false') for word in command], **options
     )
 pool, model = kvtarn.local_pool(), tiny("llama")

@@ -9,7 +9,7 @@ import functools
 import hashlib
 import struct
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, cast
 
 from vllm import SamplingParams
 from vllm.v1.core import kv_cache_utils
@@ -32,7 +32,7 @@ class Names:
 
     def __init__(self, namer: "Namer", request: Request, weights: list[Weights]) -> None:
         self._namer, self._weights = namer, weights
-        self._name_of_weights = b"".join(one.name for one in weights)
+        self._name_of_weights = b"".join(cast(bytes, one.name) for one in weights)
         self._hashed = request
         if self._name_of_weights:
             # It shares the request's tokens, but is hashed without the adapter's path, and without our salt.
