@@ -110,3 +110,24 @@ If you read only three, read the first of each of the first three tables.
 | [upgrades](upgrades.md) | How do two releases share a pool, and how are 1,800 nodes restarted within an hour? |
 | [names](names.md) | Which words and folders did a newcomer stumble on, and what are they called now? |
 | [new-user](new-user.md) | What went wrong for someone who followed the guides on a bare machine? |
+
+## After 0.4.0
+
+- [A crowd waits for its busiest relay](crowds-and-busy-relays.md)
+- [The newest families of models](engines-families.md)
+- [When a request's name is checked](engines-true-names.md)
+- [Erasing what was removed](erasure.md)
+- [The last runs for release 0.4.0](last-runs-0.4.md)
+- [How an object is aged](max-age.md)
+- [Keeping what is read often through a scan: modelled, and not built](outliving-a-scan.md)
+- [The promises of 0.4, checked from outside](promises-at-0-4.md)
+- [What paces a rebuild, and a rack's repair again](rebuild-pace.md)
+- [Recovery on slow links](recovery-on-slow-links.md)
+- [What release 0.3.0 changed in detail](release-0-3.md)
+- [The figures of release 0.4.0](release-0-4-figures.md)
+- [What the pool supplies](restores-reported.md)
+- [A restore takes chunks whose Puts end while it reads](second-chance.md)
+- [A sender's window covers the round trip](senders-round-trip.md)
+- [What was set aside after 0.4.0](set-aside.md)
+- [1,808 nodes on nineteen machines](sixteen-racks.md)
+- [Naming a link that has slowed](swamped-links.md)

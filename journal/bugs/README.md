@@ -281,3 +281,48 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A sender's window rounded down to nothing](window-of-no-bytes.md)
 - [On XFS, a restarted node lost its SSD](xfs-restart-loses-ssd.md)
 - [A key's earlier object won over the saved one](younger-freed.md)
+
+## After 0.4.0
+
+- [An adapter's state was saved under the base model's keys](adapter_leaks_into_base_state.md)
+- [A bypassed request was answered from the old weights' state](bypassed_request_keeps_old_state.md)
+- [One bit of a catalogue erased 1,986 of 2,000 objects](catalogue-bit-loses-drive.md)
+- [Cleared objects stayed in the drives' files](clear-leaves-bytes.md)
+- [Detours swamp a large pool whose network is overloaded](detours-swamp-a-large-pool.md)
+- [A drive at its quota was given up as failed](disk-quota-fails-drive.md)
+- [A drain freed a replica whose copy was not confirmed](drain-outruns-verdict.md)
+- [Erasure evicted from a pool with room](erasure-evicts.md)
+- [A call with 5 s gave up on a failover that took 1.5 s](failover-behind-an-election.md)
+- [A restore outlived its deadline when a chunk failed in the same turn](failure-at-the-deadline.md)
+- [Two readers evicted a quarter of another prompt](fan-out-evicts-beside-room.md)
+- [Kept objects were destroyed while two of their nodes were away](fragment-ignores-keep.md)
+- [A rank with 5 s was told "overloaded" because another had 31 ms](hurried-fetch-declines-all.md)
+- [Nodes that kept restarting stopped all repair](inventories-stop-repair.md)
+- [A node drowned its heartbeats in repeats of its inventory](inventory-floods-heartbeats.md)
+- [The pages of many shards made a frame that the server had to refuse](inventory-too-long.md)
+- [A restart left a node stopped](late-child-holds-port.md)
+- [A drive that was never opened was marked clean](late-mount-marks-clean.md)
+- [A load that had ended outlived its adapter](loaded_request_keeps_old_adapter.md)
+- [One hung drive of four evicted 30% of a pool](one-slow-drive-evicts.md)
+- [The bugs that are open after 0.4.0](open-after-0-4.md)
+- [A tenant at its quota evicted another's objects from a pool with room](own-tickets-fill-the-pool.md)
+- [A writer in a pod kept no piece on its own server](pod-writer-has-no-node.md)
+- [A prefetch promoted only what fitted into the free memory](prefetch-outruns-demotions.md)
+- [A Put across a release made a second winner](put-displaces-released-member.md)
+- [`kvtarn put -` stored bytes that it was not given, or hung](put-rereads-stdin.md)
+- [A queued request loaded its old adapter's state, and ran on the new adapter](queued_request_gets_old_adapter.md)
+- [A restore made a quota evict its prompt from the head](quota-order-after-restore.md)
+- [A rebuild filled its server's link with repeats, and ended without the saved keys](rebuild-swamps-link.md)
+- [A restore timed out on relays that had no memory, while its holders were well](relays-without-memory.md)
+- [A repair tried the same unreachable source for ever](repair-clings-to-source.md)
+- [A reset had a failed load blamed on its blocks' next owner](reset_beside_failed_load.md)
+- [No repair ended over a long round trip](round-trip-stops-repair.md)
+- [Shared restores were counted by their fetches](shared-restores-miscounted.md)
+- [A slow crowd fetches pieces twice](slow-crowd-fetches-twice.md)
+- [A node on a slow link never attached again](slow-link-never-attaches.md)
+- [Two stalled restores held up a rank's others](stalled-shared-restores.md)
+- [Rows of a NumPy array of strings lost their trailing zeros](string-rows-cut-short.md)
+- [A token that read as a comment counted as none](token-that-is-a-comment.md)
+- [Two fine-tunes had the same hashes on a CPU](weight_version_reused.md)
+- [A lone request preempted itself for ever](window_saves_preempt_for_ever.md)
+- [A run's member with a wrong checksum could not be put again](wrong-member-checksum-stays.md)

@@ -1,0 +1,39 @@
+# Erasing what was removed
+
+A minute and a restart after a Clear, the SSDs still had the bytes of 173 of 173 objects. A removed member of a run stayed until the whole run went.
+
+## Which space to wipe
+
+The first idea was to mark the FREEs of a Remove or a Clear, and wipe only those. It is unsound: an object that was evicted or promoted leaves bytes that no later Remove knows of, and a kill loses the marks.
+So a node wipes whatever is still free 10 s after it was freed, and all its free space after a start. That needs no message and no stored state.
+
+| How | For | Against |
+|---|---|---|
+| Write zeros | Works everywhere | Up to twice the wear on a drive that evicts slowly |
+| Punch holes | No wear | Gives the preallocated space away |
+| **Mark the range unwritten, and write zeros only where that is not to be had** | No wear on ext4 and XFS, and the space stays | The device keeps the bytes, as flash may in any case |
+| A key for each object | Reaches the device | Ends the lending of pages to sockets |
+
+Only the third was built. Kept memory turned out to have a leak of its own: it saved whole granules, with the tail of whatever had been there before.
+
+## One member of a run
+
+| Option | Against |
+|---|---|
+| Evict the whole run | It takes live keys. |
+| Zero it in place | Readers, relays, demotions and the buffers' labels all rely on it that a replica never changes. Row and payload cannot change atomically. |
+| Promote it, and zero the copy | Its neighbours would no longer outlive a power cut. |
+| **Replace each replica by a copy in its own tier** | It needs room for one more replica. |
+
+The run's checksum then no longer adds up, so a repair checks each live member's instead. A replica states which members it lacks, because a rebuild forgets a Remove whose bar never reached etcd.
+
+## What it costs
+
+`kvtarn bench replay --scale 0.05 --real-disk --seconds 25`, on five cores of a busy machine and ext4, in turns. Only the servers differed.
+
+| Seeds 2, 3, 4 | Mean wait over a perfect link's | p99 over the link's limit | CPU s/GB |
+|---|---|---|---|
+| 7310f90 | 1.34, 1.31, 1.15 | 1.18, 1.20, 1.21 | 12.9, 12.5, 10.7 |
+| With erasure | 1.35, 1.24, 1.13 | 1.34, 1.22, 1.20 | 13.2, 12.0, 11.4 |
+
+The same build had given means of 1.07, 1.11 and 1.18 minutes earlier, so this shows only that there is no large cost. No large drive was tried.
