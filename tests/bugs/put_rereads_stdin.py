@@ -7,6 +7,7 @@ as `cat` does in the same place. In `control` the rest comes through `cat` and a
 
 import subprocess
 import sys
+from typing import Any
 
 from harness import BINARY
 from lib import new_pool
@@ -17,7 +18,7 @@ record = pool.dir / "record"
 record.write_text("the-key\nthe object's bytes")
 
 
-def after_first_line(command):
+def after_first_line(command: Any) -> Any:
     with record.open() as file:
         shell = ["sh", "-c", f"read key; {command}", BINARY, pool.dir]
         return subprocess.check_output(shell, stdin=file, text=True)
