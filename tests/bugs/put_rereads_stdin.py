@@ -21,7 +21,7 @@ record.write_text("the-key\nthe object's bytes")
 def after_first_line(command: Any) -> Any:
     with record.open() as file:
         shell = ["sh", "-c", f"read key; {command}", BINARY, pool.dir]
-        return subprocess.check_output(shell, stdin=file, text=True)
+        return subprocess.check_output(shell, stdin=file, text=True)  # type: ignore[arg-type]
 
 
 given = after_first_line("cat -")

@@ -74,7 +74,10 @@ class LoneNode {
     wire::InventoryRequest& request = *message.add_inventory_requests();
     request.set_incarnation(node_.outbox().To("meta").heartbeat().incarnation());
     request.mutable_scope()->set_session(1);
+    node_.Receive(now_, "meta", message);
+    node_.Poll(now_);
     *message.add_attacheds()->mutable_scope() = request.scope();
+    message.clear_inventory_requests();
     node_.Receive(now_, "meta", message);
     KVTARN_CHECK(node_.Status(now_).unattached_shards() == 0);
   }
