@@ -5,4 +5,5 @@ erasure, `max-age`, reports of restores, a restore's second chance, the sender's
 vLLM's retention hints and new model families, and the manual's new layout with its corrections. Those entries call that commit 0.4.0. The release is 9484a8c.
 
 Smaller buffers for the drives were also tried, to keep a node within its memory bound. They were taken out again: they narrowed the promised sharing of reads,
-many readers still passed the bound, and `ssd_buffer_hog_unread crowd` failed with them.
+and many readers still passed the bound. We also blamed them for the failure of `ssd_buffer_hog_unread crowd` (16 to 182 ms), wrongly: it failed without them too.
+That case was marked fixed in 0.4.0, so it may be a regression. It is now marked open, and its cause is not known.

@@ -35,7 +35,7 @@ def run_pool(folder: Path, name: str, options: argparse.Namespace) -> None:
         cluster.wait_ready()
         if options.quota and shape.full:
             cluster.set_quota(options.quota)
-        cluster.start(*CLIENTS, AUDITOR)
+        cluster.start(*shape.clients, AUDITOR)
         time.sleep(5)
         # It must outlive the audit, since a process on loopback dies with the thread that started it.
         actor = Operator(cluster, seed) if shape.acts else Nemesis(cluster, seed, options.slow_links)
