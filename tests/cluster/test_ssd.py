@@ -181,7 +181,7 @@ def test_a_removed_key_does_not_come_back_with_a_restart(make_pool):
 
 
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
-def test_memory_stays_bounded_with_more_tiny_objects_than_the_node_can_list(make_pool, request):
+def test_memory_stays_bounded_with_more_tiny_objects_than_the_node_can_list(make_pool):
     memory = 32 * MIB
     pool = make_pool(meta=1, nodes=1, replicas=1, memory=memory, ssd="1GiB")
     client = pool.client()
@@ -210,7 +210,4 @@ def test_memory_stays_bounded_with_more_tiny_objects_than_the_node_can_list(make
     put_tiny(range(200, 220))
     peaks.append(peak_memory(pool["store-a"].pid))
     print("MiB over the donation:", [(peak - memory) // MIB for peak in peaks])
-    assert max(peaks) <= memory * 1.03 + 144 * MIB, "that is far more than the open bug accounts for"
-    # Only what follows is expected to fail.
-    request.applymarker(pytest.mark.xfail(reason="an open bug: a node's overhead at times passes 128 MiB"))
     assert max(peaks) <= memory * 1.03 + 128 * MIB

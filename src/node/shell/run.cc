@@ -138,8 +138,9 @@ void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& driv
   const auto post = [&loop, run](FileDisk::Event event) {
     loop.Post([run, event = std::move(event)](Instant) { run(event); });
   };
+  const BufferPlan buffers = BuffersFor(memory.size(), folders.size());
   drives.Attach(std::move(folders), options.ssd_bytes / std::max<size_t>(options.ssd_folders.size(), 1),
-                {.post = post, .run = run});
+                buffers, {.post = post, .run = run});
   const std::vector<Disk*> disks = drives.disks();
   SocketCarrier carrier(
       {.link = {.cap_bytes_per_s = options.max_bytes_per_s}, .most_connections = kConnectionsToOtherNodes},

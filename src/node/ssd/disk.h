@@ -122,6 +122,8 @@ class Disk {
                     Fetched fetched) = 0;
   // Called about once a second. It may free buffers that reads no longer need.
   virtual void TrimBuffers() {}
+  // How many stretches it has the buffers to keep waiting for their readers (read_places.h).
+  virtual size_t read_places() const { return SIZE_MAX; }
 };
 
 }  // namespace kvtarn::node

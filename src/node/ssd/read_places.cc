@@ -39,7 +39,7 @@ std::optional<ReadPlaces::Turn> ReadPlaces::Next(Instant now, Need least) {
     if (need < least || LineFor(need).queues.empty()) continue;
     Turn turn{.name = Rotate(LineFor(need))};
     Read& read = reads_.at(turn.name);
-    if (taken_ == kPlaces) {
+    if (taken_ == places_) {
       turn.robbed = FindVictim(now, read.party, need);
       if (!turn.robbed || KVTARN_MUTANT("ssd_places_kept")) continue;
       Want(*turn.robbed, std::nullopt);
@@ -91,7 +91,7 @@ void ReadPlaces::Count(Name name, Read& read, int64_t places) {
   if (places == 0) return;
   read.places += places;
   taken_ += places;
-  KVTARN_INVARIANT(read.places <= taken_ && taken_ <= kPlaces);
+  KVTARN_INVARIANT(read.places <= taken_ && taken_ <= places_);
   places_by_party_.Add(read.party, places);
   places_by_tenant_.Add(read.party.tenant, places);
   if (read.places == 0) {

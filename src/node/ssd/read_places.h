@@ -19,7 +19,7 @@ namespace kvtarn::node {
 
 class ReadPlaces {
  public:
-  static constexpr size_t kPlaces = 64;
+  static constexpr size_t kPlaces = 64;  // At most.
 
   // A later read has a higher one.
   using Name = uint64_t;
@@ -37,7 +37,9 @@ class ReadPlaces {
   };
 
   // For `term` after its first stretch has come, a read that has been pulled keeps that from its own party.
-  explicit ReadPlaces(Duration term) : term_(term) {}
+  ReadPlaces(Duration term, size_t places) : term_(term), places_(std::min(places, kPlaces)) {}
+
+  size_t size() const { return places_; }
 
   void Add(Name name, Party party) { reads_.emplace(name, Read{.party = party}); }
   void Remove(Name name);
@@ -77,6 +79,7 @@ class ReadPlaces {
   void Count(Name name, Read& read, int64_t places);
 
   Duration term_;
+  size_t places_;
   absl::node_hash_map<Name, Read> reads_;
   std::array<Line, 3> lines_;
   absl::btree_map<Name, const Read*> holders_;

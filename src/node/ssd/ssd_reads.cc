@@ -121,7 +121,7 @@ class SsdReads::Read final : public Source {
                 .hold = std::make_unique<BufferHold>(reads_, job_, buffer),
                 .stored_sum = replica().payload_sum,
                 .lendable = true,
-                .scarce = reads_.held_ > kMostHeldAtLeisure};
+                .scarce = reads_.held_ > kMostHeldAtLeisure * reads_.places_.size() / ReadPlaces::kPlaces};
     if (next_ + length == std::min(end_, OffsetOf(1))) {
       stretches_.erase(stretches_.begin());
       reads_.places_.Release(name_, 1);

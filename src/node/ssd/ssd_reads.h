@@ -25,6 +25,7 @@ class SsdReads {
   static constexpr size_t kMostAhead = 8;
   static constexpr int64_t kMostHeldByToken = 64;
   // While no more buffers than this are out, a receipt is not worth a frame and a wake-up of its own.
+  // A drive with fewer places gets its part of that.
   static constexpr size_t kMostHeldAtLeisure = 24;
 
   // `suspect` is told of a replica that the drive has failed to read, or to read in time.
@@ -57,7 +58,7 @@ class SsdReads {
   Timing timing_;
   std::function<void(ReplicaId)> suspect_;
   ReadQueue queue_{timing_};
-  ReadPlaces places_{timing_.resend};
+  ReadPlaces places_{timing_.resend, disk_.read_places()};
   absl::flat_hash_map<Name, Read*> reads_;
   absl::btree_map<Name, Read*> waiting_;  // For a place or for the drive.
   Counts<Party> awaiting_places_;

@@ -7,12 +7,12 @@ void Drives::Door::Pass(FileDisk::Event event) {
   if (to) to(std::move(event));
 }
 
-void Drives::Attach(std::vector<Folder> folders, uint64_t bytes, FileDisk::Logic logic) {
+void Drives::Attach(std::vector<Folder> folders, uint64_t bytes, BufferPlan buffers, FileDisk::Logic logic) {
   post_->to = std::move(logic.post);
   run_->to = std::move(logic.run);
   const FileDisk::Logic doors{std::bind_front(&Door::Pass, post_), std::bind_front(&Door::Pass, run_)};
   for (Folder& folder : folders)
-    disks_.push_back(std::make_unique<FileDisk>(std::move(folder), bytes, doors));
+    disks_.push_back(std::make_unique<FileDisk>(std::move(folder), bytes, doors, buffers));
 }
 
 void Drives::Detach() {

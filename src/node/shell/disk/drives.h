@@ -11,8 +11,8 @@ namespace kvtarn::node {
 
 class Drives {
  public:
-  // Each gets `bytes`. Until Detach, their events go to `logic`.
-  void Attach(std::vector<Folder> folders, uint64_t bytes, FileDisk::Logic logic);
+  // Each gets `bytes` and `buffers`. Until Detach, their events go to `logic`.
+  void Attach(std::vector<Folder> folders, uint64_t bytes, BufferPlan buffers, FileDisk::Logic logic);
   void Detach();
 
   std::vector<Disk*> disks() const;

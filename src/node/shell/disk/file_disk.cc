@@ -11,9 +11,6 @@ namespace {
 
 // Half of the least that the segments leave for the catalogue.
 constexpr uint64_t kLeastRoomBytes = 8 << 20;
-// 56 MiB of buffers in all. Those that serve clients hold a 40 MB chunk, for its next reader.
-constexpr size_t kServingBuffers = 80;
-constexpr int kThreads = 4;
 
 // The notebook is in two entries, far apart so that no bad page takes both.
 constexpr ReplicaId kNotebookEntry{(uint64_t{1} << 63) + 1};
@@ -53,12 +50,13 @@ std::vector<ReplicaId> RemoveLost(const Segments& segments, std::vector<Catalogu
 
 }  // namespace
 
-FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Logic logic)
+FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Logic logic, BufferPlan buffers)
     : folder_(std::move(folder)),
       wanted_bytes_(wanted_bytes),
       logic_(std::move(logic)),
-      serving_buffers_(std::make_shared<Staging>(kServingBuffers)) {
-  for (int i = 0; i < kThreads; ++i)
+      buffers_(buffers),
+      serving_buffers_(std::make_shared<Staging>(buffers.serving)) {
+  for (size_t i = 0; i < buffers.threads; ++i)
     threads_.emplace_back([this](const std::stop_token& stop) { Work(stop); });
 }
 
@@ -214,8 +212,8 @@ void FileDisk::Enqueue(Job job) {
 }
 
 void FileDisk::Work(const std::stop_token& stop) {
-  const auto for_reads = std::make_shared<Staging>(kBuffersInFlight);
-  const auto for_writes = Arena::Map(kBuffersInFlight * Staging::kBufferBytes);
+  const auto for_reads = std::make_shared<Staging>(buffers_.in_flight);
+  const auto for_writes = Arena::Map(buffers_.in_flight * Staging::kBufferBytes);
   KVTARN_CHECK(for_writes.ok());
   while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "node/shell/disk/buffer_plan.h"
 #include "node/shell/disk/committer.h"
 #include "node/shell/disk/folder.h"
 #include "node/shell/disk/streaming.h"
@@ -21,7 +22,7 @@ class FileDisk final : public Disk {
     std::function<void(Event)> run;   // From a thread that is not inside it: runs the event now.
   };
 
-  FileDisk(Folder folder, uint64_t wanted_bytes, Logic logic);
+  FileDisk(Folder folder, uint64_t wanted_bytes, Logic logic, BufferPlan buffers = {});
   ~FileDisk() override;
 
   // The logic has stopped, and had nothing unchecked. The next Open will then say that it was closed cleanly.
@@ -38,6 +39,8 @@ class FileDisk final : public Disk {
   void Read(ReplicaId replica, const Extents& extents, uint64_t offset, uint64_t length,
             Fetched fetched) override;
   void TrimBuffers() override { serving_buffers_->Trim(); }
+  // The other buffers are for what has been handed to the link.
+  size_t read_places() const override { return buffers_.serving - buffers_.serving / 5; }
 
  private:
   // A thread's own.
@@ -58,6 +61,7 @@ class FileDisk final : public Disk {
   std::mutex format_mutex_;
   const uint64_t wanted_bytes_;
   const Logic logic_;
+  const BufferPlan buffers_;
   std::mutex fetched_mutex_;
   std::vector<Event> fetched_;  // Until the end of their burst.
   const std::shared_ptr<Staging> serving_buffers_;

@@ -67,6 +67,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
 
   explicit Staging(size_t kept_buffers) : kept_buffers_(kept_buffers) {}
 
+  size_t kept_buffers() const { return kept_buffers_; }
   Buffer Take();
 
   // Frees the memory of all but the kept buffers, unless they have been too few since the last call.

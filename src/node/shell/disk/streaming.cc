@@ -70,7 +70,7 @@ absl::StatusOr<StrideSums> ReadPayload(Segments& segments, Staging& buffers, Sta
   PayloadSummer summer(0, size, entry.object.grid());
   std::deque<Staging::Buffer> flights;
   for (uint64_t offset = 0, asked = 0; offset < size; offset += Staging::kBufferBytes, flights.pop_front()) {
-    for (; asked < size && flights.size() < kBuffersInFlight; asked += Staging::kBufferBytes) {
+    for (; asked < size && flights.size() < buffers.kept_buffers(); asked += Staging::kBufferBytes) {
       flights.push_back(FetchStretch(segments, buffers, into.empty() ? buffers : shared,
                                      {entry.replica, asked}, entry.extents, length_at(asked)));
     }

@@ -6,9 +6,6 @@
 
 namespace kvtarn::node {
 
-// For each payload that is written or read whole.
-inline constexpr size_t kBuffersInFlight = 4;
-
 // A buffer that holds the stretch, or is being filled with it: one of `shared` if there is one, and otherwise
 // a new one of `own`.
 Staging::Buffer FetchStretch(Segments& segments, Staging& own, Staging& shared, const Staging::Label& stretch,

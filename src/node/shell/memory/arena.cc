@@ -27,13 +27,15 @@ absl::StatusOr<std::unique_ptr<Arena>> Arena::Map(uint64_t size_bytes) {
     return absl::ResourceExhaustedError(absl::StrCat("cannot get ", FormatSize(size_bytes), " of memory (",
                                                      std::strerror(errno), "); lower --memory"));
   }
-  // All are only wishes. The last two keep users' data out of core dumps and child processes.
-  madvise(address, mapped_bytes, MADV_HUGEPAGE);
+  // All are only wishes. Two keep users' data out of core dumps and child processes.
+  madvise(address, mapped_bytes, MADV_NOHUGEPAGE);
   madvise(address, mapped_bytes, MADV_DONTDUMP);
   madvise(address, mapped_bytes, MADV_DONTFORK);
 
   const std::span mapping(static_cast<std::byte*>(address), mapped_bytes);
   const auto bytes = mapping.subspan(-reinterpret_cast<uintptr_t>(address) % kHugePageBytes, size_bytes);
+  // A huge page that reached beyond the bytes would take more memory than was asked for.
+  madvise(bytes.data(), bytes.size(), MADV_HUGEPAGE);
   return std::unique_ptr<Arena>(new Arena(mapping, bytes));
 }
 
