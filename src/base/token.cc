@@ -55,6 +55,15 @@ bool LooksLikeText(const std::string& line) {
          line.starts_with(';') || line.ends_with(':') || (line.starts_with('[') && line.ends_with(']'));
 }
 
+bool IsQuoted(const std::string& line) {
+  return line.size() > 2 && line.starts_with('"') && line.ends_with('"');
+}
+
+bool WasGenerated(const std::string& line) {
+  return (line.size() == 2 * kSecretBytes && std::ranges::all_of(line, absl::ascii_isxdigit)) ||
+         !Credential::Parse(line).scope.empty();
+}
+
 }  // namespace
 
 bool Scope::Covers(std::string_view name_or_pattern) const {
@@ -106,12 +115,13 @@ std::string Credential::ToToken() const {
                       absl::WebSafeBase64Escape(secret));
 }
 
-absl::StatusOr<std::vector<std::string>> ParseTokens(std::string_view text) {
+absl::StatusOr<std::vector<std::string>> ParseTokens(std::string_view text,
+                                                     std::span<const std::string> in_force) {
   if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff"))
     return absl::InvalidArgumentError("it is in UTF-16; save it as UTF-8");
   std::vector<std::string> tokens;
   int number = 0;
-  int doubtful = 0;
+  std::vector<int> numbers;
   const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
   for (const std::string& raw : lines) {
     // On any line, since files with a byte order mark may have been joined.
@@ -122,12 +132,23 @@ absl::StatusOr<std::vector<std::string>> ParseTokens(std::string_view text) {
       return absl::InvalidArgumentError(
           absl::StrCat("line ", number, " has a comment after its token; put it on a line of its own"));
     }
-    if (doubtful == 0 && LooksLikeText(line)) doubtful = number;
     tokens.push_back(line);
+    numbers.push_back(number);
   }
-  if (doubtful == 0 || tokens.size() == 1) return tokens;
-  return absl::InvalidArgumentError(absl::StrCat(
-      "line ", doubtful, " does not look like a token; give one token a line, and begin a comment with #"));
+  const size_t least_bytes = std::ranges::any_of(tokens, WasGenerated) ? kSecretBytes : 0;
+  for (size_t i = 0; tokens.size() > 1 && i < tokens.size(); ++i) {
+    std::string& line = tokens[i];
+    if (std::ranges::count(in_force, line) > 0 ||
+        (line.size() >= least_bytes && !LooksLikeText(line) && !IsQuoted(line)))
+      continue;
+    if (!IsQuoted(line)) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          "line ", numbers[i],
+          " does not look like a token; begin a comment with #, and put a passphrase in double quotes"));
+    }
+    line = line.substr(1, line.size() - 2);
+  }
+  return tokens;
 }
 
 std::string Mac(std::string_view secret, std::initializer_list<std::string_view> fields) {

@@ -7,6 +7,7 @@
 #include <absl/status/statusor.h>
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -40,9 +41,11 @@ struct Credential {
 };
 
 // The tokens in a file or a setting, one a line. Blank lines and lines that begin with "#" are skipped. Any
-// line that a server takes opens the pool, so one that looks like another kind of comment is an error. The
-// error names the line, and never quotes it.
-absl::StatusOr<std::vector<std::string>> ParseTokens(std::string_view text);
+// line that a server takes opens the pool, so one that looks like another kind of comment or a title is an
+// error, unless it is alone, in double quotes or `in_force` already. The error names the line, and never
+// quotes it.
+absl::StatusOr<std::vector<std::string>> ParseTokens(std::string_view text,
+                                                     std::span<const std::string> in_force = {});
 
 // HMAC-SHA-256 over the fields, each preceded by its length.
 std::string Mac(std::string_view secret, std::initializer_list<std::string_view> fields);

@@ -100,7 +100,7 @@ Option& AddAddressList(Command& command, std::string name, std::string& addresse
 void AddPoolFlags(Command& command, PoolFlags& flags) {
   command.Add("--dir", flags.dir, "The folder of a pool that `kvtarn up` started").Shown("DIR");
   AddAddressList(command, "--address", flags.address, "Any of the pool's metadata servers").FromVariable();
-  AddTokenFlags(command, flags.token);
+  AddTokenFlags(command, flags.token, &flags.token_file);
   AddTlsFlag(command, flags.tls_dir);
 }
 
@@ -134,7 +134,10 @@ absl::Status Resolve(PoolFlags& flags) {
   const absl::StatusOr<launch::PoolFile> pool = launch::LoadPoolFile(flags.dir);
   if (!pool.ok()) return pool.status();
   flags.address = pool->address();
-  if (flags.token.empty()) flags.token = pool->spec.token;
+  if (flags.token.empty()) {
+    flags.token = pool->spec.token;
+    flags.token_file = pool->token_file();
+  }
   if (flags.tls_dir.empty()) flags.tls_dir = pool->identity().tls_dir;
   return absl::OkStatus();
 }

@@ -28,9 +28,10 @@ struct PoolFlags {
   std::string dir;
   std::string address;  // Of metadata servers, separated by commas.
   std::string token;
+  std::string token_file;  // If the token came from one, which is then followed.
   std::string tls_dir;
 
-  net::Identity identity() const { return {.token = token, .tls_dir = tls_dir}; }
+  net::Identity identity() const { return {.token = token, .token_file = token_file, .tls_dir = tls_dir}; }
   bool names_a_pool() const { return !dir.empty() || !address.empty(); }
 };
 

@@ -6,6 +6,9 @@
 namespace kvtarn::client {
 namespace {
 
+// As long as a call has by default, which outlasts a failover.
+constexpr Duration kLeastTimeForWish = 5s;
+
 constexpr size_t kMaxCalls = 4096;
 // In all calls together. One turn may send or repeat a request for each, and no deadline is kept meanwhile.
 constexpr size_t kMaxKeys = 8 * kMaxKeysPerCall;
@@ -76,7 +79,7 @@ void ClientActor::Publish(CallStart start, PublishRequest request,
     return TurnAway(start.id, std::bind_front(done, std::vector(keys, PutResult::kRefused)));
   }
   if (!request.position.parent) prompts_.Recall(request.keys, request.position);
-  Sequel sequel = request.keep_for > 0s ? KeepAfter(request, start.deadline, done) : nullptr;
+  auto sequel = request.keep_for > 0s ? KeepAfter(request, start.deadline, done) : nullptr;
   Add(start.id, keys,
       std::make_unique<PublishCall>(context_, prompts_, start.now, start.deadline, std::move(request),
                                     std::move(done)));
@@ -84,15 +87,12 @@ void ClientActor::Publish(CallStart start, PublishRequest request,
 }
 
 // The wish is a request of its own, since it is also for the keys that exist already.
-ClientActor::Sequel ClientActor::KeepAfter(const PublishRequest& request, Instant deadline,
-                                           std::function<void(std::vector<PutResult>)>& done) {
+std::unique_ptr<ClientActor::Sequel> ClientActor::KeepAfter(
+    const PublishRequest& request, Instant deadline, std::function<void(std::vector<PutResult>)>& done) {
   const auto results = std::make_shared<std::vector<PutResult>>();
   const auto note = [results](std::vector<PutResult> puts) { *results = std::move(puts); };
-  const auto report = [results, tell = std::exchange(done, note)](const ReadResult&) { tell(*results); };
-  const LookupTerms terms{.intent = wire::Lookup::KEEP, .keep_for = request.keep_for};
-  return [this, deadline, keys = request.keys, terms, report](Instant now) {
-    return std::make_unique<LookupCall>(context_, lookup_line_, now, deadline, keys, terms, report);
-  };
+  const auto report = [results, tell = std::exchange(done, note)] { tell(*results); };
+  return std::make_unique<Sequel>(Sequel{request.keys, request.keep_for, deadline, report});
 }
 
 void ClientActor::Remove(CallStart start, const Key& key, std::function<void(bool)> done) {
@@ -145,11 +145,18 @@ void ClientActor::TurnAway(CallId id, std::function<void()> report) {
 }
 
 void ClientActor::Cancel(CallId id) {
-  if (const auto it = calls_.find(id); it != calls_.end()) it->second.GiveUp(StopReason::kTimeout);
+  const auto it = calls_.find(id);
+  if (it == calls_.end()) return;
+  const OpenCall& open = it->second;
+  if (open.sequel) open.sequel->report_by = Instant::min();
+  if (!open.sequel || !open.sequel->begun) open.call->GiveUp(StopReason::kTimeout);
 }
 
 void ClientActor::CancelAll(StopReason why) {
-  for (auto& [id, open] : calls_) open.GiveUp(why);
+  for (auto& [id, open] : calls_) {
+    open.abandoned = true;
+    open.call->GiveUp(why);
+  }
 }
 
 void ClientActor::Close() {
@@ -166,15 +173,29 @@ void ClientActor::Disconnected(Instant now, const Address& peer) {
   context_.pending_requests.Disconnected(now, peer);
 }
 
+Instant ClientActor::PollCall(Instant now, OpenCall& open) {
+  Instant wake = open.call->Poll(now);
+  Sequel* sequel = open.sequel.get();
+  if (sequel == nullptr || !(sequel->begun || open.call->ended())) return wake;
+  if (!std::exchange(sequel->begun, true)) {
+    const Instant deadline = std::max(sequel->report_by, now + kLeastTimeForWish);
+    const LookupTerms terms{.intent = wire::Lookup::KEEP, .keep_for = sequel->keep_for};
+    open.call = std::make_unique<LookupCall>(context_, lookup_line_, now, deadline, sequel->keys, terms,
+                                             [](const ReadResult&) {});
+    if (open.abandoned) open.call->GiveUp(StopReason::kTimeout);
+    wake = open.call->Poll(now);
+  }
+  if (sequel->report && (open.call->ended() || now >= sequel->report_by))
+    std::exchange(sequel->report, nullptr)();
+  return sequel->report ? std::min(wake, sequel->report_by) : wake;
+}
+
 Instant ClientActor::Poll(Instant now) {
   Instant wake = kNever;
   context_.woken = false;
   for (auto it = calls_.begin(); it != calls_.end();) {
-    const Instant call_wake = it->second.call->Poll(now);
-    if (OpenCall& open = it->second; open.call->ended() && open.sequel) {
-      open.call = std::exchange(open.sequel, nullptr)(now);
-      if (open.given_up) open.call->GiveUp(StopReason::kTimeout);
-    } else if (open.call->ended()) {
+    const Instant call_wake = PollCall(now, it->second);
+    if (it->second.call->ended()) {
       keys_ -= it->second.keys;
       it = calls_.erase(it);
     } else {

@@ -42,26 +42,29 @@ class ClientActor final : public Actor {
   Instant Poll(Instant now) override;
 
  private:
-  // Makes the call that takes another's place when that has ended.
-  using Sequel = std::function<std::unique_ptr<Call>(Instant now)>;
+  // The wish that takes a publish's place when that has ended. The caller waits for it only until its own
+  // deadline, which the publish may have used up. The wish then goes on alone.
+  struct Sequel {
+    std::vector<HashedKey> keys;
+    Duration keep_for;
+    Instant report_by;
+    std::function<void()> report;  // Null once it has been called.
+    bool begun = false;
+  };
 
   struct OpenCall {
-    void GiveUp(StopReason why) {
-      given_up = true;
-      call->GiveUp(why);
-    }
-
     std::unique_ptr<Call> call;
     size_t keys;
-    Sequel sequel = {};
-    bool given_up = false;
+    std::unique_ptr<Sequel> sequel = {};
+    bool abandoned = false;  // With its sequel.
   };
 
   std::function<void(ReadResult)> Remembering(const std::vector<HashedKey>& keys,
                                               std::function<void(ReadResult)> done);
   // Takes over `done`, and leaves in its place what the publish is to call.
-  Sequel KeepAfter(const PublishRequest& request, Instant deadline,
-                   std::function<void(std::vector<PutResult>)>& done);
+  static std::unique_ptr<Sequel> KeepAfter(const PublishRequest& request, Instant deadline,
+                                           std::function<void(std::vector<PutResult>)>& done);
+  Instant PollCall(Instant now, OpenCall& open);
   bool HasRoomFor(size_t keys) const;
   void Add(CallId id, size_t keys, std::unique_ptr<Call> call);
   void TurnAway(CallId id, std::function<void()> report);

@@ -41,26 +41,33 @@ LookupCall::LookupCall(Context& context, LookupLine& line, Instant now, Instant 
 void LookupCall::Ask(Instant now, const std::vector<HashedKey>& keys) {
   for (size_t i = 0; i < keys.size(); ++i) {
     const Key key = keys[i].key;
-    const auto write = [this, key](uint64_t tag, wire::Message& batch) {
+    const auto write = [this, i, key](uint64_t tag, wire::Message& batch) {
       wire::Lookup& lookup = *batch.add_lookups();
       lookup.set_tag(tag);
       ToWire(key, lookup.mutable_key());
       lookup.set_intent(terms_.intent);
       lookup.set_term_us(
           ToMicros(terms_.intent == wire::Lookup::KEEP ? terms_.keep_for : timing().lookup_lease));
+      if (const auto wish = wishes_.find(i); wish != wishes_.end()) lookup.set_wish(wish->second);
       if (open_ < outcomes_.size()) batch.set_lookups_under_way(true);
     };
     // A lookup can reach the leader before the claim of a Put that this client began earlier.
-    const auto listen = [this, i, key, own_put = context_.open_puts.contains(key)](Instant, Answer answer) {
-      Hear(i, key, answer);
+    const auto listen = [this, i, key, own_put = context_.open_puts.contains(key)](Instant then,
+                                                                                   Answer answer) {
+      Hear(then, i, key, answer);
       if (own_put && outcomes_[i] == StopReason::kMiss) being_written_[i] = true;
     };
     tags_.push_back(context_.pending_requests.Ask(now, key, write, listen));
   }
 }
 
-void LookupCall::Hear(size_t index, const Key& key, const Answer& answer) {
+void LookupCall::Hear(Instant now, size_t index, const Key& key, const Answer& answer) {
   const auto* found = std::get_if<const wire::LookupAnswer*>(&answer);
+  if (found != nullptr && (*found)->wish() != 0) {
+    if (wishes_.emplace(index, (*found)->wish()).second)
+      context_.pending_requests.RepeatAt(tags_[index], now);
+    return;
+  }
   if (found != nullptr && (*found)->on_ssd()) on_ssd_.emplace(index, key);
   if (found != nullptr && (*found)->outcome() == wire::LookupAnswer::PRESENT) {
     versions_[index] = (*found)->object_id();

@@ -29,7 +29,7 @@ class LookupCall final : public Call {
   void Expire(StopReason why) override;
   Instant Advance(Instant now) override;
   void Ask(Instant now, const std::vector<HashedKey>& keys);
-  void Hear(size_t index, const Key& key, const Answer& answer);
+  void Hear(Instant now, size_t index, const Key& key, const Answer& answer);
   void Settle(size_t index, StopReason outcome);
   void Advise(size_t count);
 
@@ -40,7 +40,8 @@ class LookupCall final : public Call {
   std::vector<StopReason> outcomes_;
   std::vector<uint64_t> versions_ = std::vector<uint64_t>(outcomes_.size());
   std::vector<bool> being_written_ = std::vector<bool>(outcomes_.size());
-  absl::btree_map<size_t, Key> on_ssd_;  // By their places among the keys.
+  absl::btree_map<size_t, Key> on_ssd_;       // By their places among the keys.
+  absl::btree_map<size_t, uint64_t> wishes_;  // Likewise: those that it is taking back.
   size_t open_;
   std::function<void(ReadResult)> done_;
 };

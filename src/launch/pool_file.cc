@@ -46,9 +46,9 @@ void FromJson(const Json& json, PoolFile& pool) {
     pool.spec.meta += process.role == Role::kMeta;
     pool.spec.nodes += process.role == Role::kNode;
   }
-  // Release 0.2.0 did not say, but gave etcd certificates only for a token or for TLS.
+  // Release 0.2.0 did not say, but gave etcd certificates only for a token or for TLS. In doubt, it had one.
   const auto certified = [](const Process& process) { return !process.tls_dir.empty(); };
-  pool.has_token = spec.value("token", !pool.spec.tls && std::ranges::any_of(pool.processes, certified));
+  pool.has_token = spec.value("token", std::ranges::any_of(pool.processes, certified));
 }
 
 Json ToJson(const PoolFile& pool) {
@@ -111,8 +111,10 @@ absl::Status CheckOwner(const std::string& dir) {
 
 absl::Status CheckToken(const PoolFile& pool) {
   if (!pool.has_token || !pool.identity().Tokens().empty()) return absl::OkStatus();
-  return absl::InvalidArgumentError(absl::StrCat("this pool was made with a token, and ", pool.token_file(),
-                                                 " has none; put it back, or write a new one there"));
+  return absl::InvalidArgumentError(
+      absl::StrCat("this pool was made with a token, and ", pool.token_file(),
+                   " has none; put it back, or write a new one there. If release 0.2.0 made the pool with "
+                   "TLS alone, set \"token\": false in the settings of its pool.json"));
 }
 
 absl::StatusOr<PoolFile> LoadPoolFile(const std::string& dir) {

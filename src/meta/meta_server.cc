@@ -150,6 +150,7 @@ Instant MetaServer::Poll(Instant now) {
   FollowWrites(now);
   if (shards_) replicator_.set_nodes_heard(shards_->fleet().heard());
   if (shards_) shards_->fleet().Follow(record().orders, record().version);
+  if (shards_) shards_->fleet().set_may_lack_nodes(record().holding);
   if (shards_) replicator_.order_changes().set_lapsed(shards_->fleet().lapsed_orders());
   if (shards_) replicator_.order_changes().Inherit(shards_->TakeEarlierDrains());
   replicator_.Advance(now);

@@ -1,10 +1,13 @@
 #include "net/identity.h"
 
+#include <sys/stat.h>
+
 #include <array>
 #include <condition_variable>
 #include <filesystem>
 #include <mutex>
 #include <optional>
+#include <tuple>
 
 #include "base/files.h"
 #include "base/log.h"
@@ -15,12 +18,14 @@
 namespace kvtarn::net {
 namespace {
 
-using TlsTimes = std::array<std::filesystem::file_time_type, 3>;
+// A file's mtime can be set, and some tools give every file the same. Its inode and ctime cannot be.
+using TlsTimes = std::array<std::tuple<ino_t, time_t, long>, 3>;
 
 TlsTimes TimesOf(const std::string& tls_dir) {
-  std::error_code ignored;
   const auto time = [&](const char* file) {
-    return std::filesystem::last_write_time(tls_dir + file, ignored);
+    struct stat found {};
+    stat((tls_dir + file).c_str(), &found);
+    return std::tuple(found.st_ino, found.st_ctim.tv_sec, found.st_ctim.tv_nsec);
   };
   return {time(kAuthorityFile), time(kCertificateFile), time(kKeyFile)};
 }
@@ -74,14 +79,17 @@ TokenList FollowTokens(const std::shared_ptr<Followed<TokenList>>& last, const I
   // Commands and clients refuse such a text. It must not leave a server open if one ever gets past them.
   if (given.empty() && !identity.token.empty()) given = {identity.token};
   if (identity.token_file.empty()) return given;
-  const auto read = [path = identity.token_file](const std::optional<TokenList>& before) {
+  const auto read = [path = identity.token_file, given](const std::optional<TokenList>& before) {
     // A pipe can be read only once, and has been.
     std::error_code ignored;
+    if (std::filesystem::is_other(path, ignored)) return before;
+    const absl::StatusOr<std::string> text = ReadFile(path);
     const absl::StatusOr<TokenList> now =
-        ParseTokens(std::filesystem::is_regular_file(path, ignored) ? ReadFile(path).value_or("") : "");
-    if (now.ok()) return now->empty() ? before : *now;
+        text.ok() ? ParseTokens(*text, before.value_or(given)) : text.status();
+    if (now.ok() && !now->empty()) return std::optional(*now);
+    if (!before && given.empty() && (now.ok() || !text.ok())) return before;  // No token stays in force.
     KVTARN_LOG(kError, "ignoring the token file", {"file", path},
-               {"error", std::string(now.status().message())});
+               {"error", now.ok() ? "it has no token" : std::string(now.status().message())});
     return before;
   };
   return Follow(last, identity.files_may_hang ? manner : Manner::kInline, read).value_or(given);

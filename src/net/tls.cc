@@ -25,6 +25,8 @@ constexpr size_t kReceiveBytes = 64 << 10;
 // within one read. An honest peer needs one for every hundred gigabytes, so it may send one for each of
 // these.
 constexpr uint64_t kBytesPerKeyUpdate = 1 << 20;
+// AES-GCM is safe for about 360 GiB under one key (RFC 8446, section 5.5).
+constexpr uint64_t kBytesPerKey = 1 << 30;
 
 absl::Status Unusable(const std::string& path) {
   const unsigned long error = ERR_peek_error();
@@ -192,6 +194,9 @@ ssize_t TlsSession::Encrypt(std::span<const std::span<const std::byte>> pieces) 
   if (failed_) return -EPIPE;
   if (const int flushed = records_.size() >= kSendBytes ? Flush() : 0; flushed != 0) return flushed;
   if (records_.empty()) records_.swap(SpareRecords());
+  // It is refused only during a handshake or a partial write, and is then tried again.
+  if (bytes_under_key_ >= kBytesPerKey && SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1)
+    bytes_under_key_ = 0;
   ssize_t taken = 0;
   for (const std::span<const std::byte> piece : pieces) {
     const int size = static_cast<int>(std::min(piece.size(), kSendBytes - records_.size()));
@@ -201,6 +206,7 @@ ssize_t TlsSession::Encrypt(std::span<const std::span<const std::byte>> pieces) 
       return -EPIPE;
     }
     taken += size;
+    bytes_under_key_ += size;
     if (records_.size() >= kSendBytes) break;
   }
   return taken;

@@ -63,8 +63,9 @@ class TlsSession {
   bool would_block_ = false;
   bool failed_ = false;
   uint64_t received_bytes_ = 0;
-  uint64_t key_updates_ = 0;
-  std::string records_;  // Encrypted, to leave in one system call.
+  uint64_t key_updates_ = 0;      // The peer's.
+  uint64_t bytes_under_key_ = 0;  // Those sent.
+  std::string records_;           // Encrypted, to leave in one system call.
   size_t sent_bytes_ = 0;
   size_t plain_bytes_ = 0;  // That they hold, and that Send reports once they have all left.
 };

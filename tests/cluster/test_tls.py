@@ -93,6 +93,25 @@ def test_stock_openssl_writes_and_reads_and_a_closed_write_is_skipped(make_pool)
         assert line.read(key=key, replica=kept["target"].replica, length=len(data)) == (OK, data)
 
 
+def test_a_node_changes_its_key_after_a_gibibyte(make_pool):
+    pool = make_pool(meta=1, nodes=1, tls=True)
+    tls, data, key = trusting(pool.dir / "tls"), payload("any", 4 * MIB), key_of("kept", "default")
+    handshake, key_update, seen = 22, 24, []
+    tls._msg_callback = lambda _, way, __, content, kind, ___: seen.append((way, content, kind))
+    assert pool.client().put("kept", data).cached
+    with (
+        Line(pool.address, namespace="default", tls=tls) as meta,
+        NodeLine(pool["store-a"].listen, tls=tls) as line,
+    ):
+        meta.put(meta.kind(lookups=[{"tag": 1, "key": key}]))
+        (answer,) = meta.until("lookup_answers")
+        for _ in range(260):
+            assert line.read(key=key, replica=answer.locations[0].replica, length=len(data)) == (OK, data)
+    assert seen.count(("read", handshake, key_update)) == 1
+    client = pool.client()
+    assert all(client.get("kept") == data for _ in range(1100))
+
+
 def test_a_refused_write_leaves_the_connection_in_step(make_pool):
     pool = make_pool(meta=1, nodes=1, memory="8MiB", tls=True)
     with NodeLine(pool["store-a"].listen, tls=trusting(pool.dir / "tls")) as line:

@@ -2,6 +2,7 @@
 
 import base64
 import hmac
+import json
 from collections.abc import Callable
 from pathlib import Path
 
@@ -61,3 +62,32 @@ def test_a_client_does_not_take_a_comment_for_no_token() -> None:
     """With none, it would believe a server that cannot prove itself."""
     with pytest.raises(ValueError, match="comment"):
         kvtarn.Client(free_address(), token=f"#{TOKEN}")
+
+
+def test_a_title_beside_a_generated_token_is_refused(tmp_path: Path) -> None:
+    (tmp_path / "token").write_text("production\n" + run("token", "--new").stdout)
+    said = run("token", "--monitor", "--token-file", tmp_path / "token", code=2).stderr
+    assert "line 1 does not look" in said
+
+
+def test_a_quoted_passphrase_counts_beside_a_token(make_pool: Callable[..., Pool], tmp_path: Path) -> None:
+    (tmp_path / "token").write_text(f'"a long pass phrase"\n{TOKEN}\n')
+    pool = make_pool(meta=1, nodes=1, token_file=tmp_path / "token")
+    assert opens(pool, "a long pass phrase") and opens(pool, TOKEN)
+
+
+def test_a_pool_that_may_have_had_a_token_does_not_start_with_none(make_pool: Callable[..., Pool]) -> None:
+    """Release 0.2.0 did not record it, and with TLS nothing else shows it."""
+    pool = make_pool(meta=1, nodes=1, token=TOKEN, tls=True)
+    pool.down()
+    described = json.loads((pool.dir / "pool.json").read_text())
+    del described["settings"]["token"]
+    (pool.dir / "pool.json").write_text(json.dumps(described))
+    (pool.dir / "token").unlink()
+    assert "made with a token" in run("up", "--detach", "--dir", pool.dir, code=2).stderr
+
+
+@pytest.mark.parametrize("command", ["meta", "recover"])
+def test_a_password_in_an_etcd_url_is_refused_and_not_shown(command: str) -> None:
+    ended = run(command, f"--etcd=http://root:made-up-password@{free_address()}", code=2)
+    assert "--etcd-tls-dir" in ended.stderr and "made-up-password" not in ended.stdout + ended.stderr

@@ -72,7 +72,8 @@ class Attempt {
     const bool full = absl::StrContains(answer_, "database space exceeded");
     may_land_ = !full;
     return absl::Status(full ? absl::StatusCode::kResourceExhausted : absl::StatusCode::kUnavailable,
-                        absl::StrCat(url_, ": HTTP ", http_status, " ", answer_.substr(0, 300)));
+                        absl::StrCat(url_, ": HTTP ", http_status, " ", answer_.substr(0, 300),
+                                     http_status == 404 ? " (is etcd's enable-grpc-gateway set?)" : ""));
   }
 
   // After a failure: whether the request may yet take effect.
@@ -312,6 +313,10 @@ absl::StatusOr<std::string> PostToEtcd(const std::string& url, const std::string
 }
 
 absl::StatusOr<std::vector<std::string>> ParseEtcdUrls(std::string_view urls) {
+  // Every other message about a URL quotes it.
+  if (urls.find('@') != std::string_view::npos)
+    return absl::InvalidArgumentError(
+        "an etcd URL cannot have a user or a password; use a certificate, with --etcd-tls-dir");
   std::vector<std::string> parsed;
   for (absl::string_view url : absl::StrSplit(std::string(urls), ',')) {
     const bool secure = absl::ConsumePrefix(&url, "https://");

@@ -141,7 +141,7 @@ void Layout(Io& io, Kind& entry) {
                        std::is_same_v<Bare, EraseWish>) {
     io.Fields(entry.key);
   } else if constexpr (std::is_same_v<Bare, SetWish>) {
-    io.Fields(entry.key, entry.payer);
+    io.Fields(entry.key, entry.payer, entry.id);
     io.FarDeadline(entry.until);
   } else if constexpr (std::is_same_v<Bare, DropMembers>) {
     io.Fields(entry.key, entry.members);

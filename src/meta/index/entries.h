@@ -102,7 +102,8 @@ struct SetBarState {
 struct SetWish {
   Key key;
   Instant until;
-  uint64_t payer = 0;  // As in Wish.
+  uint64_t payer = 0;  // These are as in Wish.
+  uint64_t id = 0;
 };
 
 struct EraseWish {

@@ -18,7 +18,7 @@ void EncodeWithWish(Instant now, Record record, const WishTable& wishes, std::st
   const Key key = record.object.key;
   Encode(now, SetRecord{std::move(record)}, entries);
   if (const Wish* wish = wishes.Find(key); wish != nullptr && !KVTARN_MUTANT("snapshot_lacks_wishes"))
-    Encode(now, SetWish{key, wish->until, wish->payer}, entries);
+    Encode(now, SetWish{key, wish->until, wish->payer, wish->id}, entries);
 }
 
 }  // namespace
@@ -204,7 +204,7 @@ void Index::Do(Instant, const SetBarState& entry) { bar_state_ = entry; }
 
 void Index::Do(Instant, const SetWish& entry) {
   if (const std::optional<Record> record = Find(entry.key))
-    wishes_.Set(entry.key, {entry.until, entry.payer, record->object.stored_bytes()});
+    wishes_.Set(entry.key, {entry.until, entry.payer, record->object.stored_bytes(), entry.id});
 }
 
 void Index::Do(Instant, const EraseWish& entry) { wishes_.Erase(entry.key); }

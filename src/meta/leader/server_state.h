@@ -82,7 +82,7 @@ struct ServerState {
   Relaxed<Instant> next_rewrite_of_bars = Instant::min();
 
   BriefMutex tenants_mutex{};  // For the next two: see tenants/tenant_view.h.
-  Quotas quotas{shard_count};
+  Quotas quotas{shard_count, wished_space};
   Namespaces namespaces{log, quotas};
 
   BriefMutex demand_mutex{};  // For the next two.

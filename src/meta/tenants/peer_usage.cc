@@ -43,7 +43,8 @@ void PeerUsage::Hear(Instant now, const wire::QuotaReport& report) {
   for (const wire::QuotaReport::Entry& entry : report.entries()) {
     const std::chrono::microseconds idle(std::clamp(entry.coldest_idle_us(), -kMaxIdleUs, kMaxIdleUs));
     peer.usage[entry.quota()] = {std::min(entry.kept_bytes(), kMaxBytes),
-                                 std::min(entry.passing_bytes(), kMaxBytes), entry.claims_wait(), now - idle};
+                                 std::min(entry.passing_bytes(), kMaxBytes),
+                                 std::min(entry.wished_bytes(), kMaxBytes), entry.claims_wait(), now - idle};
   }
 }
 
@@ -59,6 +60,7 @@ PeerUsage::Usage PeerUsage::Of(uint64_t quota) const {
     if (!peer.leads_them || peer.missed_one || found == peer.usage.end()) continue;
     total.kept_bytes += found->second.kept_bytes;
     total.passing_bytes += found->second.passing_bytes;
+    total.wished_bytes += found->second.wished_bytes;
     total.claims_wait |= found->second.claims_wait;
     total.coldest = std::min(total.coldest, found->second.coldest);
   }

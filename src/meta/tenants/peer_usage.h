@@ -24,6 +24,7 @@ class PeerUsage {
   struct Usage {
     uint64_t kept_bytes = 0;
     uint64_t passing_bytes = 0;
+    uint64_t wished_bytes = 0;
     bool claims_wait = false;
     Instant coldest = kNever;  // The first time in their eviction orders, on this server's clock.
   };

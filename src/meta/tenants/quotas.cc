@@ -341,6 +341,7 @@ void Quotas::Report(Instant now, Outbox& outbox) {
     entry.set_quota(quota.id);
     entry.set_kept_bytes(quota.account.kept_bytes());
     entry.set_passing_bytes(quota.account.passing_bytes());
+    entry.set_wished_bytes(wished_.Of(quota.id));
     entry.set_claims_wait(!quota.line.empty());
     entry.set_coldest_idle_us((now - coldest) / 1us);
   };

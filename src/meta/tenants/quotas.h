@@ -36,6 +36,7 @@
 #include "meta/tenants/eviction_order.h"
 #include "meta/tenants/peer_usage.h"
 #include "meta/tenants/spread.h"
+#include "meta/tenants/wished_space.h"
 
 namespace kvtarn::meta {
 
@@ -70,7 +71,7 @@ struct Quota {
 
 class Quotas {
  public:
-  explicit Quotas(uint32_t shard_count) : filed_at_(shard_count) {}
+  Quotas(uint32_t shard_count, const WishedSpace& wished) : wished_(wished), filed_at_(shard_count) {}
   Quotas(const Quotas&) = delete;
 
   // ---- Limits. No two patterns overlap. ----
@@ -112,6 +113,10 @@ class Quotas {
 
   // Whether the first object in the order, which takes so much space, is to be evicted.
   bool MustEvict(const Quota& quota, uint64_t stored_bytes) const;
+  // What is kept by wish in the whole pool. In doubt, it is too little.
+  uint64_t WishedUnder(const Quota& quota) const {
+    return wished_.Of(quota.id) + peers_.Of(quota.id).wished_bytes;
+  }
   // Here, or at another server.
   bool ClaimsWait(const Quota& quota) const { return !quota.line.empty() || peers_.Of(quota.id).claims_wait; }
   // Whether a claim may be granted now: there is room, and no other waits for it.
@@ -155,6 +160,7 @@ class Quotas {
   void CallUp(Instant now, Usher call_up);
   void Report(Instant now, Outbox& outbox);
 
+  const WishedSpace& wished_;
   PoolId pool_{};
   Incarnation self_{};
   std::vector<Address> others_;

@@ -41,7 +41,8 @@ class NamespacesTest : public testing::Test, ShardLog {
   }
 
   Instant now_ = Instant{} + 100s;
-  Quotas quotas_{1};
+  WishedSpace wished_;
+  Quotas quotas_{1, wished_};
   Namespaces namespaces_{*this, quotas_};
 
  private:

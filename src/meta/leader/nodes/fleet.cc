@@ -325,23 +325,30 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
 
   size_t expected = 0;
   double roomy_less_full = 0;
+  double awaited_room = 0;
   capacity_bytes_ = 0;
   most_room_bytes_ = 0;
   for (const Node& node : nodes_) {
     expected += node.presence != Node::Presence::kGone;
     if (node.present()) most_room_bytes_ = std::max(most_room_bytes_, LargestThatFits(node.stats));
+    const bool may_return = node.presence != Node::Presence::kGone && !node.draining && !node.retired;
+    if (!node.takes_replicas() && may_return && !node.full()) awaited_room += node.capacity_bytes();
     if (!node.takes_replicas()) continue;
     roomy_less_full += node.full() ? -node.capacity_bytes() : node.capacity_bytes();
     capacity_bytes_ += node.capacity_bytes();
   }
   most_have_room_ = roomy_less_full > 0;
-  half_have_room_ = roomy_less_full >= 0;
+  half_have_room_ = roomy_less_full + awaited_room >= 0;
   const auto may_bring_more = [&](const Node& node) {
     if (node.present())
       return node.unattached_shards > 0 || listened_ < node.arrived_after + timing_.node_absent;
-    return !node.name.empty() && node.incarnation == Incarnation{} && !node.retired && !node.draining;
+    // One that has been heard may have left before its inventory.
+    const bool absent = node.presence == Node::Presence::kAbsent;
+    return !node.name.empty() && (node.incarnation == Incarnation{} || absent) && !node.retired &&
+           !node.draining;
   };
-  may_be_starting_ = listened_ < timing_.longest_restart && std::ranges::any_of(nodes_, may_bring_more);
+  may_be_starting_ =
+      listened_ < timing_.longest_restart && (may_lack_nodes_ || std::ranges::any_of(nodes_, may_bring_more));
   FindUsualLink();
   IndexHosts();
   // A server that hears under half the nodes is more likely cut off, or early after a power cut, than right.

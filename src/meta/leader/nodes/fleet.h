@@ -174,13 +174,15 @@ class Fleet {
 
   // As of the last tick, over half of capacity_bytes was on nodes that were not full.
   bool most_have_room() const { return most_have_room_; }
-  // Likewise, but half will do.
+  // Likewise, but half will do, and the room of nodes that may yet return counts.
   bool half_have_room() const { return half_have_room_; }
   // False only if wire::HasRoomFor is false of every node that is present.
   bool MayHaveRoomFor(uint64_t bytes) const { return bytes <= most_room_bytes_; }
   // Whether this server is young, and knows of a node that has yet to say what it holds, as after a power
   // cut.
   bool may_be_starting() const { return may_be_starting_; }
+  // A restored etcd may not list every node, so that it can have one to wait for without knowing it.
+  void set_may_lack_nodes(bool may) { may_lack_nodes_ = may; }
   // What the nodes that take replicas can hold together.
   double capacity_bytes() const { return capacity_bytes_; }
 
@@ -236,6 +238,7 @@ class Fleet {
   bool most_have_room_ = true;
   bool half_have_room_ = true;
   bool may_be_starting_ = false;
+  bool may_lack_nodes_ = false;
 };
 
 }  // namespace kvtarn::meta

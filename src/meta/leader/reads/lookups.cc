@@ -217,7 +217,9 @@ class Answering {
     wire::LookupAnswer& answer = Say(tag, wire::LookupAnswer::PRESENT);
     answer.set_object_id(Raw(record.object.id));
     answer.set_on_ssd(std::ranges::any_of(needed, &Candidate::on_ssd));
-    if (request_.intent() == wire::Lookup::KEEP)
+    if (request_.intent() == wire::Lookup::KEEP && request_.term_us() == 0)
+      answer.set_wish(leader_.wishes.TakeBack(record.object.key, request_.wish()));
+    if (request_.intent() == wire::Lookup::KEEP && request_.term_us() > 0)
       answer.set_wish_declined(
           !leader_.wishes.Keep(record.object, FromMicros(request_.term_us()), request_.tenant()));
     if (KVTARN_MUTANT("probe_counts_as_use")) leadership_.Commit(Lease{record.object.key, leadership_.now()});

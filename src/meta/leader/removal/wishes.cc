@@ -25,16 +25,13 @@ Wishes::~Wishes() {
 bool Wishes::Keep(const Object& object, Duration term, uint64_t tenant) {
   const Instant until = leadership_.now() + std::min<Duration>(term, kLongestKeep);
   const Wish* earlier = table_.Find(object.key);
-  if (term <= 0s) {
-    if (earlier != nullptr) leadership_.Commit(EraseWish{object.key});
-    return true;
-  }
   if (earlier != nullptr) {
-    if (until > earlier->until) leadership_.Commit(SetWish{object.key, until, earlier->payer});
+    if (until > earlier->until) leadership_.Commit(SetWish{object.key, until, earlier->payer, earlier->id});
     return true;
   }
   const Quota* quota = leadership_.namespaces().QuotaOf(object.key.name_space);
-  const Wish wish{until, quota != nullptr ? quota->id : tenant, object.stored_bytes()};
+  const Wish wish{until, quota != nullptr ? quota->id : tenant, object.stored_bytes(),
+                  leadership_.shared_state().random.Next() | 1};
   if ((quota != nullptr && space_.Of(wish.payer) + wish.bytes > RoomUnder(*quota)) ||
       !space_.TryAdd(wish, ShareOf(leadership_.fleet().capacity_bytes() * kPartOfPool))) {
     KVTARN_REACHED("wish_declined");
@@ -42,9 +39,17 @@ bool Wishes::Keep(const Object& object, Duration term, uint64_t tenant) {
     return false;
   }
   ++leadership_.counters().hints_keep;
-  leadership_.Commit(SetWish{object.key, until, wish.payer});
+  leadership_.Commit(SetWish{object.key, until, wish.payer, wish.id});
   KVTARN_INVARIANT(table_.Find(object.key) != nullptr);
   return true;
+}
+
+uint64_t Wishes::TakeBack(const Key& key, uint64_t id) {
+  const Wish* wish = table_.Find(key);
+  if (wish == nullptr) return 0;
+  if (id == 0) return wish->id;
+  if (id == wish->id) leadership_.Commit(EraseWish{key});
+  return 0;
 }
 
 Duration Wishes::TimeLeft(const Key& key) const {
@@ -52,11 +57,12 @@ Duration Wishes::TimeLeft(const Key& key) const {
   return wish == nullptr ? 0s : std::max<Duration>(wish->until - leadership_.now(), 0s);
 }
 
-// The limit may have been cut since the wish was granted. Shards that change servers take uneven parts of
-// what is kept with them, so there is some slack.
+// The limit may have been cut since the wish was granted. Only the whole pool's figure shows that, since
+// shards that change servers take uneven parts of what is kept with them.
 bool Wishes::Spares(const Quota& quota, const Key& key) const {
   const Wish* wish = table_.Find(key);
-  return wish != nullptr && wish->payer == quota.id && space_.Of(quota.id) <= RoomUnder(quota) / 2 * 3;
+  return wish != nullptr && wish->payer == quota.id &&
+         leadership_.quotas().WishedUnder(quota) <= quota.limit_bytes / 4 * 3;
 }
 
 Instant Wishes::Poll() {

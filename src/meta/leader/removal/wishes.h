@@ -14,9 +14,12 @@ class Wishes {
   Wishes(const Wishes&) = delete;
   ~Wishes();
 
-  // Returns false if there is no room for it. A term of zero ends the wish, and no other shortens it.
+  // Returns false if there is no room for it. It never shortens an earlier wish.
   // `tenant` is as in wire::Lookup.
   bool Keep(const Object& object, Duration term, uint64_t tenant);
+  // Ends only the wish with this id, so a late copy of the request ends no later one. Given no id, it returns
+  // the one to ask with. Zero means that nothing is left to do.
+  uint64_t TakeBack(const Key& key, uint64_t id);
 
   // Zero unless the object with this key is kept.
   Duration TimeLeft(const Key& key) const;

@@ -52,9 +52,11 @@ std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, cons
   const auto has_room = [&](NodeId node) {
     return HasRoomForPut(leadership_.shared_state(), node, writer.wanted.size_bytes);
   };
+  const auto ticket_bytes = [&] {
+    return quota->account[Charge::kTicket] + quota->account[Charge::kPassingTicket];
+  };
   const auto may_have_room_soon = [&](NodeId node) {
-    return MayHaveRoomSoon(leadership_.shared_state(), node, writer.wanted.size_bytes,
-                           quota->account[Charge::kTicket] + quota->account[Charge::kPassingTicket]);
+    return MayHaveRoomSoon(leadership_.shared_state(), node, writer.wanted.size_bytes, ticket_bytes());
   };
   const auto as_good_among = [&](Placement::Filter nodes, GroupId in) {
     std::optional<Placement::Layout> other = Place(writer, in, nodes);
@@ -82,6 +84,25 @@ std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, cons
     if (const GroupId other = any_group(); !fair && (fair = as_good_among(may_take, other))) group = other;
     if (!fair && rules_out) return refuse();
     if (fair) layout = std::move(fair);
+  }
+  // Quotas may sum to more than the seven eighths at which nodes count as full. The last of the room comes
+  // before any share.
+  for (const Brim brim : {Brim::kNearlyEvicts, Brim::kEvicts}) {
+    if (!layout || quota == nullptr || KVTARN_MUTANT("quota_fills_one_group")) break;
+    const uint64_t piece = PieceBytes(writer.wanted.size_bytes, layout->data_pieces);
+    const auto fits = [&](NodeId node) {
+      return has_room(node) || HasRoomForPut(leadership_.shared_state(), node, piece, brim);
+    };
+    const auto may_fit_soon = [&](NodeId node) {
+      return MayHaveRoomSoon(leadership_.shared_state(), node, piece, ticket_bytes(), brim);
+    };
+    if (!leadership_.fleet().MayHaveRoomFor(piece) || std::ranges::all_of(layout->nodes, fits)) break;
+    if (std::optional<Placement::Layout> fitting = as_good_among(fits, group)) {
+      layout = std::move(fitting);
+      break;
+    }
+    // A writer that waited for the very last of the room could write only that much in each heartbeat.
+    if (brim == Brim::kNearlyEvicts && as_good_among(may_fit_soon, group)) return await_heartbeats();
   }
   if (writer.wanted.is_run() && (!layout || IsUnwieldy(writer.wanted, *layout, quota))) {
     AskForShorterRuns(writer);

@@ -8,6 +8,7 @@ namespace {
 // A node calls itself full when less than one part in so many is free (node/eviction/evictor.h), which is
 // before it has to evict.
 constexpr uint64_t kRoomShare = 8;
+constexpr uint64_t kSlackShare = 32;
 
 // Zero if all have room.
 uint64_t LargestWithoutRoom(const SharedState& shared_state, const Placement::Layout& layout,
@@ -26,26 +27,32 @@ uint64_t ForAllShards(const SharedState& shared_state, uint64_t bytes) {
 }
 
 // Whether it would have room, with so much more and so much less than its last heartbeat showed.
-bool HasRoomWith(const Node& node, uint64_t more_bytes, uint64_t fewer_bytes) {
+bool HasRoomWith(const Node& node, uint64_t more_bytes, uint64_t fewer_bytes, Brim brim) {
   const uint64_t used = node.stats.memory_used_bytes() + node.stats.ssd_used_bytes();
   const uint64_t capacity = CapacityOf(node.stats);
-  return !node.full() && used + more_bytes <= capacity - capacity / kRoomShare + fewer_bytes;
+  if (brim == Brim::kFull)
+    return !node.full() && used + more_bytes <= capacity - capacity / kRoomShare + fewer_bytes;
+  const uint64_t slack = brim == Brim::kNearlyEvicts ? capacity / kSlackShare : 0;
+  return !IsBlockedFor(node.stats, more_bytes) && more_bytes + slack <= RoomOf(node.stats) + fewer_bytes &&
+         RoomOf(node.stats) > 0;
 }
 
 }  // namespace
 
-bool HasRoomForPut(const SharedState& shared_state, NodeId id, uint64_t bytes) {
+bool HasRoomForPut(const SharedState& shared_state, NodeId id, uint64_t bytes, Brim brim) {
   const Node& node = shared_state.fleet[id];
-  return HasRoomWith(node, bytes + ForAllShards(shared_state, node.claimed_bytes + node.published_bytes), 0);
+  return HasRoomWith(node, bytes + ForAllShards(shared_state, node.claimed_bytes + node.published_bytes), 0,
+                     brim);
 }
 
-bool MayHaveRoomSoon(const SharedState& shared_state, NodeId id, uint64_t bytes, uint64_t ticket_bytes) {
+bool MayHaveRoomSoon(const SharedState& shared_state, NodeId id, uint64_t bytes, uint64_t ticket_bytes,
+                     Brim brim) {
   const Node& node = shared_state.fleet[id];
   const uint64_t own =
       KVTARN_MUTANT("own_tickets_fill_the_pool") ? 0 : std::min(ticket_bytes, node.claimed_bytes.get());
   const uint64_t others = std::max(node.claimed_bytes.get(), own) - own;  // Another lane may have lowered it.
   return HasRoomWith(node, bytes + ForAllShards(shared_state, others),
-                     std::min(node.stats.reserved_bytes(), ForAllShards(shared_state, own)));
+                     std::min(node.stats.reserved_bytes(), ForAllShards(shared_state, own)), brim);
 }
 
 Placement::Layout PlaceWhereRoomIs(const SharedState& shared_state, const Placement::Layout& usual,

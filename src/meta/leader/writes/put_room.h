@@ -5,14 +5,18 @@
 
 namespace kvtarn::meta {
 
+// How far a node may be filled. It counts as full well before it has to evict.
+enum class Brim { kFull, kNearlyEvicts, kEvicts };
+
 // Whether the node could take so much without evicting, on top of what its last heartbeat does not show. The
 // other servers hand out its room too, so this one supposes that their shards do as its own.
-bool HasRoomForPut(const SharedState& shared_state, NodeId id, uint64_t bytes);
+bool HasRoomForPut(const SharedState& shared_state, NodeId id, uint64_t bytes, Brim brim = Brim::kFull);
 
 // Whether it might, once a tenant's tickets for `ticket_bytes` have ended and a heartbeat has said what
 // became of them. Until then a tenant at its quota counts twice: for those tickets, and for what they have
 // evicted. Others' tickets still count, or whoever kept some open could make this tenant wait for good.
-bool MayHaveRoomSoon(const SharedState& shared_state, NodeId id, uint64_t bytes, uint64_t ticket_bytes);
+bool MayHaveRoomSoon(const SharedState& shared_state, NodeId id, uint64_t bytes, uint64_t ticket_bytes,
+                     Brim brim = Brim::kFull);
 
 // Lays an object out on the nodes that a filter admits, if it can.
 using Placer = absl::FunctionRef<std::optional<Placement::Layout>(Placement::Filter)>;
