@@ -1,5 +1,6 @@
 #include "arguments.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <dlpack/dlpack.h>
 
 #include <utility>
@@ -80,6 +81,15 @@ std::optional<std::span<std::byte>> MemoryOf(const DLTensor& tensor) {
   return std::span(static_cast<std::byte*>(tensor.data) + tensor.byte_offset, bytes);
 }
 
+// Its elements are values, and not rows or other buffers.
+bool IsFlatArray(PyObject* batch) {
+  Py_buffer view;
+  if (!PyObject_CheckBuffer(batch)) return false;
+  if (!GetView(batch, view)) throw PythonError();
+  const absl::Cleanup release = [&] { MayLoseGil([&] { PyBuffer_Release(&view); }); };
+  return view.ndim == 1 && !HoldsPointers(batch, view);
+}
+
 }  // namespace
 
 std::string ToKey(PyObject* key) {
@@ -112,11 +122,12 @@ void Borrowed::Clear() {
 template <typename Pieces>
 std::vector<Pieces> Borrowed::BorrowAll(PyObject* buffers, bool writable) {
   std::vector<Pieces> borrowed;
+  const bool is_flat = IsFlatArray(buffers);
   ForEach(buffers, [&](PyObject* buffer) {
-    // For a row of an array of strings, NumPy gives a copy that lacks the row's trailing zeros.
-    const bool is_string = PyUnicode_Check(buffer) || (PyBytes_Check(buffer) && !PyBytes_CheckExact(buffer));
-    if (is_string && PyObject_CheckBuffer(buffers))
-      WrongType("the rows of an array must be numbers; view an array of strings as uint8", buffer);
+    // For an element of a flat array, NumPy gives a copy, which may be cut short or have its bytes swapped.
+    if (is_flat)
+      WrongType("an array needs a row of numbers for each key; view a flat one, or one of strings, as uint8",
+                buffer);
     Pieces& pieces = borrowed.emplace_back();
     if (PyList_Check(buffer) || PyTuple_Check(buffer)) {
       ForEach(buffer, [&](PyObject* piece) { pieces.emplace_back(Borrow(piece, writable)); });

@@ -181,6 +181,9 @@ absl::Status StartAndJoin(Launcher& launcher, Process& server) {
 absl::Status StartWhatIsMissing(Launcher& launcher) {
   for (const Process& process : launcher.pool().processes) Signal(process.id, SIGCONT);
   KVTARN_TRY(etcd::BringUp(launcher));
+  // The servers may outlive this command, and take objects. Only undoing the launch takes this back.
+  launcher.pool().was_ever_ready = true;
+  KVTARN_TRY(SavePoolFile(launcher.pool()));
   // One that runs now may be about to exit, as after a `retire` or a `restart` that was interrupted. Each is
   // started once at most.
   std::set<std::string> started;
@@ -206,9 +209,7 @@ absl::Status StartWhatIsMissing(Launcher& launcher) {
   KVTARN_TRY(starts);
   if (absl::IsDeadlineExceeded(status))
     return absl::DeadlineExceededError(absl::StrCat(status.message(), ": ", lack));
-  KVTARN_TRY(status);
-  launcher.pool().was_ever_ready = true;
-  return SavePoolFile(launcher.pool());
+  return status;
 }
 
 absl::StatusOr<PoolFile> Conclude(Launcher& launcher, const absl::Status& status) {
@@ -260,7 +261,13 @@ absl::StatusOr<PoolFile> TryUp(const std::string& dir, const PoolSpec& spec, con
     return absl::InvalidArgumentError(absl::StrCat("the pool in ", dir, " was not made with --tls"));
   }
   Launcher launcher(*std::move(lock), *std::move(pool), options);
-  return Conclude(launcher, StartWhatIsMissing(launcher));
+  const bool is_new = !launcher.pool().was_ever_ready;
+  pool = Conclude(launcher, StartWhatIsMissing(launcher));
+  if (!pool.ok() && is_new) {
+    launcher.pool().was_ever_ready = false;
+    KVTARN_TRY(SavePoolFile(launcher.pool()));
+  }
+  return pool;
 }
 
 }  // namespace

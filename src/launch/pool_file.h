@@ -48,8 +48,8 @@ struct PoolFile {
   PoolSpec spec;
   std::vector<Process> processes;
   // Until then it holds nothing, and the next `up` makes it anew: perhaps a setting was wrong.
-  bool was_ever_ready = false;
-  bool has_token = false;  // Even if DIR/token has gone.
+  bool was_ever_ready = false;  // Or may have been: its servers were started, and that was not undone.
+  bool has_token = false;       // Even if DIR/token has gone.
 
   // The metadata servers' addresses, as a client takes them.
   std::string address() const;

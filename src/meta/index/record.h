@@ -115,9 +115,12 @@ struct Session {
 // Copies of one drive hold replicas with the same ids. So it may be condemned on several nodes, and listed on
 // another.
 struct Tombstone {
-  // The last two condemn it: its nodes are to free it.
+  // All but the first condemn it: its nodes are to free it.
   enum class Until : uint8_t {
     kLeaseEnds,
+    // It made way for another replica of its object, which its node may never have heard was published. So an
+    // inventory may still offer it.
+    kFreedOrOffered,
     kFreedOrNodeGone,
     kFreed,  // It was found damaged, which a node that returns must not undo.
   };

@@ -26,17 +26,20 @@ enum class Charge : uint8_t {
 
 class Account {
  public:
-  Holdings held;  // The published objects.
+  Holdings held;               // The published objects.
+  uint64_t cleared_bytes = 0;  // Those of them that have been cleared, and are yet to be swept.
 
   uint64_t& operator[](Charge charge) { return charged_[Raw(charge)]; }
   uint64_t operator[](Charge charge) const { return charged_[Raw(charge)]; }
 
   // What the tenant means to keep. Evictions bring this down to the limit.
   uint64_t kept_bytes() const {
-    return held.stored_bytes + (*this)[Charge::kTicket] + (*this)[Charge::kCopy];
+    return held.stored_bytes - cleared() + (*this)[Charge::kTicket] + (*this)[Charge::kCopy];
   }
   // The rest may come to nothing, or will be free soon. So it can make a Put wait, and evicts nothing.
-  uint64_t passing_bytes() const { return (*this)[Charge::kPassingTicket] + (*this)[Charge::kLeaving]; }
+  uint64_t passing_bytes() const {
+    return cleared() + (*this)[Charge::kPassingTicket] + (*this)[Charge::kLeaving];
+  }
   uint64_t taken_bytes() const { return kept_bytes() + passing_bytes(); }
 
   // The least that has been taken in the last `period` or two, which is all that the other servers are sure
@@ -53,6 +56,8 @@ class Account {
   void NoteChange() { low_ = std::min(low_, taken_bytes()); }
 
  private:
+  uint64_t cleared() const { return std::min(cleared_bytes, held.stored_bytes); }
+
   std::array<uint64_t, Raw(Charge::kPlannedCopy) + 1> charged_{};
   Instant granted_at_ = Instant::min();
   Instant period_began_ = Instant::min();

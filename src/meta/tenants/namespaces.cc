@@ -181,7 +181,9 @@ uint64_t Namespaces::TenantDigestOf(NamespaceId id) {
 void Namespaces::FollowQuotas(const PoolRecord& record, Incarnation self) {
   const auto removed = [&](Quota& quota) {
     ForEachMatch(quota.pattern, [&](Namespace& name_space) {
-      if (name_space.quota == &quota) name_space.quota = nullptr;
+      if (name_space.quota != &quota) return;
+      name_space.quota = nullptr;
+      name_space.cleared_bytes = 0;
     });
   };
   const auto added = [&](Quota& quota) {
@@ -191,6 +193,20 @@ void Namespaces::FollowQuotas(const PoolRecord& record, Incarnation self) {
   for (const NamespaceId id : std::exchange(partly_charged_, {})) {
     if (QuotaOf(id) != nullptr) ExtendCharge(*Find(id));
   }
+  if (std::exchange(counted_clears_version_, clears_version()) == clears_version() || quotas_.empty()) return;
+  for (const auto& [name, name_space] : by_name_) CountCleared(*name_space);
+}
+
+// Cleared objects take space until they are swept, but nothing is to be evicted for them.
+void Namespaces::CountCleared(Namespace& name_space) {
+  if (name_space.quota == nullptr) return;
+  uint64_t bytes = 0;
+  for (const auto& [generation, holdings] : name_space.held) {
+    if (generation <= name_space.charged_through && IsCleared(name_space.id, generation))
+      bytes += holdings.stored_bytes;
+  }
+  if (bytes != name_space.cleared_bytes)
+    quotas_.RecountCleared(*name_space.quota, std::exchange(name_space.cleared_bytes, bytes), bytes);
 }
 
 void Namespaces::PutUnder(Quota& quota, Namespace& name_space) {
@@ -200,6 +216,7 @@ void Namespaces::PutUnder(Quota& quota, Namespace& name_space) {
     if (generation <= name_space.charged_through) quotas_.Add(quota, holdings);
   }
   ExtendCharge(name_space);
+  CountCleared(name_space);
   if (!name_space.held.empty()) quotas_.NoteUnfiled();
 }
 
@@ -244,7 +261,10 @@ void Namespaces::Add(NamespaceId id, Generation generation, const Holdings& hold
   if (found == held.end()) found = held.insert(found, {generation, {}});
   found->second += holdings;
   if (name_space.quota == nullptr) return;
-  if (generation <= name_space.charged_through) return quotas_.Add(*name_space.quota, holdings);
+  if (generation <= name_space.charged_through) {
+    quotas_.Add(*name_space.quota, holdings);
+    return CountCleared(name_space);
+  }
   if (partly_charged_.insert(id).second) {
     KVTARN_LOG(kWarn,
                "etcd has lost a Clear or a change of a quota; until either is repeated, the quota does not "
@@ -262,6 +282,7 @@ void Namespaces::Subtract(NamespaceId id, Generation generation, const Holdings&
   if (name_space.quota != nullptr && generation <= name_space.charged_through)
     quotas_.Subtract(*name_space.quota, holdings);
   if (found->second.objects == 0) held.erase(found);
+  if (name_space.cleared_bytes > 0) CountCleared(name_space);
   if (!held.empty()) return;
   if (name_space.tenant != nullptr) --name_space.tenant->with_objects;
   nameless_.erase(id);

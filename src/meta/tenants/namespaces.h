@@ -120,7 +120,8 @@ class Namespaces {
     Quota* quota = nullptr;
     Generation charged_through{};                                  // The quota counts no later generation.
     absl::InlinedVector<std::pair<Generation, Holdings>, 1> held;  // None is empty.
-    Generations by_prefix;  // The greatest of all the cleared prefixes of its name.
+    Generations by_prefix;       // The greatest of all the cleared prefixes of its name.
+    uint64_t cleared_bytes = 0;  // Its part of Account::cleared_bytes.
     Activity activity;
     uint32_t connections = 0;
     bool listed_idle = false;
@@ -133,6 +134,7 @@ class Namespaces {
   void PutUnder(Quota& quota, Namespace& name_space);
   // Brings `charged_through` up to the current generation.
   void ExtendCharge(Namespace& name_space);
+  void CountCleared(Namespace& name_space);
   void Forget(Namespace& name_space);
   Generations ByPrefix(NamespaceId id);
   void FollowClears();
@@ -154,6 +156,7 @@ class Namespaces {
   Activity nobodys_;
 
   ClearedPrefixes prefixes_;  // As last applied.
+  uint64_t counted_clears_version_ = 0;
   uint64_t followed_version_ = 0;
   Relaxed<uint64_t> names_found_cleared_;
 

@@ -125,6 +125,11 @@ void Quotas::Add(Quota& quota, const Holdings& holdings) {
   Changed(quota);
 }
 
+void Quotas::RecountCleared(Quota& quota, uint64_t old_bytes, uint64_t new_bytes) {
+  quota.account.cleared_bytes += new_bytes - old_bytes;
+  Changed(quota);
+}
+
 void Quotas::Subtract(Quota& quota, const Holdings& holdings) {
   KVTARN_CHECK(quota.account.held.stored_bytes >= holdings.stored_bytes);
   quota.account.held -= holdings;

@@ -89,6 +89,7 @@ class Quotas {
   void StopLeading(ShardId shard);
   void Add(Quota& quota, const Holdings& holdings);
   void Subtract(Quota& quota, const Holdings& holdings);
+  void RecountCleared(Quota& quota, uint64_t old_bytes, uint64_t new_bytes);
 
   // A ticket is charged from when it is issued until its claim ends. Returns whether it is newly charged.
   bool ChargeTicket(Instant now, Quota& quota, ShardId shard, const Object& object);

@@ -21,6 +21,7 @@ DiskHealth::Operation DiskHealth::Begin() {
 }
 
 void DiskHealth::End(Operation operation, Kind kind, const absl::Status& status) {
+  if (!began_.empty() && began_.begin()->first == operation) oldest_since_ = awake_;
   began_.erase(operation);
   int& errors = errors_[static_cast<size_t>(kind)];
   // Wrong bytes say nothing of the device: a disk that was rolled back is full of them.
@@ -53,7 +54,8 @@ bool DiskHealth::TakeCheckOfRoom() {
 void DiskHealth::Tick(Instant now) {
   awake_ += clock_.Step(now);
   const Duration waited = longest_wait();
-  if (waited > kHungTerms * timing_.claim_term)
+  // Time in the node's own queue is not the drive's silence.
+  if (std::min(waited, awake_ - oldest_since_) > kHungTerms * timing_.claim_term)
     failure_.Update(absl::DeadlineExceededError("it does not answer"));
   const bool wary = awake_ < wary_until_;
   lagging_ = waited > (wary ? timing_.claim_term / 4 : kLagTerms * timing_.claim_term);

@@ -55,6 +55,7 @@ class DiskHealth {
   Duration awake_{};
   absl::btree_map<Operation, Duration> began_;
   uint64_t operations_ = 0;
+  Duration oldest_since_{};  // When the operation before the oldest ended.
 
   bool lagging_ = false;
   Duration wary_until_{};

@@ -69,7 +69,9 @@ std::optional<NodeId> Fleet::FindAt(const std::string& address) const {
 NodeId Fleet::Expect(const std::string& name) {
   const std::optional<NodeId> known = Find(name);
   if (!known) return Add(name);
-  if (Node& node = (*this)[*known]; std::exchange(node.gone_by_hearsay, false)) {
+  // The last leader kept its session, so it may have heard the node while this server did not.
+  if (Node& node = (*this)[*known]; node.presence == Node::Presence::kGone) {
+    node.gone_by_hearsay = false;
     node.presence = Node::Presence::kAbsent;
     node.silence = timing_.node_absent;
   }

@@ -159,7 +159,9 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
     return refuse(Cause::kRemoved);
   }
   if (tombstone.stays == Tombstone::Until::kFreed) return refuse(Cause::kDamaged);
-  if (tombstone.IsCondemnedOn(node) || leadership_.IsCleared(object)) return refuse(Cause::kSuperseded);
+  const bool made_way = tombstone.stays == Tombstone::Until::kFreedOrOffered;
+  if ((tombstone.IsCondemnedOn(node) && !made_way) || leadership_.IsCleared(object))
+    return refuse(Cause::kSuperseded);
 
   if (record && record->object.id != object.id && Supersedes(object, record->object)) {
     removals_.DropAll(*record, Cause::kSuperseded);
@@ -174,6 +176,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
     return refuse(Cause::kSuperseded);
   }
 
+  if (made_way) removals_.Excuse(replica.id, node);
   KVTARN_REACHED("replica_adopted");
   ++leadership_.counters().replicas_adopted;
   record->replicas.push_back(replica);

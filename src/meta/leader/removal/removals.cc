@@ -109,7 +109,7 @@ void Removals::Drop(Record& record, Cause cause, absl::FunctionRef<bool(const Re
   Replicas staying;
   for (const Replica& replica : record.replicas) {
     if (goes(replica)) {
-      Dispose(record, replica, cause, replica.id == proposed);
+      Dispose(record, replica, cause, replica.id == proposed, optional);
     } else {
       staying.push_back(replica);
     }
@@ -144,7 +144,8 @@ void Removals::NoteDepartures(const Record& record, MemberSet keys, Cause cause)
   });
 }
 
-void Removals::Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed) {
+void Removals::Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed,
+                       bool object_stays) {
   const Key& key = record.object.key;
   const std::string& node = leadership_.index().session(replica.slot).node;
   ++CounterOf(leadership_.counters(), cause);
@@ -177,7 +178,11 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
         leadership_.now() + 2 * leadership_.timing().node_heartbeat + leadership_.timing().verdict_wait,
         replica.id);
   } else {
-    Condemn(key, replica.id, node, cause, leased ? record.leased_until : kLongAgo);
+    const auto took_over = [&](const Replica& other) {
+      return other.slot == replica.slot && other.id != replica.id;
+    };
+    Condemn(key, replica.id, node, cause, leased ? record.leased_until : kLongAgo,
+            /*made_way=*/object_stays && std::ranges::any_of(record.replicas, took_over));
   }
 }
 
@@ -221,8 +226,9 @@ void Removals::Excuse(ReplicaId replica, const std::string& node) {
 }
 
 void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
-                       Instant leased_until) {
-  const auto stays = cause == Cause::kDamaged ? Tombstone::Until::kFreed : Tombstone::Until::kFreedOrNodeGone;
+                       Instant leased_until, bool made_way) {
+  using enum Tombstone::Until;
+  const auto stays = cause == Cause::kDamaged ? kFreed : made_way ? kFreedOrOffered : kFreedOrNodeGone;
   Bury(replica, {.key = key, .leased_until = leased_until, .stays = stays, .nodes = {node}});
   if (const std::optional<Slot> slot = SlotOf(node); slot && sessions_.IsOpen(*slot)) return Remind(replica);
   reminders_.emplace(FreeAt(replica), replica);  // An inventory may have opened it by the end of this turn.

@@ -62,7 +62,7 @@ class Removals {
 
   // Has a replica that the index does not list on that node freed, as soon as that is safe.
   void Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
-               Instant leased_until = kLongAgo);
+               Instant leased_until = kLongAgo, bool made_way = false);
   // The node need no longer free the replica.
   void Excuse(ReplicaId replica, const std::string& node);
   // For an entry of the node's `frees_due`, when its heartbeat has come.
@@ -88,7 +88,7 @@ class Removals {
   bool CostsNothing(const Record& record, absl::FunctionRef<bool(const Replica&)> goes) const;
   // The index must still have the record.
   void NoteDepartures(const Record& record, MemberSet keys, Cause cause);
-  void Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed);
+  void Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed, bool object_stays);
   // Logs the tombstone, keeping the nodes on which the replica is condemned already.
   void Bury(ReplicaId replica, Tombstone tombstone);
   Instant FreeAt(const Tombstone& tombstone) const;

@@ -102,7 +102,9 @@ std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, cons
       break;
     }
     // A writer that waited for the very last of the room could write only that much in each heartbeat.
-    if (brim == Brim::kNearlyEvicts && as_good_among(may_fit_soon, group)) return await_heartbeats();
+    if (brim == Brim::kNearlyEvicts && !leadership_.fleet().most_have_room() &&
+        as_good_among(may_fit_soon, group))
+      return await_heartbeats();
   }
   if (writer.wanted.is_run() && (!layout || IsUnwieldy(writer.wanted, *layout, quota))) {
     AskForShorterRuns(writer);
