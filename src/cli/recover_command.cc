@@ -19,16 +19,20 @@ absl::Status Recover(const RecoverFlags& flags) {
   KVTARN_TRY(CheckEtcd(flags.etcd));
   const auto notebook = RecordOnSsd(flags.ssd_dir);
   KVTARN_TRY(notebook.status());
-  const absl::StatusOr<bool> found = meta::RecoverPool(flags.etcd, meta::Servers::kMayBeRunning, *notebook);
+  const auto found = meta::RecoverPool(flags.etcd, meta::Servers::kMayBeRunning, *notebook);
   KVTARN_TRY(found.status());
-  if (!*found) {
+  const std::optional<meta::PoolRecord>& record = *found;
+  if (!record) {
     return absl::FailedPreconditionError(
         "this etcd holds no pool; to keep what the nodes hold, stop one and name its SSD with --from-ssd");
   }
+  absl::PrintF("Recovered. Every object is held, and misses. Now start the metadata servers.\n");
+  for (const auto& [id, debtor] : record->debts.debtors) {
+    if (!debtor.paid) absl::PrintF("%s has not given back all the Removes that etcd lost.\n", debtor.name);
+  }
   absl::PrintF(
-      "Recovered. Every object is held, and misses. Now start the metadata servers.\nThen repeat each "
-      "Remove, "
-      "Clear and change of a quota made since the backup, and run `kvtarn release`.\n");
+      "Unless `kvtarn status` then says that all was given back, repeat each Remove, Clear and change of a\n"
+      "quota made since the backup. Then run `kvtarn release`.\n");
   return absl::OkStatus();
 }
 

@@ -137,7 +137,10 @@ std::vector<std::string> Problems(const Survey& survey) {
     problems.push_back(absl::StrCat(
         "etcd may have lost writes, so what was stored before then is held, and misses: ",
         Count(survey.held_objects, "object"),
-        ". Repeat any recent Remove, Clear or change of a quota, and then run `kvtarn release`."));
+        survey.all_given_back
+            ? ". Every metadata server has given back all that was lost, so run `kvtarn release`."
+            : ". Not all is known to have been given back. Repeat each Remove, Clear or change of a quota "
+              "since the backup, and then run `kvtarn release`."));
   }
   note(survey.attaching_shards, "shard", "still learning what a node holds. Reads and Puts go on meanwhile.");
   note(survey.short_shards, "shard", "short of an in-sync copy.");

@@ -137,6 +137,10 @@ void TallyMap(Survey& survey) {
   survey.shards = survey.map.shards_size();
   NameServers(survey.map, survey);
   for (const Survey::Meta& server : survey.meta) survey.hold = std::max(survey.hold, server.status.hold());
+  for (const Survey::Meta& server : survey.meta) {
+    if (server.status.hold() == survey.hold && server.status.map().version() == survey.map.version())
+      survey.all_given_back = server.status.counters().contains("all_given_back");
+  }
 }
 
 // A deposed leader may not know it yet, so each shard is believed only at its highest epoch.

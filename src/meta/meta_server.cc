@@ -144,10 +144,11 @@ void MetaServer::HasUnread(Duration period) {
 
 Instant MetaServer::Poll(Instant now) {
   if (replicator_.record_store().found_behind() && !restitution_)
-    restitution_.emplace(now, record(), etcd_, archive_, random_);
+    restitution_.emplace(now, replicator_.self(), record(), etcd_, archive_, random_);
   if (restitution_) return restitution_->Poll(now);
   if (replicator_.outcome()) return kNever;
   FollowWrites(now);
+  replicator_.witnesses().Poll(now, archive_.unremembered());
   if (shards_) replicator_.set_nodes_heard(shards_->fleet().heard());
   if (shards_) shards_->fleet().Follow(record().orders, record().version);
   if (shards_) replicator_.order_changes().set_lapsed(shards_->fleet().lapsed_orders());
@@ -165,9 +166,11 @@ Instant MetaServer::Poll(Instant now) {
 // Nothing would show that etcd had lost a write that has no mark yet. So after a lapse it is simply repeated.
 void MetaServer::FollowWrites(Instant now) {
   const RecordStore& store = replicator_.record_store();
-  replicator_.NoteWrites(archive_.count());
   archive_.NoteMark(store.mark().writes, store.mark().version, store.mark().stamp);
-  if (std::exchange(lapses_seen_, store.lapses()) != store.lapses()) archive_.WriteBack(record());
+  const uint64_t seen = std::exchange(version_seen_, record().version);
+  const bool lapsed = std::exchange(lapses_seen_, store.lapses()) != store.lapses();
+  if (lapsed || record().eras.IsForgotten(seen)) archive_.WriteBack(record(), seen);
+  replicator_.NoteWrites(archive_.markable());
   if (store.can_swap()) archive_.Poll(now);
 }
 

@@ -28,6 +28,11 @@ class MetaServer : public Actor {
   // Set once the server has stopped acting, and its process should exit.
   std::optional<absl::Status> outcome() const;
 
+  // Whether it remembers writes that it would give back to a restored etcd, and cannot tell if that is due.
+  bool MayOweWrites() const {
+    return archive_.count() > 0 && !restitution_ && !replicator_.record_store().reachable();
+  }
+
   // Its version is zero until etcd has answered.
   const PoolRecord& record() const { return replicator_.record(); }
   std::string Unready() const { return replicator_.Unready(); }
@@ -60,6 +65,7 @@ class MetaServer : public Actor {
   absl::btree_set<Address> have_map_from_here_;        // Likewise.
   absl::btree_set<Address> addresses_told_;            // To those, of the servers.
   uint64_t lapses_seen_ = 0;
+  uint64_t version_seen_ = 0;
   std::optional<Restitution> restitution_;
 };
 

@@ -57,7 +57,7 @@ void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
   peers_.AdvanceClock(now);
   peers_.Track(record());
   membership_.Follow(previous, record());
-  witnesses_.FollowRecord();
+  witnesses_.FollowRecord(previous);
   review_due_ = true;
   if (!membership_.enrolled()) return;
   if (!copies_) {
@@ -75,7 +75,7 @@ void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
 }
 
 void Replicator::LogChanges(const PoolRecord& previous) {
-  if (record().hold() > previous.hold()) {
+  if (record().hold() > previous.hold() && !record().AllGivenBack()) {
     KVTARN_LOG(kError,
                "etcd has been restored or has lost writes, so earlier objects are held; repeat any lost "
                "Remove or Clear, then run `kvtarn release`");
@@ -255,6 +255,7 @@ void Replicator::FillStatus(wire::MetaStatus& status) const {
   if (!copies_) return;
   *status.mutable_map() = MapOf(record());
   status.set_hold(record().hold());
+  if (record().AllGivenBack()) (*status.mutable_counters())["all_given_back"] = 1;
   status.set_in_sync(CountHeld(record(), peers_.self()));
   (*status.mutable_counters())["failovers"] = failovers_;
   (*status.mutable_counters())["etcd_failed_calls"] = record_store_.failed_calls();

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "meta/control/gateway_archive.h"
 #include "meta/control/gateway_etcd.h"
+#include "meta/control/last_write.h"
 #include "meta/meta_server.h"
 #include "meta/other_protocol.h"
 #include "meta/tenants/saved_names.h"
@@ -59,8 +60,9 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   // Handshakes are answered from here on, so servers that start together do not wait for each other's check.
   loop.Serve(std::move(listener), options.socket_threads);
   KVTARN_TRY(CheckNoServerOfOtherProtocol(options.etcd, options.identity));
-  GatewayEtcd etcd(options.etcd, loop);
-  GatewayArchive archive(options.etcd, loop);
+  LastWrite last_write(options.config.name);
+  GatewayEtcd etcd(options.etcd, loop, last_write);
+  GatewayArchive archive(options.etcd, loop, last_write);
   Random random(FreshSeed());
   MetaConfig config = options.config;
   config.lanes = std::clamp(net::UsableCores() / 2, 1, kMostLanes);
@@ -84,6 +86,11 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
       if (server.outcome()) return loop.Stop();
       if (stopping) server.Stop(now);
     });
+  }
+  if (server.MayOweWrites()) {
+    KVTARN_LOG(kWarn,
+               "stopping while etcd does not answer; if it has been restored, this server could not give its "
+               "Removes back");
   }
   return *server.outcome();
 }

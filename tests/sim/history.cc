@@ -29,6 +29,21 @@ History::History(Scheduler& scheduler, Network& network, EtcdCluster& etcd, Ledg
   network.on_sent.push_back([this](const Packet& packet) { Sent(packet); });
 }
 
+void History::ForgetCallsSince(Time since) {
+  removes_.ForgetSince(since);
+  std::erase_if(clears_, [&](const Clear& clear) { return clear.ended_at >= since; });
+  for (const auto& [key, facts] : keys_) {
+    for (ObjectFacts* object : ledger_.ObjectsOf(key)) {
+      if (object->removed_at.contains(key) && object->removed_at.at(key) >= since)
+        object->removed_at.erase(key);
+    }
+  }
+}
+
+void History::ForgetSightings() {
+  for (auto& [key, facts] : keys_) facts.sightings.clear();
+}
+
 void History::Received(const Packet& packet) {
   const wire::Message& message = *packet.message;
   const Time now = scheduler_.now();

@@ -25,6 +25,10 @@ class History {
   void Cleared(NamespaceId name_space, Time began_at) {
     clears_.push_back({name_space, began_at, scheduler_.now()});
   }
+  // etcd may have lost the Removes and Clears that were confirmed since then, so they bind no more.
+  void ForgetCallsSince(Time since);
+  // A release changes what keys hold, for no cause that the answers show.
+  void ForgetSightings();
   // Two callers' keys have this digest. Each takes the other's object for a bad one, and has it evicted.
   void ExpectCollisions(const Key& key) { keys_[key].collides = true; }
   // Whether a leader has said since then that the key holds nothing, or that it holds something.

@@ -352,7 +352,7 @@ void Nemesis::DelaySwaps(Process&) {
 // ---- Operators ----
 
 void Nemesis::RecoverPool(Process&) {
-  if (backup_.version == 0) return;
+  if (backup_.version == 0 || !recovers_) return;
   world_.Recover(backup_);
   for (MetaHost& server : world_.metas) Later(Length() / 2, [&server] { server.Start(); });
 }

@@ -12,6 +12,8 @@ class Nemesis {
 
   // How long it needs for its longest faults to play out.
   Duration length() const { return 1500ms + 3 * longest_ / 2; }
+  // For a run that restores etcd by itself.
+  void NeverRecover() { recovers_ = false; }
   void Start();
   // Faults in progress stay until World::Heal.
   void Stop() { stopped_ = true; }
@@ -79,6 +81,7 @@ class Nemesis {
   Bait bait_ = nullptr;
   bool ambush_etcd_ = false;
   meta::PoolRecord backup_;
+  bool recovers_ = true;
   bool stopped_ = false;
 };
 

@@ -13,6 +13,7 @@ class Removes {
 
   // A leader has just confirmed a Remove that first reached a server at `began_at`.
   void Confirmed(const Key& key, Time began_at) { removes_[key].push_back({began_at, scheduler_.now()}); }
+  void ForgetSince(Time since);
   void CheckShown(const Key& key, const ObjectFacts& object, Time asked_at);
 
  private:

@@ -1,6 +1,7 @@
 #include "sim/restores.h"
 
 #include "meta/control/recovery.h"
+#include "sim/restore_under_faults.h"
 #include "sim/world.h"
 #include "wire/convert.h"
 
@@ -24,7 +25,8 @@ Settings DrawSettings(uint64_t seed) {
 
 class Restorer {
  public:
-  explicit Restorer(World& world);
+  // A forgetful pool remembers so few eras and Removes that a round passes those bounds.
+  Restorer(World& world, bool forgetful);
 
   // From a backup, through its restore, to the release.
   void Round();
@@ -44,7 +46,7 @@ class Restorer {
   void Put(KeyFacts& key);
   void Remove(KeyFacts& key);
   void Clear(NamespaceId name_space);
-  void SetQuota();
+  void SetQuota(uint64_t limit_bytes);
   void SendAway(NodeHost& node);
   void BringAllBack();
   void Restore(const EtcdCluster::Backup& backup, Servers servers);
@@ -54,14 +56,17 @@ class Restorer {
 
   World& world_;
   Scheduler& dice_;
+  const bool forgetful_;
   std::vector<KeyFacts> keys_;
   uint64_t quota_bytes_ = 0;
+  std::set<NamespaceId> cleared_since_backup_;
   uint64_t last_hit_ = 0;
   Time restored_at_{};
   bool leader_slept_ = false;
 };
 
-Restorer::Restorer(World& world) : world_(world), dice_(world.scheduler) {
+Restorer::Restorer(World& world, bool forgetful)
+    : world_(world), dice_(world.scheduler), forgetful_(forgetful) {
   // These take etcd for one that never goes back, and know nothing of holds. A leader that slept through
   // a lost history does not know its leases either.
   dice_.excuses = [this](std::string_view check) {
@@ -70,6 +75,9 @@ Restorer::Restorer(World& world) : world_(world), dice_(world.scheduler) {
            (check == "lease" && leader_slept_);
   };
   for (MetaHost& server : world.metas) server.may_fail = true;
+  if (forgetful_)
+    meta::simulated_memory_bounds = {
+        .eras = dice_.Between(4, 16), .eras_per_volume = 2, .written_bytes = dice_.Between(0, 400)};
   for (uint64_t i = 0; i < 6; ++i) keys_.push_back({world.NewItem(NamespaceId{1 + i % 3})});
   world.network.on_received.push_back([this](const Packet& packet) {
     for (const auto& answer : packet.message->lookup_answers()) {
@@ -98,14 +106,15 @@ void Restorer::Remove(KeyFacts& key) {
 }
 
 void Restorer::Clear(NamespaceId name_space) {
+  cleared_since_backup_.insert(name_space);
   for (KeyFacts& key : keys_) {
     if (key.item.key.key.name_space == name_space) key = {.item = key.item, .void_before = dice_.now()};
   }
   Require("no Clear is confirmed", [&] { return world_.ConfirmsClear(client(), name_space, 5s); });
 }
 
-void Restorer::SetQuota() {
-  quota_bytes_ = dice_.Chance(0.3) ? 0 : kAmpleQuotaBytes + dice_.Between(0, 1000);
+void Restorer::SetQuota(uint64_t limit_bytes) {
+  quota_bytes_ = limit_bytes;
   const uint64_t changed_in = world_.etcd.record().quotas_changed_in;
   Require("the quota does not change", [&] {
     world_.SetQuota(dice_.Pick(world_.metas), quota_bytes_);
@@ -137,7 +146,7 @@ void Restorer::MakeCalls(bool reads) {
     } else if (kind < 9) {
       Clear(key.item.key.key.name_space);
     } else {
-      SetQuota();
+      SetQuota(dice_.Chance(0.3) ? 0 : kAmpleQuotaBytes + dice_.Between(0, 1000));
     }
     if (reads) Read(dice_.Pick(keys_));
   }
@@ -185,6 +194,7 @@ void Restorer::Round() {
   world_.RunFor(dice_.Spread(1ms, 2s));
   const EtcdCluster::Backup backup = world_.etcd.BackUp();
   for (KeyFacts& key : keys_) key.remove_lost = false;
+  cleared_since_backup_.clear();
 
   // The history that will be lost. The first node may hear nothing of it, and likewise one leader.
   MetaHost* sleeper = world_.metas.size() > 1 && dice_.Chance(0.3) ? world_.LeaderOf(ShardId{}) : nullptr;
@@ -201,6 +211,11 @@ void Restorer::Round() {
   }
   MakeCalls(/*reads=*/true);
   world_.RunFor(1s);
+  if (MetaHost& server = world_.metas.back(); forgetful_ && server.running() && dice_.Chance(0.3)) {
+    server.Kill();
+    server.Start();
+    world_.RunFor(15s);
+  }
 
   const auto servers = static_cast<Servers>(dice_.random().Below(4));
   const bool witness_stays = dice_.Chance(0.5);
@@ -219,9 +234,15 @@ void Restorer::Round() {
   MakeCalls(can_tell);
 
   BringAllBack();
+  const bool given_back = world_.TakeSurvey().all_given_back || (servers == Servers::kRunning && !forgetful_);
   for (KeyFacts& key : keys_) {
     Read(key);
-    if (key.remove_lost && servers != Servers::kRunning && key.void_before < restored_at_) Remove(key);
+    if (key.remove_lost && !given_back && key.void_before < restored_at_) Remove(key);
+  }
+  // A notebook gives nothing back once the record has forgotten where the histories parted.
+  if (!given_back && world_.etcd.record().eras.IsForgotten(backup.record.version)) {
+    for (const NamespaceId name_space : std::exchange(cleared_since_backup_, {})) Clear(name_space);
+    SetQuota(quota_bytes_);
   }
   if (!world_.ReleaseHold(world_.etcd.record().hold())) dice_.Fail("liveness", "the hold is not released");
   BringAllBack();
@@ -229,16 +250,27 @@ void Restorer::Round() {
   CheckWhole();
 }
 
-}  // namespace
-
-RunResult RunRestored(uint64_t seed, const RunOptions& options) {
+RunResult RunRounds(uint64_t seed, const RunOptions& options, bool forgetful) {
   World world(seed, DrawSettings(seed), options.tracing);
   Scheduler& scheduler = world.scheduler;
   world.network.digest_messages = options.digest_messages;
-  Restorer restorer(world);
+  Restorer restorer(world, forgetful);
   for (uint64_t rounds = scheduler.Between(1, 3); rounds > 0 && scheduler.failure().empty(); --rounds)
     restorer.Round();
   return {scheduler.failure(), scheduler.digest(), scheduler.events(), scheduler.now()};
+}
+
+}  // namespace
+
+RunResult RunRestored(uint64_t seed, const RunOptions& options) {
+  RunResult result = RunRounds(seed, options, /*forgetful=*/false);
+  const auto add = [&](const RunResult& next) {
+    result.failure = next.failure;
+    result.digest ^= next.digest;
+  };
+  if (result.failure.empty() && seed % 3 == 0) add(RunRounds(seed, options, /*forgetful=*/true));
+  if (result.failure.empty()) add(RunRestoreUnderFaults(seed, options));
+  return result;
 }
 
 }  // namespace kvtarn::sim

@@ -2,8 +2,9 @@
 // paused or left running and nodes are away. Calls are made one at a time, so what each key must hold is
 // known.
 //
-// The operator repeats the lost Removes before each release, unless the servers were left running. No Clear
-// and no quota is ever repeated. The checks are `undone`, `outranked` and `alarm` (README.md).
+// The operator repeats the lost Removes before each release, unless the servers gave them back. Clears
+// and quotas are repeated only once the backup's era is forgotten. The checks are `undone`, `outranked` and
+// `alarm` (README.md).
 #pragma once
 
 #include "sim/run.h"

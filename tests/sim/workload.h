@@ -10,7 +10,10 @@ class Workload {
   // Before the clients start, because it draws their settings too.
   explicit Workload(World& world);
 
-  void Start() { Arrive(); }
+  void Start() {
+    stopped_ = false;
+    Arrive();
+  }
   void Stop() { stopped_ = true; }
   // Those that no other key collides with.
   const std::vector<Item>& items() const { return items_; }

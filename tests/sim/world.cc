@@ -10,6 +10,7 @@ namespace kvtarn::sim {
 World::World(uint64_t seed, const Settings& chosen, bool tracing) : Stage(seed, chosen, tracing) {
   simulated_block_bytes = settings.block_bytes;
   simulated_granule_bytes = 1;
+  meta::simulated_memory_bounds = {};
   if (tracing) scheduler.Trace("seed ", seed, ": ", settings.Describe());
   for (const Address& address : MetaAddresses()) metas.emplace_back(*this, address);
   for (uint32_t i = 0; i < settings.nodes; ++i) nodes.emplace_back(*this, absl::StrCat("node", i));

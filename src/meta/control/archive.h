@@ -22,6 +22,7 @@ class Archive {
     // The keys from the first to just before the second are erased, unless they are empty.
     std::string erase_from;
     std::string erase_to;
+    bool unpaced = false;  // It is not held to the pace of what tenants cause.
   };
   using Written = std::function<void(bool written)>;
   using Listed = std::function<void(std::optional<std::vector<std::string>> values)>;

@@ -29,7 +29,7 @@ class Etcd {
   // still be tried, at any later time.
   virtual void Swap(std::string expected, std::string desired, Done done) = 0;
 
-  // Grows when an answer shows that etcd has restarted or held an election, as it does after any restore.
+  // Grows when an answer shows that etcd has restarted or held an election, or lost a write to the archive.
   virtual uint64_t restarts() const { return 0; }
   // Whether etcd said lately that it is at its quota. It then refuses reads and swaps, but answers a glance.
   virtual bool full() const { return false; }

@@ -12,6 +12,7 @@
 #include <list>
 
 #include "base/check.h"
+#include "meta/control/last_write.h"
 #include "meta/control/record_pages.h"
 #include "net/clock.h"
 #include "net/socket.h"
@@ -43,6 +44,7 @@ class Attempt {
     curl_easy_setopt(easy_, CURLOPT_HTTPHEADER, kHeaders);
     curl_easy_setopt(easy_, CURLOPT_NOPROXY, "*");
     curl_easy_setopt(easy_, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(easy_, CURLOPT_DNS_CACHE_TIMEOUT, 2L);  // A restored etcd may have a new address.
     curl_easy_setopt(easy_, CURLOPT_QUICK_EXIT, 1L);  // Never waits for a name lookup that was given up.
     curl_easy_setopt(easy_, CURLOPT_WRITEFUNCTION, &Attempt::Collect);
     curl_easy_setopt(easy_, CURLOPT_WRITEDATA, &answer_);
@@ -121,6 +123,8 @@ absl::StatusOr<std::string> ValueIn(const json& answer, const std::string& where
   return JoinRecord(parts);
 }
 
+}  // namespace
+
 std::optional<int64_t> RevisionOf(const json& answer) {
   const json::json_pointer at("/header/revision");
   int64_t revision = 0;
@@ -129,8 +133,6 @@ std::optional<int64_t> RevisionOf(const json& answer) {
     return std::nullopt;
   return revision;
 }
-
-}  // namespace
 
 // The attempts of one call that are in progress.
 class Gateway::Race {
@@ -184,8 +186,11 @@ class Gateway::Race {
   bool may_land_ = false;
 };
 
-Gateway::Gateway(EtcdAccess etcd)
-    : urls_(std::move(etcd.urls)), tls_dir_(std::move(etcd.tls_dir)), multi_(curl_multi_init()) {
+Gateway::Gateway(EtcdAccess etcd, LastWrite* last_write)
+    : urls_(std::move(etcd.urls)),
+      tls_dir_(std::move(etcd.tls_dir)),
+      last_write_(last_write),
+      multi_(curl_multi_init()) {
   KVTARN_CHECK(multi_ != nullptr && !urls_.empty());
 }
 
@@ -286,8 +291,10 @@ absl::StatusOr<std::string> Gateway::Swap(std::string_view expected, std::string
   const json unchanged = expected.empty()
                              ? json{{"key", key}, {"target", "CREATE"}, {"create_revision", "0"}}
                              : json{{"key", key}, {"target", "VALUE"}, {"value", Base64(before.at(""))}};
+  json conditions = json::array({unchanged});
+  if (last_write_ != nullptr) conditions.push_back(last_write_->IsKept());
   const json request = {
-      {"compare", json::array({unchanged})},
+      {"compare", conditions},
       {"success", writes},
       {"failure", json::array({{{"request_range", RangeOf(path)}}})},
   };
@@ -295,7 +302,10 @@ absl::StatusOr<std::string> Gateway::Swap(std::string_view expected, std::string
   if (!text.ok()) return text;
   const json answer = json::parse(*text, nullptr, false);
   if (answer.contains("succeeded") && answer["succeeded"] == true) return std::string(desired);
-  return ValueIn(answer, "/responses/0/response_range");
+  absl::StatusOr<std::string> value = ValueIn(answer, "/responses/0/response_range");
+  if (last_write_ == nullptr || !value.ok() || *value != expected) return value;
+  last_write_->NoteLost();
+  return absl::DataLossError("etcd has lost a write that it confirmed");
 }
 
 absl::StatusOr<bool> Gateway::IsFull(Duration timeout) {

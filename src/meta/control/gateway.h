@@ -4,6 +4,8 @@
 #include <absl/status/statusor.h>
 
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,6 +13,8 @@
 #include "base/time.h"
 
 namespace kvtarn::meta {
+
+class LastWrite;
 
 struct EtcdAccess {
   std::vector<std::string> urls;  // Of each member, such as http://10.0.0.1:2379.
@@ -20,7 +24,8 @@ struct EtcdAccess {
 // For one thread at a time. Connections are kept between calls.
 class Gateway {
  public:
-  explicit Gateway(EtcdAccess etcd);
+  // With `last_write`, a swap fails if etcd has lost that.
+  explicit Gateway(EtcdAccess etcd, LastWrite* last_write = nullptr);
   ~Gateway();
 
   // Posts JSON and returns the first successful answer. It asks the member that answered last, and one more
@@ -54,6 +59,7 @@ class Gateway {
 
   const std::vector<std::string> urls_;
   const std::string tls_dir_;
+  LastWrite* const last_write_;
   size_t preferred_ = 0;
   std::string term_;
   uint64_t restarts_ = 0;
@@ -63,6 +69,9 @@ class Gateway {
 // One request to one member, sent once. The error carries etcd's own message.
 absl::StatusOr<std::string> PostToEtcd(const std::string& url, const std::string& tls_dir,
                                        std::string_view path, const std::string& body, Duration timeout);
+
+// The revision in the header of an answer.
+std::optional<int64_t> RevisionOf(const nlohmann::json& answer);
 
 // URLs separated by commas; "http://" may be left out.
 absl::StatusOr<std::vector<std::string>> ParseEtcdUrls(std::string_view urls);

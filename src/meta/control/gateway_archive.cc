@@ -4,13 +4,16 @@
 
 #include <nlohmann/json.hpp>
 
+#include "meta/control/last_write.h"
+
 namespace kvtarn::meta {
 namespace {
 
 using nlohmann::json;
 
 constexpr Duration kCallTimeout = 1s;
-// etcd takes 128 operations and 1.5 MB in a transaction, and an edit is two operations.
+// etcd takes 128 operations and 1.5 MB in a transaction. One operation is for LastWrite.
+constexpr size_t kMostOperations = 127;
 constexpr size_t kMostCalls = 64;
 constexpr size_t kMostBytes = 128 << 10;
 // A shard may have thousands of keys, which a busy etcd could not give in the time of one call.
@@ -81,10 +84,18 @@ std::optional<std::vector<std::string>> ReadValues(Gateway& gateway, const std::
   return std::nullopt;
 }
 
+// etcd refuses a transaction that puts a key twice, or both puts and erases it.
+bool Touches(const Archive::Edit& edit, const std::string& key) {
+  return !key.empty() && (key == edit.key || (edit.erase_from <= key && key < edit.erase_to));
+}
+
 }  // namespace
 
-GatewayArchive::GatewayArchive(EtcdAccess etcd, net::ActorLoop& loop)
-    : gateway_(std::move(etcd)), loop_(loop), thread_([this](std::stop_token stop) { Work(stop); }) {}
+GatewayArchive::GatewayArchive(EtcdAccess etcd, net::ActorLoop& loop, LastWrite& last_write)
+    : gateway_(std::move(etcd)),
+      loop_(loop),
+      last_write_(last_write),
+      thread_([this](std::stop_token stop) { Work(stop); }) {}
 
 void GatewayArchive::Write(Edit edit, Written done) {
   const std::lock_guard lock(mutex_);
@@ -98,14 +109,26 @@ void GatewayArchive::List(std::string prefix, Listed done) {
   submitted_.notify_one();
 }
 
+GatewayArchive::Writes GatewayArchive::TakeWrites() {
+  Writes writes;
+  for (size_t bytes = 0, operations = 0; !writes_.empty() && bytes < kMostBytes; writes_.pop_front()) {
+    const Edit& next = writes_.front().first;
+    const auto conflicts = [&](const auto& taken) {
+      return Touches(taken.first, next.key) || Touches(next, taken.first.key);
+    };
+    operations += next.erase_to.empty() ? 1 : 2;
+    if (operations > kMostOperations || std::ranges::any_of(writes, conflicts)) break;
+    bytes += next.value.size();
+    writes.push_back(std::move(writes_.front()));
+  }
+  return writes;
+}
+
 void GatewayArchive::Work(std::stop_token stop) {
   std::unique_lock lock(mutex_);
   while (submitted_.wait(lock, stop, [this] { return !writes_.empty() || !lists_.empty(); }) &&
          !stop.stop_requested()) {
-    Writes writes;
-    for (size_t bytes = 0; !writes_.empty() && writes.size() < kMostCalls && bytes < kMostBytes;
-         writes_.pop_front())
-      bytes += writes.emplace_back(std::move(writes_.front())).first.value.size();
+    Writes writes = TakeWrites();
     Lists lists;
     for (; !lists_.empty() && lists.size() < kMostCalls; lists_.pop_front())
       lists.push_back(std::move(lists_.front()));
@@ -118,7 +141,7 @@ void GatewayArchive::Work(std::stop_token stop) {
 }
 
 size_t GatewayArchive::Run(Writes writes) {
-  json operations = json::array();
+  json operations = json::array({last_write_.Touch()});
   size_t bytes = 0;
   for (const auto& [edit, done] : writes) {
     if (!edit.erase_to.empty())
@@ -127,10 +150,14 @@ size_t GatewayArchive::Run(Writes writes) {
     operations.push_back(
         {{"request_put",
           {{"key", absl::Base64Escape(edit.key)}, {"value", absl::Base64Escape(edit.value)}}}});
-    bytes += edit.key.size() + edit.value.size();
+    if (!edit.unpaced) bytes += edit.key.size() + edit.value.size();
   }
-  const auto text = gateway_.Post("/v3/kv/txn", json{{"success", operations}}.dump(), kCallTimeout);
-  const bool written = json::parse(text.value_or(""), nullptr, false).contains("succeeded");
+  const json request = {{"compare", json::array({last_write_.IsKept()})}, {"success", operations}};
+  const auto text = gateway_.Post("/v3/kv/txn", request.dump(), kCallTimeout);
+  const json answer = json::parse(text.value_or(""), nullptr, false);
+  const std::optional<int64_t> revision = RevisionOf(answer);
+  const bool written = revision && answer.contains("succeeded") && answer["succeeded"] == true;
+  if (revision) written ? last_write_.NoteConfirmed(*revision) : last_write_.NoteLost();
   loop_.Post([writes = std::move(writes), written](Instant) {
     for (const auto& [edit, done] : writes) done(written);
   });

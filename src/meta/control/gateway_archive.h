@@ -15,8 +15,8 @@ namespace kvtarn::meta {
 
 class GatewayArchive : public Archive {
  public:
-  // Calls end on `loop`, which must outlive this object.
-  GatewayArchive(EtcdAccess etcd, net::ActorLoop& loop);
+  // Calls end on `loop`. It and `last_write` must outlive this object.
+  GatewayArchive(EtcdAccess etcd, net::ActorLoop& loop, LastWrite& last_write);
 
   void Write(Edit edit, Written done) override;
   void List(std::string prefix, Listed done) override;
@@ -26,12 +26,15 @@ class GatewayArchive : public Archive {
   using Lists = std::deque<std::pair<std::string, Listed>>;
 
   void Work(std::stop_token stop);
-  // Returns how many bytes it wrote.
+  // As many of those that wait as can share a transaction.
+  Writes TakeWrites();
+  // Returns how many of the bytes that it wrote count against the pace.
   size_t Run(Writes writes);
   void Run(Lists lists, const std::stop_token& stop);
 
   Gateway gateway_;
   net::ActorLoop& loop_;
+  LastWrite& last_write_;
   std::mutex mutex_;
   std::condition_variable_any submitted_;
   Writes writes_;

@@ -1,6 +1,7 @@
 #include "meta/control/gateway_etcd.h"
 
 #include "base/log.h"
+#include "meta/control/last_write.h"
 #include "net/clock.h"
 
 namespace kvtarn::meta {
@@ -14,8 +15,13 @@ constexpr Duration kAlarmsInterval = 500ms;
 
 }  // namespace
 
-GatewayEtcd::GatewayEtcd(EtcdAccess etcd, net::ActorLoop& loop)
-    : gateway_(std::move(etcd)), loop_(loop), thread_([this](std::stop_token stop) { Work(stop); }) {}
+GatewayEtcd::GatewayEtcd(EtcdAccess etcd, net::ActorLoop& loop, LastWrite& last_write)
+    : gateway_(std::move(etcd), &last_write),
+      loop_(loop),
+      last_write_(last_write),
+      thread_([this](std::stop_token stop) { Work(stop); }) {}
+
+uint64_t GatewayEtcd::restarts() const { return restarts_ + last_write_.losses(); }
 
 void GatewayEtcd::Read(Done done) {
   Submit([this] { return AfterWrite(gateway_.Read(kCallTimeout)); }, std::move(done));

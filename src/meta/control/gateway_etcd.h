@@ -14,13 +14,13 @@ namespace kvtarn::meta {
 
 class GatewayEtcd : public Etcd {
  public:
-  // Calls end on `loop`, which must outlive this object.
-  GatewayEtcd(EtcdAccess etcd, net::ActorLoop& loop);
+  // Calls end on `loop`. It and `last_write` must outlive this object.
+  GatewayEtcd(EtcdAccess etcd, net::ActorLoop& loop, LastWrite& last_write);
 
   void Read(Done done) override;
   void Glance(Done done) override;
   void Swap(std::string expected, std::string desired, Done done) override;
-  uint64_t restarts() const override { return restarts_; }
+  uint64_t restarts() const override;
   bool full() const override { return full_; }
   bool refused() const override { return refused_; }
 
@@ -37,6 +37,7 @@ class GatewayEtcd : public Etcd {
 
   Gateway gateway_;
   net::ActorLoop& loop_;
+  LastWrite& last_write_;
   std::mutex mutex_;
   std::condition_variable_any submitted_;
   Call call_;

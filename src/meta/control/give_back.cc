@@ -1,6 +1,7 @@
 #include "meta/control/give_back.h"
 
 #include "base/check.h"
+#include "base/log.h"
 #include "base/namespaces.h"
 #include "base/probe.h"
 
@@ -30,8 +31,49 @@ void GiveBackClears(const PoolRecord& lost, PoolRecord& next) {
   }
 }
 
+// Whether the record may have forgotten a removal that followed this change of the pattern's quota.
+class ForgottenRemovals {
+ public:
+  ForgottenRemovals(const PoolRecord& record, const Eras& eras) : record_(record), eras_(eras) {
+    std::vector<Rank> removals;
+    for (const auto& [pattern, version] : record.quota_changed_in) {
+      if (!record.quotas.contains(pattern)) removals.push_back(eras.RankOf(version));
+    }
+    if (removals.size() < Remembered().removed_quotas || KVTARN_MUTANT("forgotten_removal_undone")) return;
+    std::ranges::sort(removals, std::greater());
+    until_ = removals[Remembered().removed_quotas - 1];
+  }
+
+  bool MayFollow(const std::string& pattern, uint64_t changed_in) const {
+    return until_ && eras_.RankOf(changed_in) < *until_ && !record_.quotas.contains(pattern) &&
+           !record_.quota_changed_in.contains(pattern);
+  }
+
+ private:
+  const PoolRecord& record_;
+  const Eras& eras_;
+  std::optional<Rank> until_;
+};
+
+// A quota that the lost history once had, and lacked in the end, was removed there.
+void GiveBackForgottenRemovals(const PoolRecord& lost, PoolRecord& next) {
+  const ForgottenRemovals forgotten(lost, next.eras);
+  for (const auto& [pattern, limit_bytes] : std::exchange(next.quotas, {})) {
+    const auto change = next.quota_changed_in.find(pattern);
+    const uint64_t set_in = change == next.quota_changed_in.end() ? 0 : change->second;
+    if (!HasFactsOf(lost, set_in) || !forgotten.MayFollow(pattern, set_in)) {
+      next.quotas[pattern] = limit_bytes;
+      continue;
+    }
+    next.quota_changed_in.erase(pattern);
+    next.quotas_changed_in = next.version + 1;
+  }
+}
+
 // Of two changes to one pattern, or of two limits that overlap, the later stands.
 void GiveBackQuotas(const PoolRecord& lost, PoolRecord& next) {
+  GiveBackForgottenRemovals(lost, next);
+  const ForgottenRemovals forgotten(next, next.eras);
   for (const auto& change : lost.quota_changed_in) {
     const std::string& pattern = change.first;
     const auto is_earlier = [&](const std::string& other) {
@@ -42,6 +84,14 @@ void GiveBackQuotas(const PoolRecord& lost, PoolRecord& next) {
       return Covers(quota.first, pattern) || Covers(pattern, quota.first);
     };
     if (next.Contains(change.second) || !is_earlier(pattern)) continue;
+    if (forgotten.MayFollow(pattern, change.second)) {
+      if (lost.quotas.contains(pattern)) {
+        KVTARN_LOG(kError,
+                   "a lost quota is not given back, since it may have been removed; set it again if not",
+                   {"pattern", Printable(pattern)});
+      }
+      continue;
+    }
     next.quotas.erase(pattern);
     if (const auto limit = lost.quotas.find(pattern); limit != lost.quotas.end()) {
       absl::erase_if(next.quotas,
@@ -83,6 +133,7 @@ void NoteRestore(uint64_t era_base, PoolRecord& next) {
 
 // Sees that the restore before this era has a hold, unless it has had one.
 void HoldFor(uint64_t era_base, PoolRecord& next) {
+  if (era_base != next.debts.restore) next.debts = {};
   if (era_base > next.held_before) {
     HoldBefore(era_base, next);
   } else if (!next.holding && !next.known_restores.contains(era_base) &&
@@ -107,6 +158,7 @@ bool AccountsFor(const PoolRecord& record, uint64_t version) {
 void HoldBefore(uint64_t era_base, PoolRecord& next) {
   NoteRestore(era_base, next);
   next.held_before = era_base;
+  next.debts = {};
   next.holding = !KVTARN_MUTANT("loss_holds_nothing");
   absl::erase_if(next.orders, [&](const auto& each) {
     return each.second.kind == NodeOrder::Kind::kDrain && each.second.given_in < era_base;
@@ -132,7 +184,8 @@ PoolRecord Renumbered(PoolRecord lost, const PoolRecord& record) {
 }
 
 void GiveBack(const PoolRecord& lost, PoolRecord& next) {
-  next.eras.GiveBack(lost.eras, lost.version);
+  const auto restored = next.known_restores.upper_bound(lost.held_before);
+  next.eras.GiveBack(lost.eras, lost.version, restored == next.known_restores.end() ? 0 : *restored);
   NoteLoss(lost.version, next);
   // The lost history may have noticed a restore from before the two parted.
   for (const uint64_t era_base : lost.known_restores) {
@@ -145,6 +198,24 @@ void GiveBack(const PoolRecord& lost, PoolRecord& next) {
   GiveBackQuotas(lost, next);
   GiveBackRetirements(lost, next);
   KVTARN_INVARIANT(AccountsFor(next, lost.version));
+}
+
+void GiveBackAsServer(const PoolRecord& lost, PoolRecord& next) {
+  const bool was_holding = next.holding;
+  GiveBack(lost, next);
+  const auto charge = [&](const PoolRecord& record) {
+    for (const ServerRecord& server : record.servers)
+      next.debts.debtors.try_emplace(server.id, Debts::Debtor{server.name});
+  };
+  if (next.holding && !was_holding) {
+    next.debts = {.restore = next.eras.FirstAfter(lost.version)};
+    charge(next);
+  }
+  // The lost history may have had calls of its own to repeat.
+  if (lost.holding) next.debts = {};
+  if (next.debts.restore == 0) return;
+  charge(lost);
+  next.debts.newest_seen = std::max(next.debts.newest_seen, lost.version);
 }
 
 }  // namespace kvtarn::meta

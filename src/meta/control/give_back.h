@@ -12,7 +12,7 @@ bool AccountsFor(const PoolRecord& record, uint64_t version);
 // The lost record with its versions as PoolRecord::Distinct counts them.
 PoolRecord Renumbered(PoolRecord lost, const PoolRecord& record);
 
-// These three edit a record that is about to be proposed, and that has begun an era beyond any lost version.
+// These edit a record that is about to be proposed, and that has begun an era beyond any lost version.
 
 // Holds every object from before the era. Cancels the drains from then too, as a lost history may have done.
 void HoldBefore(uint64_t era_base, PoolRecord& next);
@@ -22,5 +22,7 @@ void NoteLoss(uint64_t version, PoolRecord& next);
 // Also adds the eras, Clears, quotas and retirements of nodes of a lost record. What has been done since the
 // restore stands.
 void GiveBack(const PoolRecord& lost, PoolRecord& next);
+// The same for a server's own record, which also says who has Removes to give back (debts.h).
+void GiveBackAsServer(const PoolRecord& lost, PoolRecord& next);
 
 }  // namespace kvtarn::meta

@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kMaxWaiting = 256;
 constexpr Duration kHeldFor = 5s;
-constexpr size_t kRemovalsKept = 128;
 
 // About what a quota adds to the record.
 size_t SizeOf(const std::string& pattern) { return 12 + pattern.size(); }
@@ -24,7 +23,7 @@ void MergeOldGenerations(PoolRecord& record) {
     if (entry.cleared_before == Generation{} && !record.quotas.contains(pattern) && pattern != "*")
       unused.emplace_back(entry.generation, pattern);
   }
-  if (unused.size() <= kRemovalsKept) return;
+  if (unused.size() <= Remembered().removed_quotas) return;
   const auto [generation, pattern] = std::ranges::min(unused);
   record.prefixes.erase(pattern);
   record.prefixes["*"].Raise({.generation = generation}, record.eras);
@@ -36,7 +35,8 @@ void ForgetOldRemovals(PoolRecord& record) {
   for (const auto& [pattern, version] : record.quota_changed_in) {
     if (!record.quotas.contains(pattern)) removed.emplace_back(record.eras.RankOf(version), pattern);
   }
-  if (removed.size() > kRemovalsKept) record.quota_changed_in.erase(std::ranges::min(removed).second);
+  if (removed.size() > Remembered().removed_quotas)
+    record.quota_changed_in.erase(std::ranges::min(removed).second);
 }
 
 }  // namespace

@@ -1,19 +1,19 @@
 #include "meta/control/recent_writes.h"
 
-#include "base/log.h"
 #include "base/probe.h"
 
 namespace kvtarn::meta {
 namespace {
 
-// About 100,000 Removes that were made one at a time, and more that came together.
-constexpr size_t kMostBytes = 16 << 20;
-constexpr uint64_t kPutsPerBatch = 64;
-constexpr Duration kPauseAfterBatch = 20ms;
+constexpr uint64_t kPutsPerBatch = 512;
+constexpr Duration kBatchInterval = 20ms;
 
 }  // namespace
 
 void RecentWrites::Write(Edit edit, Written done) {
+  // All that is left waits for its mark. An empty edit makes the refusal an event of a later turn.
+  if (bytes_ > Remembered().written_bytes)
+    return archive_.Write({}, [done = std::move(done)](bool) { done(false); });
   Put put{edit.key, edit.value};
   archive_.Write(std::move(edit), [this, put = std::move(put), done = std::move(done)](bool written) {
     if (written && !put.key.empty()) Remember(put);
@@ -24,45 +24,55 @@ void RecentWrites::Write(Edit edit, Written done) {
 void RecentWrites::Remember(Put put) {
   bytes_ += put.key.size() + put.value.size();
   puts_.push_back(std::move(put));
-  for (; bytes_ > kMostBytes; puts_.pop_front(), ++forgotten_) {
+  ForgetEarliest();
+}
+
+// Nothing else could show that a put without a mark was lost, so none is forgotten.
+void RecentWrites::ForgetEarliest() {
+  const uint64_t end = std::min(marked_, markable());
+  for (; bytes_ > Remembered().written_bytes && forgotten_ < end; puts_.pop_front(), ++forgotten_) {
     bytes_ -= puts_.front().key.size() + puts_.front().value.size();
-    forgotten_marked_in_ = std::max(forgotten_marked_in_, puts_.front().marked_in);
+    forgotten_marked_in_ = puts_.front().marked_in;
+    forgotten_stamp_ = puts_.front().stamp;
   }
 }
 
 void RecentWrites::NoteMark(uint64_t count, uint64_t version, uint64_t stamp) {
-  for (marked_ = std::max(marked_, forgotten_); marked_ < count; ++marked_) {
+  for (; marked_ < count; ++marked_) {
     puts_[marked_ - forgotten_].marked_in = version;
     puts_[marked_ - forgotten_].stamp = stamp;
   }
+  ForgetEarliest();
 }
 
-void RecentWrites::WriteBack(const PoolRecord& record) {
-  if (!record.Contains(forgotten_marked_in_))
-    KVTARN_LOG(kError,
-               "etcd has lost more Removes than this server remembers; repeat them before any release");
-  const auto first = std::ranges::partition_point(puts_, [&](const Put& put) {
-    return put.marked_in != 0 && record.Contains(record.Distinct(put.marked_in, put.stamp));
-  });
-  if (first == puts_.end() || KVTARN_MUTANT("removes_not_written_back")) return;
+bool RecentWrites::WriteBack(const PoolRecord& record, uint64_t shared) {
+  const auto has = [&](uint64_t mark, uint64_t stamp) {
+    return record.Contains(record.Distinct(mark, stamp)) &&
+           (record.SurelyContains(mark) || record.SurelyContains(shared));
+  };
+  const bool whole =
+      has(forgotten_marked_in_, forgotten_stamp_) || KVTARN_MUTANT("forgotten_removes_count_as_paid");
+  const auto first = std::ranges::find_if_not(
+      puts_, [&](const Put& put) { return put.marked_in != 0 && has(put.marked_in, put.stamp); });
+  if (first == puts_.end() || KVTARN_MUTANT("removes_not_written_back")) return whole;
   const uint64_t from = forgotten_ + (first - puts_.begin());
   write_back_next_ = unwritten() > 0 ? std::min(write_back_next_, from) : from;
   write_back_end_ = count();
-  batch_void_ = true;
+  batch_good_until_ = write_back_next_;
+  return whole;
 }
 
 void RecentWrites::Poll(Instant now) {
-  write_back_next_ = std::min(std::max(write_back_next_, forgotten_), write_back_end_);
   if (unwritten() == 0 || in_flight_ > 0 || now < next_batch_) return;
-  next_batch_ = now + kPauseAfterBatch;
-  batch_void_ = false;
+  next_batch_ = now + kBatchInterval;
   in_flight_ = std::min(unwritten(), kPutsPerBatch);
   const uint64_t end = write_back_next_ + in_flight_;
+  batch_good_until_ = end;
   for (uint64_t i = write_back_next_; i < end; ++i) {
     const Put& put = puts_[i - forgotten_];
-    archive_.Write({.key = put.key, .value = put.value}, [this, end](bool written) {
-      batch_void_ |= !written;
-      if (--in_flight_ == 0 && !batch_void_) write_back_next_ = end;
+    archive_.Write({.key = put.key, .value = put.value, .unpaced = true}, [this, i](bool written) {
+      if (!written) batch_good_until_ = std::min(batch_good_until_, i);
+      if (--in_flight_ == 0) write_back_next_ = batch_good_until_;
     });
   }
 }

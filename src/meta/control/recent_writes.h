@@ -18,13 +18,20 @@ class RecentWrites : public Archive {
   void Write(Edit edit, Written done) override;
   void List(std::string prefix, Listed done) override { archive_.List(std::move(prefix), std::move(done)); }
 
+  // For what can be written again from the record, and so needs no mark.
+  Archive& unremembered() { return archive_; }
+
   // How many puts etcd has confirmed.
   uint64_t count() const { return forgotten_ + puts_.size(); }
+  // How many of them a mark may stand for.
+  uint64_t markable() const { return unwritten() > 0 ? write_back_next_ : count(); }
   // The swap that made this version began after the first `count` of them.
   void NoteMark(uint64_t count, uint64_t version, uint64_t stamp);
 
-  // Begins to put again whatever has no mark in that record. Erasures are not repeated.
-  void WriteBack(const PoolRecord& record);
+  // Begins to put again whatever has no mark in that record. Erasures are not repeated. A mark whose
+  // era it has forgotten counts only if it lists `shared`, a version that this server has seen. Returns false
+  // if etcd may lack more than is remembered.
+  bool WriteBack(const PoolRecord& record, uint64_t seen);
   // How many puts that has left.
   uint64_t unwritten() const { return write_back_end_ - write_back_next_; }
   // Call it in every turn.
@@ -39,18 +46,20 @@ class RecentWrites : public Archive {
   };
 
   void Remember(Put put);
+  void ForgetEarliest();
 
   Archive& archive_;
   std::deque<Put> puts_;
   size_t bytes_ = 0;
   uint64_t forgotten_marked_in_ = 0;  // The latest mark of a put that is no longer among those.
+  uint64_t forgotten_stamp_ = 0;
   // These four count puts from the server's start.
   uint64_t forgotten_ = 0;
   uint64_t marked_ = 0;
   uint64_t write_back_next_ = 0;
   uint64_t write_back_end_ = 0;
-  size_t in_flight_ = 0;     // Of the batch that is being written back.
-  bool batch_void_ = false;  // It must be written again.
+  size_t in_flight_ = 0;           // Of the batch that is being written back.
+  uint64_t batch_good_until_ = 0;  // The rest must be written again.
   Instant next_batch_{};
 };
 

@@ -25,6 +25,12 @@ void WriteEras(const Eras& eras, stored::Pool& pool) {
     out.set_given_back(era.given_back);
     out.set_last_stamp(era.last_stamp);
   }
+  for (const uint64_t gap : eras.gaps()) pool.add_era_gaps(gap);
+  for (const Eras::Overtaken& era : eras.overtaken()) {
+    auto& out = *pool.add_overtaken_eras();
+    out.set_base(era.base);
+    out.set_follows(era.follows);
+  }
 }
 
 std::optional<Eras> ReadEras(const stored::Pool& pool) {
@@ -33,7 +39,28 @@ std::optional<Eras> ReadEras(const stored::Pool& pool) {
   const uint64_t base = Eras::BaseOf(pool.version());
   if (!eras.empty() && (eras.back() != Eras::Era{base, Eras::kMaxCount} || base == pool.version()))
     return std::nullopt;
-  return Eras(pool.before_eras(), std::move(eras));
+  std::vector<Eras::Overtaken> overtaken;
+  for (const auto& in : pool.overtaken_eras()) overtaken.push_back({in.base(), in.follows()});
+  if (!std::ranges::is_sorted(pool.era_gaps())) return std::nullopt;
+  return Eras(pool.before_eras(), std::move(eras), {pool.era_gaps().begin(), pool.era_gaps().end()},
+              std::move(overtaken));
+}
+
+void WriteDebts(const Debts& debts, stored::Pool& pool) {
+  pool.set_debts_of_restore(debts.restore);
+  pool.set_newest_seen_by_debtors(debts.newest_seen);
+  for (const auto& [id, debtor] : debts.debtors) {
+    auto& out = *pool.add_debtors();
+    out.set_id(Raw(id));
+    out.set_name(debtor.name);
+    out.set_paid(debtor.paid);
+  }
+}
+
+Debts ReadDebts(const stored::Pool& pool) {
+  Debts debts{.restore = pool.debts_of_restore(), .newest_seen = pool.newest_seen_by_debtors()};
+  for (const auto& in : pool.debtors()) debts.debtors[Incarnation{in.id()}] = {in.name(), in.paid()};
+  return debts;
 }
 
 void WriteQuotas(const PoolRecord& record, stored::Pool& pool) {
@@ -95,6 +122,8 @@ Generation PoolRecord::GenerationForClears(Generation generation, Epoch epoch) c
 
 void PoolRecord::Succeed(const PoolRecord& previous) {
   ++version;
+  const auto has_left = [&](const ServerRecord& server) { return Server(server.id) == nullptr; };
+  if (std::ranges::any_of(previous.servers, has_left)) server_left_in = version;
   stamp = Raw(HashNamespace(Serialize(*this)));
   if (FactsOf(*this) == FactsOf(previous)) return;
   facts_changed_in = version;
@@ -106,7 +135,8 @@ PoolRecord FactsOf(PoolRecord record) {
   record.stamp = record.facts_stamp;
   record.servers.clear();
   std::ranges::fill(record.shards, ShardRecord{});
-  record.clear_nonce = record.mark = 0;
+  record.clear_nonce = record.mark = record.server_left_in = record.written_back_in = 0;
+  record.debts = {};
   return record;
 }
 
@@ -169,6 +199,9 @@ std::string Serialize(const PoolRecord& record) {
   for (const uint64_t era_base : record.known_restores) pool.add_known_restores(era_base);
   pool.set_held_before(record.held_before);
   pool.set_holding(record.holding);
+  WriteDebts(record.debts, pool);
+  pool.set_server_left_in(record.server_left_in);
+  pool.set_written_back_in(record.written_back_in);
   pool.set_newest_lost(record.newest_lost);
   pool.set_facts_changed_in(record.facts_changed_in);
   pool.set_mark(record.mark);
@@ -199,6 +232,9 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
                     .known_restores = {pool.known_restores().begin(), pool.known_restores().end()},
                     .held_before = pool.held_before(),
                     .holding = pool.holding(),
+                    .debts = ReadDebts(pool),
+                    .server_left_in = pool.server_left_in(),
+                    .written_back_in = pool.written_back_in(),
                     .newest_lost = pool.newest_lost(),
                     .facts_changed_in = pool.facts_changed_in(),
                     .mark = pool.mark(),

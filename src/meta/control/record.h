@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "meta/control/debts.h"
 #include "meta/control/node_order.h"
 #include "meta/replicated.h"
 #include "wire/actor.h"
@@ -96,6 +97,9 @@ struct PoolRecord {
   // (witnesses.h).
   uint64_t held_before = 0;
   bool holding = false;
+  Debts debts;                    // Of that hold.
+  uint64_t server_left_in = 0;    // The last version in which one went, with its memory of Removes.
+  uint64_t written_back_in = 0;   // The last in which one said that it had put lost writes back.
   uint64_t newest_lost = 0;       // The greatest version that etcd is known to have lost.
   uint64_t facts_changed_in = 0;  // A version: see FactsOf.
   uint64_t mark = 0;              // Drawn for each swap that marks writes to the archive (recent_writes.h).
@@ -111,6 +115,8 @@ struct PoolRecord {
   ServerRecord* Server(Incarnation server);
   // Whether this record is that version, or follows from it.
   bool Contains(uint64_t other_version) const;
+  // The same, but false if its era has been forgotten.
+  bool SurelyContains(uint64_t other) const { return Contains(other) && !eras.IsForgotten(other); }
   // A swap that was planned before a restore of etcd may land after it, and take the number of the first lost
   // version. Its era ends there. So a version with another stamp counts as the next, which this history
   // lacks.
@@ -119,6 +125,9 @@ struct PoolRecord {
   Generation GenerationForClears(Generation generation, Epoch epoch) const;
   // Names the hold that is in force. Zero if there is none.
   uint64_t hold() const { return holding ? held_before : 0; }
+  // Whether no call need be repeated before the release. A lost version that no debtor saw shows that some
+  // other server ran.
+  bool AllGivenBack() const { return holding && debts.AllPaid() && newest_lost <= debts.newest_seen; }
   bool IsHeld(Epoch epoch) const { return holding && eras.Before(Raw(epoch), held_before); }
   // A leader of an earlier epoch must take a new one. Its objects would be held, or nodes would not obey it.
   Epoch least_epoch() const { return Epoch{std::max(held_before, newest_lost)}; }

@@ -27,6 +27,12 @@ PoolRecord Recovered(const PoolRecord& restored, uint64_t random) {
   PoolRecord record = restored;
   record.BeginEra(random);
   HoldBefore(record.version, record);
+  // Any other server has run since the debts were counted, and etcd may have been restored again after that.
+  const auto is_debtor = [&](const ServerRecord& server) {
+    return restored.debts.debtors.contains(server.id);
+  };
+  if (!restored.servers.empty() && std::ranges::all_of(restored.servers, is_debtor))
+    record.debts = restored.debts;
   record.servers.clear();
   for (ShardRecord& shard : record.shards) shard = {.epoch = Epoch{record.version + 1}};
   record.Succeed(restored);
@@ -40,8 +46,8 @@ bool FollowsRecovery(const PoolRecord& record, const PoolRecord& previous) {
   return record.held_before > previous.version && std::ranges::equal(record.shards, previous.shards, emptied);
 }
 
-absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers,
-                                 const std::optional<PoolRecord>& notebook) {
+absl::StatusOr<std::optional<PoolRecord>> RecoverPool(const EtcdAccess& etcd, Servers servers,
+                                                      const std::optional<PoolRecord>& notebook) {
   Gateway gateway(etcd);
   absl::Status failure =
       absl::UnavailableError("the pool's record keeps changing: stop every metadata server");
@@ -56,8 +62,9 @@ absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers,
       if (unanswered_by != kNever) unanswered_by = Now() + kSignOfLife;  // They could not have answered.
       continue;
     }
-    if (current->empty() && !notebook) return false;
-    if (!recovered.empty() && *current == recovered) return true;  // The swap that seemed to fail has landed.
+    if (current->empty() && !notebook) return std::nullopt;
+    // The swap that seemed to fail has landed.
+    if (!recovered.empty() && *current == recovered) return ParseRecord(recovered);
     const auto record = current->empty() ? notebook : ParseRecord(*current);
     if (!record) return WhyNotARecord(*current);
     if (notebook && notebook->id != record->id) {
@@ -85,7 +92,7 @@ absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers,
     if (!challenge.empty()) next.known_restores.insert(Eras::BaseOf(record->version));
     recovered = Serialize(next);
     const auto result = gateway.Swap(*current, recovered, 2s);
-    if (result.ok() && *result == recovered) return true;
+    if (result.ok() && *result == recovered) return next;
     if (!result.ok()) failure = result.status();
   }
   return failure;

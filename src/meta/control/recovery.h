@@ -19,9 +19,9 @@ enum class Servers { kKnownStopped, kMayBeRunning };
 
 // Blocks. Every metadata server must have been stopped first, for that is what fences the shards (R10).
 // Unless the caller knows that, they are asked for a sign of life, and it fails if one gives it. An etcd that
-// holds no pool is given the one in `notebook`, if there is one. Otherwise it is left alone, and the result
-// is false.
-absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers,
-                                 const std::optional<PoolRecord>& notebook = std::nullopt);
+// holds no pool is given the one in `notebook`, if there is one. Otherwise it is left alone, and no record
+// is returned.
+absl::StatusOr<std::optional<PoolRecord>> RecoverPool(
+    const EtcdAccess& etcd, Servers servers, const std::optional<PoolRecord>& notebook = std::nullopt);
 
 }  // namespace kvtarn::meta

@@ -1,6 +1,6 @@
 // The last work of a server that has found etcd behind its own memory (R12). It holds the objects from before
 // the restore and gives back its record's facts, in one swap. Then it writes back its Removes, and swaps
-// again, so that any leader that has already read the archive reads it anew.
+// again. That pays its debt (debts.h), and any leader that has already read the archive reads it anew.
 #pragma once
 
 #include "base/random.h"
@@ -12,7 +12,8 @@ namespace kvtarn::meta {
 class Restitution {
  public:
   // Nothing else may call `etcd` from now on.
-  Restitution(Instant now, const PoolRecord& remembered, Etcd& etcd, RecentWrites& writes, Random& random);
+  Restitution(Instant now, Incarnation self, const PoolRecord& remembered, Etcd& etcd, RecentWrites& writes,
+              Random& random);
 
   // Call it in every turn. Returns when to call again.
   Instant Poll(Instant now);
@@ -24,7 +25,10 @@ class Restitution {
 
   void Call();
   void Learn(const std::string& bytes);
+  void BeginWriteBack(const PoolRecord& restored);
+  bool IsChallenged() const;
 
+  const Incarnation self_;
   const PoolRecord& remembered_;
   Etcd& etcd_;
   RecentWrites& writes_;
@@ -35,6 +39,10 @@ class Restitution {
   bool calling_ = false;
   Step step_ = Step::kGiveBack;
   uint64_t unwritten_ = 0;
+  // As of the start of the write-back. If etcd is restored again, it starts over.
+  uint64_t began_in_ = 0;
+  uint64_t restarts_ = 0;
+  bool can_pay_ = false;
   Instant next_call_{};
   Instant give_up_at_;
 };

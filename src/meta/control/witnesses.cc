@@ -21,6 +21,8 @@ bool IsCredible(uint64_t version, const PoolRecord& record) {
   return false;
 }
 
+bool CallsCountAsLost(const PoolRecord& record) { return record.holding && record.debts.restore == 0; }
+
 }  // namespace
 
 bool Witnesses::Check(uint64_t version) {
@@ -28,6 +30,12 @@ bool Witnesses::Check(uint64_t version) {
   if (missing_versions_.size() < kMostMissing && IsCredible(version, record_))
     missing_versions_.insert(version);
   return false;
+}
+
+bool Witnesses::CheckLatest(uint64_t version, uint64_t stamp) {
+  if (!record_.eras.IsForgotten(version)) return Check(version);
+  return CallsCountAsLost(record_) || KVTARN_MUTANT("forgotten_era_trusted") ||
+         past_eras_.Vouches(version, stamp);
 }
 
 uint64_t Witnesses::VersionOf(const wire::Notebook& notebook) const {
@@ -57,7 +65,7 @@ void Witnesses::Hear(Instant now, const Address& from, const wire::Heartbeat& he
     if (!trusted && LacksFacts(FactsVersionOf(notebook))) {
       AskForFacts(now, from, notebook);
       asked = true;
-    } else if (trusted || Check(VersionOf(notebook))) {
+    } else if (trusted || CheckLatest(VersionOf(notebook), notebook.stamp())) {
       const bool is_own = &notebook == &heartbeat.notebooks(0);
       is_own ? BringUpToDate(now, from, notebook) : void(Answer(from, notebook));
     }
@@ -108,7 +116,7 @@ void Witnesses::Hear(const wire::Notebook& notebook) {
 
 bool Witnesses::Admits(Instant now, const wire::Inventory& page) {
   if (page.replicas().empty() || KVTARN_MUTANT("inventory_taken_unchecked")) return true;
-  if (now < listened_by_ || newest_missing() != 0 || AwaitsFacts(now)) return false;
+  if (now < listened_by_ || newest_missing() != 0 || AwaitsFacts(now) || past_eras_.asking()) return false;
   // A ticket can reach a node before the record that it was issued under does.
   return std::ranges::all_of(page.replicas(), [&](const wire::Inventory::Replica& offered) {
     return Check(offered.object().epoch()) && Check(offered.object().generation());
@@ -127,10 +135,12 @@ void Witnesses::ForgetSilentNodes(Instant now) {
 
 bool Witnesses::AllHeard(Instant now) const {
   const auto is_recent = [&](const auto& entry) { return now - entry.second < timing_.node_absent; };
-  return !AwaitsFacts(now) && std::ranges::all_of(heard_at_, is_recent);
+  return !AwaitsFacts(now) && !past_eras_.asking() && std::ranges::all_of(heard_at_, is_recent);
 }
 
-void Witnesses::FollowRecord() {
+void Witnesses::FollowRecord(const PoolRecord& previous) {
+  if (CallsCountAsLost(record_)) past_eras_.ForgetDoubts();
+  CheckLatest(previous.version, previous.stamp);
   const auto has_facts = [&](const auto& entry) { return HasFactsOf(record_, entry.first); };
   absl::erase_if(awaited_until_, has_facts);
   absl::erase_if(missing_records_, has_facts);
@@ -138,7 +148,7 @@ void Witnesses::FollowRecord() {
 }
 
 uint64_t Witnesses::newest_missing() const {
-  uint64_t newest = missing_versions_.empty() ? 0 : *missing_versions_.rbegin();
+  uint64_t newest = missing_versions_.empty() ? past_eras_.doubted() : *missing_versions_.rbegin();
   for (const auto& [facts_version, lost] : missing_records_) newest = std::max(newest, lost.version);
   return newest;
 }
@@ -146,6 +156,7 @@ uint64_t Witnesses::newest_missing() const {
 void Witnesses::Plan(PoolRecord& next) const {
   for (const auto& [facts_version, lost] : missing_records_) GiveBack(lost, next);
   for (const uint64_t version : missing_versions_) NoteLoss(version, next);
+  if (past_eras_.doubted() != 0) HoldBefore(Eras::BaseOf(next.version), next);
 }
 
 }  // namespace kvtarn::meta

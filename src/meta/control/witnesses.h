@@ -14,6 +14,7 @@
 #include <absl/container/btree_set.h>
 
 #include "base/timing.h"
+#include "meta/control/past_eras.h"
 #include "meta/control/record.h"
 
 namespace kvtarn::meta {
@@ -37,8 +38,10 @@ class Witnesses {
   // Whether every other node has been heard lately, and none has yet to send its facts.
   bool AllHeard(Instant now) const;
 
+  // Call it in every turn.
+  void Poll(Instant now, Archive& archive) { past_eras_.Poll(now, archive); }
   // After each change of the record.
-  void FollowRecord();
+  void FollowRecord(const PoolRecord& previous);
   // The greatest version that is unaccounted for, or zero.
   uint64_t newest_missing() const;
   // Edits the record that is about to be proposed, which has begun an era beyond that version.
@@ -47,6 +50,9 @@ class Witnesses {
  private:
   // Returns whether the record accounts for it.
   bool Check(uint64_t version);
+  // The same for the latest version that a witness has seen. If the record has forgotten its era, the archive
+  // must vouch for it, or there must be a hold in which calls count as lost.
+  bool CheckLatest(uint64_t version, uint64_t stamp);
   uint64_t VersionOf(const wire::Notebook& notebook) const;
   uint64_t FactsVersionOf(const wire::Notebook& notebook) const;
   bool LacksFacts(uint64_t facts_version) const;
@@ -59,6 +65,7 @@ class Witnesses {
   const Timing& timing_;
   Outbox& outbox_;
   absl::btree_set<uint64_t> missing_versions_;
+  PastEras past_eras_{record_};
   // These three are by the version of a notebook's facts.
   absl::btree_map<uint64_t, Instant> awaited_until_;
   absl::btree_map<uint64_t, PoolRecord> missing_records_;

@@ -236,6 +236,74 @@ TEST_F(Restore, AServerThatWasPausedBeginsAnEraWithItsFirstSwap) {
   }
 }
 
+TEST_F(Restore, ACutOffServerStaysInDebtAndItsRemoveCountsAfterTheRelease) {
+  BootForHolds({});
+  for (MetaHost& server : world().metas) server.may_fail = true;
+  const Item item = Saved();
+  RunFor(3s);
+  const EtcdCluster::Backup before = world().etcd.BackUp();
+  for (Process* holder : HoldersOf(item)) static_cast<NodeHost*>(holder)->Terminate();
+  RunFor(1s);
+  ASSERT_TRUE(world().ConfirmsRemove(client(), item));
+  RunFor(1s);
+  MetaHost& late = leader();
+  late.Pause();
+  world().etcd.Restore(before);
+  RunFor(5s);
+  for (MetaHost& server : world().metas) server.Start();
+  RunFor(2 * kTiming.grace);
+  EXPECT_FALSE(record().debts.debtors.empty() || world().TakeSurvey().all_given_back);
+  ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
+  RunFor(1s);
+  late.Resume();
+  RunFor(5s);
+  world().Heal();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+}
+
+TEST_F(Restore, ANotebookFromAForgottenEraIsHeldOnce) {
+  BootForHolds({.metas = 1});
+  meta::simulated_memory_bounds = {.eras = 4, .eras_per_volume = 2};
+  const Item item = Saved();
+  RunFor(3s);
+  const EtcdCluster::Backup before = world().etcd.BackUp();
+  for (Process* holder : HoldersOf(item)) static_cast<NodeHost*>(holder)->Terminate();
+  RunFor(1s);
+  ASSERT_TRUE(world().ConfirmsRemove(client(), item));
+  RunFor(2s);
+  for (NodeHost& node : world().nodes) {
+    if (node.running()) node.Terminate();
+  }
+  RunFor(1s);
+  PutBack(before, /*recover=*/false);
+  RunFor(2s);
+  RunAhead();
+  world().Heal();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+  ASSERT_TRUE(world().ConfirmsRemove(client(), item));
+  ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
+  RunFor(3s);
+  EXPECT_FALSE(record().holding);
+}
+
+TEST_F(Restore, ANodeThatWasOnlyAwayForLongCausesNoHold) {
+  BootForHolds({.metas = 1});
+  meta::simulated_memory_bounds = {.eras = 4, .eras_per_volume = 2};
+  const Item item = Saved();
+  RunFor(3s);
+  const uint64_t last_seen = record().version;
+  world().nodes.front().Pause();
+  RunAhead();
+  ASSERT_TRUE(record().eras.IsForgotten(last_seen));
+  world().Heal();
+  ASSERT_TRUE(AwaitReady());
+  RunFor(3s);
+  EXPECT_FALSE(record().holding);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
 TEST_F(Restore, TheLossOfOneVersionIsHeld) {
   BootForHolds({});
   LoseARemoveWhileASwapIsDelayed(Saved(), /*swap_arrives=*/false);

@@ -120,5 +120,44 @@ TEST_F(GiveBackTest, ALostEraThatIsForgottenKeepsItsOrderAndRaisesNoAlarm) {
   }
 }
 
+TEST_F(GiveBackTest, AHistoryThatHasForgottenTheBackupStillRanksAfterIt) {
+  const PoolRecord early = InNewEra(backup_);
+  PoolRecord lost = early;
+  for (size_t i = 0; i < Eras::kMostKept + 10; ++i, ++lost.version) lost.BeginEra(random_.Next());
+  const PoolRecord recovered = InNewEra(backup_, [](PoolRecord& next) { HoldBefore(next.version, next); });
+  const Eras eras = Given(recovered, lost).eras;
+  EXPECT_TRUE(eras.Before(backup_.version, early.version));
+  EXPECT_TRUE(eras.Before(early.version, lost.version));
+  EXPECT_TRUE(eras.Before(lost.version, recovered.version));
+}
+
+TEST_F(GiveBackTest, ACallAfterTheRestoreOutranksLostOnesWhenAllAreForgotten) {
+  const PoolRecord lost = InNewEra(InNewEra(InNewEra(backup_)));
+  const PoolRecord restored = InNewEra(backup_);
+  PoolRecord record = Given(restored, lost);
+  for (size_t i = 0; i < Eras::kMostKept; ++i, ++record.version) record.BeginEra(random_.Next());
+  EXPECT_TRUE(InNewEra(record).eras.Before(lost.version, restored.version));
+}
+
+TEST_F(GiveBackTest, AStampIsKeptForAsLongAsItsEra) {
+  PoolRecord late = backup_;
+  late.Succeed(backup_);
+  PoolRecord record = late;
+  for (size_t i = 1; i < Eras::kMostKept; ++i, ++record.version) record.BeginEra(random_.Next());
+  EXPECT_FALSE(record.Contains(record.Distinct(late.version, late.stamp + 1)));
+}
+
+TEST_F(GiveBackTest, ARemovalOfAQuotaStandsThoughItIsForgotten) {
+  const auto with_forgotten_removal = [&](PoolRecord record) {
+    for (size_t i = 0; i < Remembered().removed_quotas; ++i) record = WithQuota(record, std::to_string(i), 0);
+    record.quotas.erase("a/*");
+    record.quota_changed_in.erase("a/*");
+    return record;
+  };
+  const PoolRecord limited = WithQuota(backup_, "a/*", 1);
+  EXPECT_TRUE(Given(limited, with_forgotten_removal(limited)).quotas.empty());
+  EXPECT_TRUE(Given(with_forgotten_removal(backup_), limited).quotas.empty());
+}
+
 }  // namespace
 }  // namespace kvtarn::meta

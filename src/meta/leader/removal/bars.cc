@@ -160,13 +160,16 @@ Instant Bars::Load() {
 }
 
 // While objects are held because etcd has lost writes, other servers may put lost packs back. Each then
-// begins an era (control/restitution.h).
+// begins an era (control/restitution.h). One that was cut off may do so after the release.
 void Bars::FollowHold() {
   const SharedState& shared_state = leadership_.shared_state();
   const ShardLog& log = shared_state.log;
   const uint64_t newest = eras().by_rank().empty() ? 0 : eras().by_rank().back().base;
   const auto era = log.IsHeld(Epoch{}) ? std::optional(newest) : std::nullopt;
-  if (shared_state.archive == nullptr || std::exchange(read_under_hold_, era) == era) return;
+  if (shared_state.archive == nullptr) return;
+  const bool written_back = std::exchange(written_back_in_, log.written_back_in()) != log.written_back_in() &&
+                            !KVTARN_MUTANT("late_write_back_unread");
+  if (std::exchange(read_under_hold_, era) == era && !written_back) return;
   must_read_ = true;
   reading_.reset();
   saved_.StartAfresh();

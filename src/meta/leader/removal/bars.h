@@ -69,6 +69,7 @@ class Bars {
   SavedBars saved_{leadership_};
   bool must_read_ = false;
   std::optional<uint64_t> read_under_hold_;  // The base of the era for which it last had to.
+  uint64_t written_back_in_ = leadership_.shared_state().log.written_back_in();
   std::shared_ptr<Reading> reading_;
   Instant read_again_at_ = kLongAgo;
   std::optional<uint64_t> clears_swept_;  // Their version, when the latest sweep began.

@@ -1,0 +1,84 @@
+#include "sim/restore_under_faults.h"
+
+#include "meta/control/recovery.h"
+#include "sim/nemesis.h"
+#include "sim/workload.h"
+
+namespace kvtarn::sim {
+namespace {
+
+// Long enough for stragglers to die out, and for every witness to be heard.
+void Settle(World& world) {
+  world.Heal();
+  const Time earliest = world.scheduler.now() + 4s;
+  const auto settled = [&] {
+    for (MetaHost& server : world.metas) server.Start();
+    return world.scheduler.now() >= earliest && world.Ready();
+  };
+  if (!world.Await(1min, settled)) world.scheduler.Fail("liveness", "the pool does not become ready");
+}
+
+void Restore(World& world, const EtcdCluster::Backup& backup) {
+  Scheduler& dice = world.scheduler;
+  const bool recovers = dice.Chance(0.3);
+  dice.Trace("etcd is restored", recovers ? ", and the pool recovered" : "");
+  // A hold hides objects. After a silent restore, leaders of both histories may answer until it is noticed.
+  dice.excuses = [recovers](std::string_view check) {
+    if (check == "saved" || check == "winners" || check == "revived") return true;
+    return !recovers && (check == "removed" || check == "cleared" || check == "deposed" ||
+                         check == "committed" || check == "lease" || check == "exit");
+  };
+  if (recovers) std::ranges::for_each(world.metas, &MetaHost::Kill);
+  world.etcd.Restore(backup);
+  if (recovers) world.etcd.Overwrite(meta::Recovered(backup.record, dice.random().Next()));
+}
+
+}  // namespace
+
+RunResult RunRestoreUnderFaults(uint64_t seed, const RunOptions& options) {
+  World world(seed, Settings::Draw(seed), options.tracing);
+  Scheduler& dice = world.scheduler;
+  meta::simulated_memory_bounds = {.eras = dice.Between(16, 32),
+                                   .eras_per_volume = 2,
+                                   .removed_quotas = 1,
+                                   .written_bytes = dice.Between(0, 4000)};
+  world.network.digest_messages = options.digest_messages;
+  world.etcd.latency = dice.Spread(300us, 10ms);
+  world.etcd.timeout = dice.Between(50ms, 400ms);
+  Workload workload(world);
+  Nemesis first(world);
+  first.NeverRecover();
+
+  Settle(world);
+  workload.Start();
+  first.Start();
+  world.RunFor(dice.Between(0s, first.length()));
+  const EtcdCluster::Backup backup = world.etcd.BackUp();
+  const Time backed_up_at = dice.now();
+  dice.Trace("etcd is backed up");
+  world.RunFor(dice.Between(0s, first.length()));
+  Restore(world, backup);
+  world.RunFor(dice.Between(0s, first.length()));
+  first.Stop();
+  workload.Stop();
+  Settle(world);
+
+  if (!world.TakeSurvey().all_given_back) world.history.ForgetCallsSince(backed_up_at);
+  if (world.etcd.record().holding && !world.ReleaseHold(world.etcd.record().hold()))
+    dice.Fail("liveness", "the hold is not released");
+  world.history.ForgetSightings();
+  dice.excuses = nullptr;
+  dice.Trace("every check applies again");
+
+  Nemesis second(world);
+  workload.Start();
+  second.Start();
+  world.RunFor(second.length());
+  second.Stop();
+  workload.Stop();
+  CheckRecovery(world, workload.items());
+  if (world.etcd.record().holding) dice.Fail("alarm", "one restore has been held twice");
+  return {dice.failure(), dice.digest(), dice.events(), dice.now()};
+}
+
+}  // namespace kvtarn::sim
