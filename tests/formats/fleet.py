@@ -28,10 +28,11 @@ class Fleet:
         self._credential = [f"--token={token}"] if token else []
         self._clients: dict[tuple[str, int | None], kvtarn.Client] = {}
         self._etcd = SimpleNamespace(name="etcd", listen=free_address())
+        self.etcd_url = f"http://{self._etcd.listen}"
         self._processes: dict[str, subprocess.Popen[Any]] = {"etcd": self._start_etcd()}
 
     def _start_etcd(self) -> subprocess.Popen[bytes]:
-        url, peer = f"http://{self._etcd.listen}", f"http://{free_address()}"
+        url, peer = self.etcd_url, f"http://{free_address()}"
         flags = [
             f"--data-dir={self.dir / 'etcd'}",
             f"--listen-client-urls={url}",
@@ -46,7 +47,7 @@ class Fleet:
     def start(self, *names: str, flags: tuple[str, ...] = ()) -> None:
         """Returns once the nodes among them listen."""
         for name in names:
-            own: list[str] = ["meta", f"--etcd=http://{self._etcd.listen}"]
+            own: list[str] = ["meta", f"--etcd={self.etcd_url}"]
             if name in NODES:
                 folders = [f"--dir={self.dir / name / 'ssd'}", f"--memory-dir={self.dir / name / 'memory'}"]
                 sizes = ["--memory=4MiB", "--ssd=24MiB", "--ssd-writes-per-day=0"]
@@ -118,6 +119,9 @@ class Fleet:
             for each in found
             if "lease" not in each
         }
+
+    def empty_etcd(self) -> None:
+        etcd.call(self._etcd, "kv/deleterange", key=_encode(b"\0"), range_end=_encode(b"\0"))
 
     def fill_etcd(self, keys: dict[bytes, bytes]) -> None:
         for key, value in keys.items():

@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "meta/control/give_back.h"
+#include "meta/control/record.pb.h"
 #include "net/clock.h"
 
 namespace kvtarn::meta {
@@ -12,13 +13,19 @@ namespace {
 // A running server reads the record about once a second.
 constexpr Duration kSignOfLife = 3s;
 
-// Asks every server for a sign of life, as its peers would (membership.h).
-PoolRecord Challenged(const PoolRecord& restored) {
+// Asks every server for a sign of life, as its peers would (membership.h). A record of format 1 stays so,
+// since the servers that wrote it would exit on any other, and so give no sign.
+std::string Challenged(const PoolRecord& restored, const std::string& bytes) {
+  if (stored::Pool pool; !bytes.empty() && pool.ParseFromString(bytes) && pool.format() == 0) {
+    pool.set_version(pool.version() + 1);
+    for (stored::Pool::Server& server : *pool.mutable_servers()) server.set_challenged_in(pool.version());
+    return pool.SerializeAsString();
+  }
   PoolRecord record = restored;
   record.BeginEra(FreshSeed());
   for (ServerRecord& server : record.servers) server.challenged_in = record.version + 1;
   record.Succeed(restored);
-  return record;
+  return Serialize(record);
 }
 
 }  // namespace
@@ -75,7 +82,7 @@ absl::StatusOr<std::optional<PoolRecord>> RecoverPool(const EtcdAccess& etcd, Se
     }
     if (servers == Servers::kMayBeRunning && !record->servers.empty()) {
       if (unanswered_by == kNever) {
-        challenge = Serialize(Challenged(*record));
+        challenge = Challenged(*record, *current);
         const auto result = gateway.Swap(*current, challenge, 2s);
         if (!result.ok()) failure = result.status();
         if (result.ok() && *result == challenge) unanswered_by = Now() + kSignOfLife;
@@ -89,7 +96,8 @@ absl::StatusOr<std::optional<PoolRecord>> RecoverPool(const EtcdAccess& etcd, Se
     }
     PoolRecord next = Recovered(*record, FreshSeed());
     // The challenge began the first era after the restore.
-    if (!challenge.empty()) next.known_restores.insert(Eras::BaseOf(record->version));
+    if (!challenge.empty() && !record->eras.by_rank().empty())
+      next.known_restores.insert(Eras::BaseOf(record->version));
     recovered = Serialize(next);
     const auto result = gateway.Swap(*current, recovered, 2s);
     if (result.ok() && *result == recovered) return next;
