@@ -20,7 +20,9 @@ class LastWrite {
   explicit LastWrite(const std::string& server) : key_(absl::Base64Escape("kvtarn/writers/" + server)) {}
 
   // The parts of a transaction.
-  nlohmann::json Touch() const { return {{"request_put", {{"key", key_}}}}; }
+  nlohmann::json Touch() const {
+    return {{"request_put", {{"key", key_}, {"value", absl::Base64Escape("-")}}}};
+  }
   nlohmann::json IsKept() const {
     return {{"key", key_},
             {"target", "MOD"},

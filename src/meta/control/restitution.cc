@@ -88,9 +88,13 @@ void Restitution::Learn(const std::string& bytes) {
   restored_ = ParseRecord(bytes);
   if (!restored_ || restored_->id != remembered_.id) {
     step_ = Step::kOver;
-  } else if (step_ != Step::kGiveBack && !restored_->Contains(began_in_)) {
+  } else if (step_ == Step::kGiveBack) {
+    if (HasFactsOf(*restored_, restored_->Distinct(remembered_.facts_changed_in, remembered_.facts_stamp)) &&
+        AccountsFor(*restored_, restored_->Distinct(remembered_.version, remembered_.stamp)))
+      BeginWriteBack(*restored_);
+  } else if (!restored_->Contains(began_in_)) {
     step_ = Step::kGiveBack;
-  } else if (step_ != Step::kGiveBack && etcd_.restarts() != restarts_) {
+  } else if (etcd_.restarts() != restarts_) {
     BeginWriteBack(*restored_);
   } else if (step_ == Step::kWriteBack) {
     proposed_bytes_.clear();
@@ -104,10 +108,6 @@ void Restitution::Learn(const std::string& bytes) {
                  "the Removes since the backup");
     }
     step_ = Step::kOver;
-  } else if (HasFactsOf(*restored_,
-                        restored_->Distinct(remembered_.facts_changed_in, remembered_.facts_stamp)) &&
-             AccountsFor(*restored_, restored_->Distinct(remembered_.version, remembered_.stamp))) {
-    BeginWriteBack(*restored_);
   }
 }
 
