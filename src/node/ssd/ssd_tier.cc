@@ -450,8 +450,8 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
     stats.set_ssd_drives_in_doubt(stats.ssd_drives_in_doubt() + in_doubt);
     if (!store.usable()) continue;
     stats.set_ssd_drives_full(stats.ssd_drives_full() + store.full());
-    if (store.full())
-      stats.set_ssd_denied_bytes(stats.ssd_denied_bytes() + held.space.capacity_bytes() - held.bytes);
+    const uint64_t can_hold = store.full() ? held.bytes : table_.CapacityOf(drive.id);
+    stats.set_ssd_denied_bytes(stats.ssd_denied_bytes() + held.space.capacity_bytes() - can_hold);
     stats.set_ssd_loan_bytes(stats.ssd_loan_bytes() + Budget(drive.id, now).LoanBytes(now));
     stats.set_ssd_behind(stats.ssd_behind() || behind() || store.read_queue().behind());
     stats.set_ssd_bytes(stats.ssd_bytes() + held.space.capacity_bytes());
