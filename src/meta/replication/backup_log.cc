@@ -10,8 +10,9 @@ bool BackupLog::Accept(Instant now, const wire::LogBatch& batch, Replicated& ind
   // What was committed is the same on every copy that was in sync.
   if (joined_at_ == 0) matched_ = std::max(matched_, std::min(batch.committed(), tail_.last()));
 
-  if (batch.sequence() > matched_ + 1) {
+  if (batch.sequence() > matched_ + (batch.is_probe() ? 0 : 1)) {
     gap_ = true;
+    gap_pass_ = std::max(gap_pass_, batch.pass());
   } else if (batch.sequence() == matched_ + 1) {
     // The tail may already hold a batch of this number, from an earlier leader. It goes only if this leader's
     // was made in another epoch. To drop it as soon as the epoch changed would lose it:
@@ -47,6 +48,7 @@ void BackupLog::Acknowledge(wire::LogAck& ack) {
   ack.set_joined_at(joined_at_);
   ack.set_matched(matched_);
   ack.set_gap(gap_);
+  ack.set_pass(gap_pass_);
   ack_due_ = gap_ = false;
 }
 

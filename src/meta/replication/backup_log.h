@@ -42,6 +42,7 @@ class BackupLog {
   uint64_t matched_;  // Beyond this, the tail holds what earlier leaders sent and this one has not confirmed.
   bool ack_due_ = false;
   bool gap_ = false;
+  uint64_t gap_pass_ = 0;
   bool resigned_ = false;
 };
 

@@ -53,6 +53,9 @@ bool LeaderLog::AddSnapshotPart(Instant now, Replicated& index, bool may_begin) 
   const bool begins = follower.joined_at == 0;
   if (follower.snapshot_end != 0 || follower.acked < follower.last_part || (begins && !may_begin))
     return false;
+  // On a slow link the parts themselves delay its echoes. A pause lets the queue empty before it is called
+  // slow.
+  if (peers_.Lags(follower.id)) return false;
   if (begins) {
     follower.joined_at = last() + 1;
     follower.snapshot_began = now;
@@ -83,7 +86,7 @@ void LeaderLog::Send(int64_t& budget_bytes) {
   }
 }
 
-void LeaderLog::SendBatch(const Follower& follower, uint64_t sequence) {
+wire::LogBatch& LeaderLog::SendHeader(const Follower& follower, uint64_t sequence) {
   const Batch& batch = tail_[sequence];
   wire::LogBatch& out = *peers_.FrameTo(follower.id).add_batches();
   out.set_shard(Raw(shard_));
@@ -93,6 +96,13 @@ void LeaderLog::SendBatch(const Follower& follower, uint64_t sequence) {
   out.set_committed(committed_);
   out.set_joined_at(follower.joined_at);
   out.set_is_part(batch.is_part);
+  out.set_pass(follower.pass);
+  return out;
+}
+
+void LeaderLog::SendBatch(const Follower& follower, uint64_t sequence) {
+  const Batch& batch = tail_[sequence];
+  wire::LogBatch& out = SendHeader(follower, sequence);
   if (!batch.is_part || follower.standing == Standing::kCopying) out.set_entries(batch.entries);
 }
 
@@ -103,18 +113,17 @@ void LeaderLog::Nudge() {
     const bool stuck =
         follower->joined_at != 0 &&
         (Lag(follower->acked) > patience || tail_.Bytes(follower->acked, last()) > kMaxLearnerBacklogBytes);
-    if (stuck || peers_.Silent(follower->id) || peers_.Stopping(follower->id)) {
+    if (stuck || peers_.Silent(follower->id) || peers_.Slow(follower->id) || peers_.Stopping(follower->id)) {
       KVTARN_REACHED("learner_given_up");
       peers_.Shun(follower->id);
       followers_.pop_back();
     }
   }
-  // Only the latest batch goes again. The answer says whether any before it was lost.
+  // A batch is far more often late than lost, so it goes again only if the answer to this says so (R15).
   for (Follower& follower : followers_) {
     if (follower.acked == follower.sent || peers_.Silent(follower.id)) continue;
     if (peers_.awake() - follower.waiting_since < timing_.copy_heartbeat) continue;
-    follower.rewound = false;
-    SendBatch(follower, follower.sent);
+    SendHeader(follower, follower.sent).set_is_probe(true);
   }
 }
 
@@ -132,12 +141,11 @@ bool LeaderLog::Acknowledge(Instant now, Incarnation from, const wire::LogAck& a
     follower->acked = ack.matched();
     follower->sent = std::max(follower->sent, follower->acked);
     follower->waiting_since = peers_.awake();
-    follower->rewound = false;
   }
-  if (ack.gap() && !follower->rewound) {
+  if (ack.gap() && ack.pass() == follower->pass) {
     KVTARN_REACHED("log_resent");
     follower->sent = follower->acked;
-    follower->rewound = true;
+    ++follower->pass;
   }
   return true;
 }

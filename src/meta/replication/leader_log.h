@@ -29,7 +29,7 @@ struct Follower {
   uint64_t acked = 0;
   uint64_t sent = 0;
   Duration waiting_since{};  // For an acknowledgement.
-  bool rewound = false;      // The present gap is being filled.
+  uint64_t pass = 0;         // As in wire::LogBatch. A gap in an earlier one is being filled.
 };
 
 // Each batch is a round, and many may be in flight. A snapshot travels as batches too, between the others, so
@@ -90,6 +90,7 @@ class LeaderLog {
  private:
   // How long the oldest batch after `sequence` has waited.
   Duration Lag(uint64_t sequence) const;
+  wire::LogBatch& SendHeader(const Follower& follower, uint64_t sequence);
   void SendBatch(const Follower& follower, uint64_t sequence);
 
   ShardId shard_;

@@ -179,6 +179,8 @@ bool Peers::Slow(Incarnation id) const {
   return Of(id).lagged_for >= 10 * timing_.copy_silence && OneIsPrompt();
 }
 
+bool Peers::Lags(Incarnation id) const { return Of(id).lagged_for >= timing_.copy_silence && OneIsPrompt(); }
+
 bool Peers::Failed(Incarnation id) const { return Gone(id) || (Silent(id) && !isolated()) || Slow(id); }
 
 std::string Peers::WhyFailed(Incarnation id) const {

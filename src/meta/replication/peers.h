@@ -57,6 +57,8 @@ class Peers {
   bool Silent(Incarnation id) const;
   // It has been slow to answer for a long time, and since another peer is prompt, the fault is not here.
   bool Slow(Incarnation id) const;
+  // The same for a tenth of that time.
+  bool Lags(Incarnation id) const;
   // Whether to go on without it. A server that hears nobody suspects itself first, and waits longer,
   // so that the other side of a partition gets to etcd before it.
   bool Failed(Incarnation id) const;
