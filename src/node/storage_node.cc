@@ -281,10 +281,21 @@ void StorageNode::ReportOn(const Key& key, ReplicaId id, const StrideSums* verif
   }
 }
 
-// No leader waits for these, so they share a heartbeat's frame.
+// A leader waits for these only if they are many, so a few share a heartbeat's frame.
 void StorageNode::ReportFreed() {
-  for (const auto& [key, id] : freed_) ReportOn(key, id);
+  for (const auto& [key, id] : freed_) {
+    if (table_.Lingers(id)) lingering_.emplace(id, key);
+    ReportOn(key, id);
+  }
   freed_.clear();
+}
+
+void StorageNode::ReportErased() {
+  absl::erase_if(lingering_, [&](const auto& each) {
+    if (table_.Lingers(each.first)) return false;
+    ReportOn(each.second, each.first);
+    return true;
+  });
 }
 
 void StorageNode::Disconnected(Instant, const Address& peer) {
@@ -305,6 +316,7 @@ Instant StorageNode::Poll(Instant now) {
     evictor_.Tick(now, [this](DriveId drive) { return ssd_.IsHeldUp(drive); });
     relays_.Tick(now, counters_.link().sent_bytes_per_s());
     examiner_.Tick(now);
+    if (lingering_.size() >= kMostUnreportedFrees) ReportErased();
   }
   // What is routine waits for the next heartbeat, if the node can afford that.
   const bool routine_waits =
@@ -380,6 +392,7 @@ void StorageNode::SendHeartbeats(Instant now) {
   heartbeat.set_stamp(tickets_.Stamp(now));
   for (const ShardId shard : sessions_.Unattached()) heartbeat.add_unattached_shards(Raw(shard));
   for (const Address& server : leaders_.servers()) *outbox().To(server).mutable_heartbeat() = heartbeat;
+  ReportErased();
   ReportFreed();
   unlisted_.ReportAll();
 }

@@ -4,6 +4,7 @@
 // outlive it. Only their bytes may be touched from outside its thread or lock.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <optional>
 #include <string>
 #include <vector>
@@ -122,6 +123,7 @@ class StorageNode final : public Actor, private Store {
   // `verified` is given if its bytes have just been found sound. A disk leaves it empty.
   void ReportOn(const Key& key, ReplicaId id, const StrideSums* verified = nullptr);
   void ReportFreed();
+  void ReportErased();
   void DriveFailed(DriveId drive);
   void OfferNewInventories();
   void TendNotebooks(Instant now);
@@ -169,6 +171,8 @@ class StorageNode final : public Actor, private Store {
   Examiner examiner_;
 
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
+  absl::btree_map<ReplicaId, Key>
+      lingering_;  // Freed, and to be reported once their drives have erased them.
   std::optional<std::vector<ReplicaId>> undecided_at_stop_;
   Duration back_within_{};
   bool drives_opening_ = false;  // As of the last Poll.

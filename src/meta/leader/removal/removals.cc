@@ -45,7 +45,9 @@ std::string_view NameOf(Cause cause) {
 }
 
 Removals::Removals(Leadership& leadership, Sessions& sessions)
-    : leadership_(leadership), sessions_(sessions) {
+    : leadership_(leadership),
+      sessions_(sessions),
+      windows_(leadership.shared_state().shard_count, leadership.timing().verdict_wait) {
   for (const auto& [replica, tombstone] : leadership.index().tombstones()) {
     if (tombstone.condemned()) reminders_.emplace(FreeAt(replica), replica);
   }
@@ -204,6 +206,7 @@ void Removals::Bury(ReplicaId replica, Tombstone tombstone) {
     for (const std::string& node : earlier->second.nodes) {
       if (!tombstone.IsCondemnedOn(node) && tombstone.nodes.size() < kMaxReplicasPerRecord)
         tombstone.nodes.push_back(node);
+      if (!tombstone.IsCondemnedOn(node)) windows_.Forget(node, replica);
     }
   }
   leadership_.Commit(SetTombstone{replica, std::move(tombstone)});
@@ -212,6 +215,7 @@ void Removals::Bury(ReplicaId replica, Tombstone tombstone) {
 void Removals::Excuse(ReplicaId replica, const std::string& node) {
   const auto found = leadership_.index().tombstones().find(replica);
   if (found == leadership_.index().tombstones().end() || !found->second.IsCondemnedOn(node)) return;
+  windows_.Forget(node, replica);
   Tombstone rest = found->second;
   rest.nodes.erase(std::ranges::find(rest.nodes, node));
   // What is left fades when the lease ends.
@@ -224,7 +228,8 @@ void Removals::Condemn(const Key& key, ReplicaId replica, const std::string& nod
                        Instant leased_until) {
   const auto stays = cause == Cause::kDamaged ? Tombstone::Until::kFreed : Tombstone::Until::kFreedOrNodeGone;
   Bury(replica, {.key = key, .leased_until = leased_until, .stays = stays, .nodes = {node}});
-  if (const std::optional<Slot> slot = SlotOf(node); slot && sessions_.IsOpen(*slot)) return Remind(replica);
+  if (const std::optional<Slot> slot = SlotOf(node); slot && sessions_.IsOpen(*slot))
+    return Remind(replica, /*makes_room=*/cause == Cause::kEvicted);
   reminders_.emplace(FreeAt(replica), replica);  // An inventory may have opened it by the end of this turn.
 }
 
@@ -232,6 +237,7 @@ bool Removals::Freed(ReplicaId replica, const std::string& node) {
   const auto tombstone = leadership_.index().tombstones().find(replica);
   if (tombstone == leadership_.index().tombstones().end() || !tombstone->second.IsCondemnedOn(node))
     return false;
+  windows_.Answered(leadership_.now(), node, replica);
   if (FreeAt(tombstone->second) > leadership_.now()) return true;
   if (tombstone->second.nodes.size() == 1) {
     freed_.insert(replica);
@@ -263,19 +269,23 @@ std::optional<Removals::Departure> Removals::Recall(const Key& key) const {
 Instant Removals::Poll() {
   const Instant now = leadership_.now();
   const SharedState& shared_state = leadership_.shared_state();
-  for (Timers<ReplicaId>* timers : {&repeats_, &lagging_, &stranded_, &restarting_}) {
+  for (Timers<ReplicaId>* timers : {&repeats_, &lagging_, &stranded_, &restarting_, &in_line_}) {
     while (const std::optional<ReplicaId> replica = timers->TakeDue(shared_state.heard_until())) {
       if (leadership_.index().tombstones().contains(*replica)) reminders_.emplace(now, *replica);
     }
   }
   const uint32_t most = std::clamp(kServersRemindersPerTurn / shared_state.shards_led, 1U, kRemindersPerTurn);
-  for (uint32_t i = 0; i < most && !reminders_.empty() && reminders_.begin()->first <= now; ++i) {
+  const auto reminder_is_due = [&] { return !reminders_.empty() && reminders_.begin()->first <= now; };
+  for (uint32_t i = 0; i < most && (reminder_is_due() || windows_.may_have_next()); ++i) {
     if (!leadership_.Admits(Leadership::Priority::kBackground))
       return now + leadership_.timing().copy_heartbeat;
+    if (const std::optional<ReplicaId> next = windows_.TakeNext()) Remind(*next);
+    if (!reminder_is_due()) continue;
     const ReplicaId replica = reminders_.begin()->second;
     reminders_.erase(reminders_.begin());
     Remind(replica);
   }
+  if (windows_.may_have_next()) return now + 1ms;
   return reminders_.empty() ? kNever : std::max(reminders_.begin()->first, now + 1ms);
 }
 
@@ -284,7 +294,7 @@ std::optional<Slot> Removals::SlotOf(const std::string& node) const {
   return id ? sessions_.CurrentOf(*id) : std::nullopt;
 }
 
-void Removals::Remind(ReplicaId replica) {
+void Removals::Remind(ReplicaId replica, bool makes_room) {
   if (freed_.contains(replica)) return EraseFreed();
   const auto found = leadership_.index().tombstones().find(replica);
   if (found == leadership_.index().tombstones().end() || !found->second.condemned()) return;
@@ -293,7 +303,7 @@ void Removals::Remind(ReplicaId replica) {
   const Tombstone tombstone = found->second;
   Timers<ReplicaId>* soonest = nullptr;
   for (const std::string& node : tombstone.nodes) {
-    Timers<ReplicaId>* timers = Remind(replica, tombstone, node);
+    Timers<ReplicaId>* timers = Remind(replica, tombstone, node, makes_room);
     if (timers == nullptr) Excuse(replica, node);
     if (soonest == nullptr || timers == &repeats_) soonest = timers;
   }
@@ -302,8 +312,17 @@ void Removals::Remind(ReplicaId replica) {
     soonest->Set(leadership_.now() + (soonest == &repeats_ ? timing.verdict_wait : timing.grace), replica);
 }
 
-Timers<ReplicaId>* Removals::Remind(ReplicaId replica, const Tombstone& tombstone, const std::string& name) {
+Timers<ReplicaId>* Removals::Remind(ReplicaId replica, const Tombstone& tombstone, const std::string& name,
+                                    bool makes_room) {
   const std::optional<Slot> slot = SlotOf(name);
+  if (slot && sessions_.IsReachable(*slot)) {
+    if (makes_room || windows_.Admit(leadership_.now(), name, replica)) {
+      sessions_.TellVerdict(*slot, tombstone.key, replica, wire::Verdict::FREE);
+      return &repeats_;
+    }
+    return windows_.IsWaiting(name, replica) ? &in_line_ : &repeats_;
+  }
+  windows_.Forget(name, replica);
   if (!slot) {
     KVTARN_REACHED("condemned_replica_outlives_its_node");
     // If the node returns, its inventory will offer the replica, which must not be adopted.
@@ -313,7 +332,6 @@ Timers<ReplicaId>* Removals::Remind(ReplicaId replica, const Tombstone& tombston
   // A rack's restart gathers minutes of evictions. Each is condemned anew when its node's inventory offers
   // it.
   if (const Node& node = sessions_.NodeOf(*slot); node.restarting() && !node.present()) return &restarting_;
-  if (sessions_.IsReachable(*slot)) sessions_.TellVerdict(*slot, tombstone.key, replica, wire::Verdict::FREE);
   return &repeats_;
 }
 

@@ -21,6 +21,7 @@
 
 #include <deque>
 
+#include "meta/leader/removal/free_windows.h"
 #include "meta/leader/removal/stand_ins.h"
 #include "meta/leader/timers.h"
 
@@ -94,10 +95,12 @@ class Removals {
   Instant FreeAt(const Tombstone& tombstone) const;
   bool CanWaitForHeartbeat(Slot slot) const;
   std::optional<Slot> SlotOf(const std::string& node) const;
-  // Says FREE if it can, and sets the next reminder.
-  void Remind(ReplicaId replica);
+  // Says FREE if it can, and sets the next reminder. One that `makes_room` needs no place in the node's
+  // window: writers wait for it, and the nodes' proposals set its pace.
+  void Remind(ReplicaId replica, bool makes_room = false);
   // The same for one node. Returns the timers that are to hold the reminder, or null if it needs none.
-  Timers<ReplicaId>* Remind(ReplicaId replica, const Tombstone& tombstone, const std::string& name);
+  Timers<ReplicaId>* Remind(ReplicaId replica, const Tombstone& tombstone, const std::string& name,
+                            bool makes_room);
   void EraseFreed();
 
   Leadership& leadership_;
@@ -108,6 +111,8 @@ class Removals {
   Timers<ReplicaId> lagging_;     // Their first FREE waits for a heartbeat.
   Timers<ReplicaId> stranded_;    // Their nodes have been given up.
   Timers<ReplicaId> restarting_;  // Their nodes are being waited for.
+  Timers<ReplicaId> in_line_;     // They wait for room in a window.
+  FreeWindows windows_;
   // Tombstones whose nodes have confirmed. Erasing one is not worth a round, so it waits to share another's.
   absl::btree_set<ReplicaId> freed_;
   std::deque<Departure> departures_;
