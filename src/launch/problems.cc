@@ -157,7 +157,7 @@ std::vector<std::string> Problems(const Survey& survey) {
   name(Naming(survey.nodes, unanswering), "heard by the metadata servers, but not answering this machine.");
   name(Naming(survey.nodes, IsStuck),
        "heard, but cannot move payload, so replicas there may be unreadable. Check that the network passes "
-       "large packets both ways, and that no system call such as splice is forbidden.");
+       "large packets both ways, and that no system call such as splice fails.");
   std::ranges::move(UnreachableRacks(survey), std::back_inserter(problems));
   name(Naming(
            survey.nodes,

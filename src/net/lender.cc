@@ -57,22 +57,24 @@ ssize_t Lender::Offer(int socket, std::span<const std::span<const std::byte>> pi
 
 ssize_t Lender::SendSome(int socket, std::span<const std::byte> bytes, bool more) {
   const auto pages = WholePages(bytes);
-  if (piped_bytes_ == 0 && !pages.empty() && pages.data() == bytes.data() && Open()) {
+  if (piped_bytes_ == 0 && !pages.empty() && pages.data() == bytes.data() && !forbidden_ && Open()) {
     const iovec vector{const_cast<std::byte*>(pages.data()), pages.size()};
     piped_bytes_ = std::max<ssize_t>(vmsplice(write_end_.get(), &vector, 1, SPLICE_F_NONBLOCK), 0);
   }
-  ssize_t sent = 0;
   if (piped_bytes_ > 0) {
-    more = more || piped_bytes_ < bytes.size();
-    sent = splice(read_end_.get(), nullptr, socket, nullptr, piped_bytes_,
-                  SPLICE_F_NONBLOCK | (more ? SPLICE_F_MORE : 0));
+    const ssize_t sent =
+        splice(read_end_.get(), nullptr, socket, nullptr, piped_bytes_,
+               SPLICE_F_NONBLOCK | (more || piped_bytes_ < bytes.size() ? SPLICE_F_MORE : 0));
     if (sent > 0) piped_bytes_ -= sent;
-  } else {
-    const size_t count =
-        !pages.empty() && pages.data() != bytes.data() ? pages.data() - bytes.data() : bytes.size();
-    more = more || count < bytes.size();
-    sent = send(socket, bytes.data(), count, MSG_NOSIGNAL | MSG_DONTWAIT | (more ? MSG_MORE : 0));
+    if (sent >= 0) return sent;
+    if (errno != EPERM && errno != EACCES && errno != ENOSYS) return -errno;
+    *this = {};
+    forbidden_ = true;
   }
+  const size_t count =
+      !pages.empty() && pages.data() != bytes.data() ? pages.data() - bytes.data() : bytes.size();
+  more = more || count < bytes.size();
+  const ssize_t sent = send(socket, bytes.data(), count, MSG_NOSIGNAL | MSG_DONTWAIT | (more ? MSG_MORE : 0));
   return sent >= 0 ? sent : -errno;
 }
 

@@ -34,6 +34,7 @@ class Lender {
   Fd write_end_;
   Fd null_;
   size_t piped_bytes_ = 0;
+  bool forbidden_ = false;
 };
 
 }  // namespace kvtarn::net

@@ -4,9 +4,10 @@ Each of four nodes has a machine of its own, on a network of jumbo frames. The f
 
   port      its switch port falls back to an MTU of 1,500 (the default)
   in, out   large packets are lost on their way to it, or from it
-  splice    that system call is forbidden
+  error     the system call splice fails
   hang      that system call never returns
-  vmsplice  that one is forbidden. The node then copies its bytes, so it must count as healthy
+  splice    that system call is forbidden. The node then copies its bytes, so it must count as healthy
+  vmsplice  the same for that one
 
 Passes if the gate says no at once, `status` comes to name that node alone, the node itself may restart, and
 all is well again once the fault is mended. No client is at work, so only the pool itself can notice.
@@ -42,8 +43,9 @@ def sh(script: str) -> None:
 
 def filter_system_call() -> None:
     """In the node's process, before it starts. To hang, the call waits for a listener that never reads."""
-    number = SYSTEM_CALLS[platform.machine()]["splice" if FAULT == "hang" else FAULT]
-    allow, notify, fail, new_listener = 0x7FFF0000, 0x7FC00000, 0x50000 | errno.EPERM, 8
+    number = SYSTEM_CALLS[platform.machine()]["vmsplice" if FAULT == "vmsplice" else "splice"]
+    error = errno.EIO if FAULT == "error" else errno.EPERM
+    allow, notify, fail, new_listener = 0x7FFF0000, 0x7FC00000, 0x50000 | error, 8
     outcome, flags = (notify, new_listener) if FAULT == "hang" else (fail, 0)
     steps = [(0x20, 0, 0, 0), (0x15, 0, 1, number), (0x06, 0, 0, outcome), (0x06, 0, 0, allow)]
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
@@ -99,13 +101,13 @@ for name in NODES:
         ip -n {name} link set lo up""")
 subprocess.Popen(["etcd", f"--data-dir={tempfile.mkdtemp()}"], **QUIET)
 start("meta", "--name=meta", f"--listen={ADDRESS}", f"--token={TOKEN}", "--etcd=127.0.0.1:2379", **QUIET)
-is_filtered = FAULT in ("splice", "hang", "vmsplice")
+is_filtered = FAULT in ("error", "splice", "hang", "vmsplice")
 first, *_ = [start_node(name, filtered=is_filtered and name == "gpu0") for name in NODES]
 wait_until(lambda: len(status()["nodes"]) == len(NODES), "the nodes to join")
 wait_until(lambda: gate("gpu0" if is_filtered else "gpu1").startswith("Yes"), "the pool to settle")
 wait_until(lambda: "yet to tell" not in gate("gpu1"), "the first node to attach")
 
-if FAULT == "vmsplice":
+if FAULT in ("splice", "vmsplice"):
     client = kvtarn.Client(ADDRESS, token=TOKEN, timeout=30)
     assert not missing(client, save(client, "key", 16, 4 * MIB))
     assert status()["nodes"][0]["payload_bytes_sent"] > MIB

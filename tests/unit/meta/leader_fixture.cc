@@ -95,6 +95,8 @@ void LeaderTest::Beat() {
     *heartbeat.mutable_stats()->mutable_link() = node.link;
     heartbeat.mutable_stats()->set_link_bytes_per_s(node.cap_bytes_per_s);
     heartbeat.mutable_stats()->set_trial_lag_us(ToMicros(node.trial_lag));
+    heartbeat.mutable_stats()->set_payload_stuck(node.stuck ? 1 : 0);
+    heartbeat.set_map_version(1);
     heartbeat.set_machine(node.machine);
     heartbeat.mutable_stats()->set_eviction_age_us(ToMicros(node.eviction_age));
     if (!node.attached) heartbeat.add_unattached_shards(0);

@@ -24,6 +24,7 @@ class LeaderTest : public testing::Test, private ShardLog {
     wire::LinkReport link;
     uint64_t sends_per_beat = 0;  // Bytes.
     Duration trial_lag{};
+    bool stuck = false;
     uint64_t host = 0;
     uint64_t machine = 0;
     uint64_t cap_bytes_per_s = 0;

@@ -43,6 +43,64 @@ TEST_F(RecoveryTest, RepairGoesOnWhileInventoriesKeepBringingReplicas) {
   EXPECT_EQ(Readable(1), (Names{"b", "c"}));
 }
 
+TEST_F(RecoveryTest, ANodeThatDiesInEveryStartIsRepairedOnTimeEvenInAFullPool) {
+  AddNodes({"a"});
+  Put(2, 1);
+  AddNodes({"b"});
+  Put(1);
+  AddNodes({"c"});
+  for (auto& [name, node] : nodes_) node.eviction_age = 1h;
+  Pass(timing_.longest_restart);  // Until then, the pool may be starting.
+  nodes_["a"].pages = 0;
+  const auto crash_for = [&](Duration time) {
+    for (const Instant end = now_ + time; now_ < end; Pass(1s)) Restart("a", /*keeps_replicas=*/true);
+  };
+  crash_for(timing_.grace);
+  EXPECT_EQ(Readable(1), Names{"b"});
+  crash_for(2s);
+  EXPECT_EQ(Readable(1), (Names{"b", "c"}));
+  nodes_["a"].pages = 100;
+  Restart("a", /*keeps_replicas=*/true);
+  Pass(1s);
+  EXPECT_EQ(Readable(2), Names{"a"});
+}
+
+TEST_F(RecoveryTest, AStartThatNeverEndsIsRepairedOnceTheTimeAskedForIsOver) {
+  AddNodes({"a", "b"});
+  Put(1);
+  AddNodes({"c"});
+  nodes_["a"].back_within = 1min;
+  Pass(timing_.node_heartbeat);
+  nodes_["a"].pages = 0;
+  Restart("a", /*keeps_replicas=*/true);
+  Pass(58s);
+  EXPECT_EQ(Readable(1), Names{"b"});
+  Pass(3s);
+  EXPECT_EQ(Readable(1), (Names{"b", "c"}));
+}
+
+TEST_F(RecoveryTest, AStuckNodeGetsNoPutsAndIsRepaired) {
+  AddNodes({"a", "b"});
+  Put(1);
+  AddNodes({"c"});
+  nodes_["a"].stuck = true;
+  Pass(4s);
+  for (uint64_t key = 2; key < 12; ++key) {
+    Put(key);
+    EXPECT_EQ(Readable(key), (Names{"b", "c"}));
+  }
+  EXPECT_FALSE(Readable(1).contains("c"));
+  Pass(timing_.grace);
+  EXPECT_TRUE(Readable(1).contains("c"));
+}
+
+TEST_F(RecoveryTest, FailedTrialsAreHeldAgainstNobodyIfHalfOfTheNodesHaveThem) {
+  nodes_["a"].stuck = nodes_["b"].stuck = true;
+  AddNodes({"a", "b"});
+  Pass(2 * timing_.grace);
+  EXPECT_EQ(Put(1).size(), 2);
+}
+
 // Key 1's only replica is being drained. Its copy on b is listed, and b has missed the verdict.
 class UnconfirmedCopyTest : public RecoveryTest {
  protected:

@@ -141,7 +141,9 @@ void Repairs::Enqueue(const Record& record, ReplicaId leaving, bool only_surplus
 
 // A replica on an absent node is not yet lost, so as a rule it is not replaced.
 bool Repairs::IsCountedOn(const Replica& replica) const {
-  return !sessions_.IsEnded(replica.slot) && !sessions_.NodeOf(replica.slot).replace_now;
+  if (sessions_.IsEnded(replica.slot)) return false;
+  const Node& node = sessions_.NodeOf(replica.slot);
+  return !node.replace_now && (!node.overdue || sessions_.IsOpen(replica.slot));
 }
 
 bool Repairs::IsShort(const Record& record) const {
@@ -161,7 +163,8 @@ Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const 
   std::array<const Replica*, kMaxDataPieces + 1> best{};  // Of each piece.
   for (const Replica& replica : record.replicas) {
     const Replica*& rival = best[object.PieceOf(replica.id)];
-    if (sessions_.IsReachable(replica.slot) && (rival == nullptr || load(&replica) < load(rival)))
+    if (sessions_.IsReachable(replica.slot) && IsCountedOn(replica) &&
+        (rival == nullptr || load(&replica) < load(rival)))
       rival = &replica;
   }
   if (moving != nullptr) {
@@ -289,7 +292,8 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   }
   SharedState& shared_state = leadership_.shared_state();
   const bool protects = IsShort(*record) || leadership_.racks().Crowded(*record) != nullptr;
-  const bool precaution = moving == nullptr && CountPieces(*record) >= object.wanted_replicas;
+  const auto may_return = [&](const Replica& each) { return !sessions_.NodeOf(each.slot).fails_to_start(); };
+  const bool precaution = moving == nullptr && CountPieces(*record, may_return) >= object.wanted_replicas;
   if (const Node& first = shared_state.fleet[*target]; !HasRoom(first, object)) {
     const bool may_evict = MayEvictOn(first, object, precaution);
     // Only a piece that is lost, and would otherwise wait, gains by going into a shared rack.

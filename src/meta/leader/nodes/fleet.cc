@@ -83,7 +83,8 @@ NodeId Fleet::Add(const std::string& name) {
   }
   const NodeId id = vacant_.back();
   vacant_.pop_back();
-  (*this)[id] = {.name = name, .silence = timing_.node_absent};
+  (*this)[id] = {
+      .name = name, .silence = timing_.node_absent, .time_to_attach = timing_.node_absent + timing_.grace};
   by_name_[name] = id;
   ApplyOrder((*this)[id]);
   return id;
@@ -117,6 +118,8 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   if (incarnation != node.incarnation) {
     node.former_incarnation = std::exchange(node.incarnation, incarnation);
     node.emptied = false;
+    if (node.starts++ == 0)
+      node.time_to_attach = std::max(node.time_to_attach, node.back_within - node.silence);
   }
   if (arrived) {
     ++version_;
@@ -132,7 +135,6 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   SetRack(node, heartbeat.rack());
   node.back_within = BoundedRestart(heartbeat.back_within_us());
   node.said_it_restarts = node.restarting();
-  node.replace_now = false;
   // A heartbeat may have waited in a queue since before the node died. Only its map shows that it is later.
   if (const auto order = orders_.find(node.name);
       order != orders_.end() && order->second.kind == NodeOrder::Kind::kRetire &&
@@ -158,6 +160,16 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   most_room_bytes_ = std::max(most_room_bytes_, LargestThatFits(node.stats));
   // A node that has just started counts nothing. It has read its drives by the time that it is attached.
   const bool attached = heartbeat.map_version() != 0 && node.unattached_shards == 0;
+  if (attached || KVTARN_MUTANT("any_heartbeat_is_service")) {
+    node.time_to_attach = timing_.node_absent + timing_.grace;
+    node.starts = 0;
+    node.overdue = false;
+  }
+  if (arrived || node.stats.payload_stuck() == 0) {
+    node.stuck_for = {};
+    node.stuck = false;
+  }
+  node.replace_now &= node.stuck;
   node.emptied = heartbeat.draining() && (attached || node.emptied) && node.stats.replicas() == 0;
   node.has_failed_drive = node.stats.ssd_failed() > 0 || (node.has_failed_drive && !attached);
   node.link_bytes_per_s = LinkRateOf(node.stats);
@@ -381,7 +393,24 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
     if (const std::optional<NodeId> id = Find(name)) ApplyOrder((*this)[*id]);
   }
   WeighRestarts(gone);
+  WeighService(elapsed, doubtful);
   return gone;
+}
+
+// A node that is heard may still serve nothing. A trial takes two nodes and this server, so its failure is
+// held against a node only if it lasts, and if most of the others pass theirs.
+void Fleet::WeighService(Duration elapsed, bool doubtful) {
+  const auto fails_trials = [](const Node& node) { return node.present() && node.stats.payload_stuck() > 0; };
+  const bool most_pass = 2 * std::ranges::count_if(nodes_, fails_trials) < int64_t{heard_};
+  for (Node& node : nodes_) {
+    if (node.presence == Node::Presence::kGone) continue;
+    node.time_to_attach -= std::min(node.time_to_attach, doubtful ? elapsed / 10 : elapsed);
+    node.overdue = node.time_to_attach == 0s && node.starts > 0;
+    node.stuck_for = fails_trials(node) && most_pass ? node.stuck_for + elapsed : 0s;
+    node.stuck = node.stuck_for >= 2 * timing_.node_absent && !KVTARN_MUTANT("stuck_node_is_counted_on");
+    node.replace_now |= node.stuck && node.stuck_for >= timing_.grace;
+    hurried_ |= node.replace_now || node.overdue;
+  }
 }
 
 // Waiting for a restart saves a repair, which in a full pool evicts other objects. It is a fair bet only

@@ -36,7 +36,9 @@ struct alignas(64) Node {
   bool about_to_go(Instant now) const {
     return restarting() || (now < leave_until && incarnation == incarnation_on_leave);
   }
-  bool takes_replicas() const { return reachable() && !draining && !restarting(); }
+  bool takes_replicas() const { return reachable() && !draining && !restarting() && !stuck; }
+  // It has died in a start, and has been out of service for as long as a node may be silent.
+  bool fails_to_start() const { return overdue && starts > 1; }
   double capacity_bytes() const { return static_cast<double>(CapacityOf(stats)); }
   bool full() const { return stats.eviction_age_us() > 0 || RoomOf(stats) == 0; }
 
@@ -52,9 +54,11 @@ struct alignas(64) Node {
   bool gone_by_hearsay = false;  // That is good enough for the status, but not for dropping a session.
   bool unhurried = false;
   bool slow = false;  // This belongs to Stragglers.
-  // It is restarting, but another rack's node is absent too. Its replicas are kept, and meanwhile made again
-  // elsewhere.
+  // It is restarting, but another rack's node is absent too; or it has long been stuck. Its replicas are
+  // kept, and meanwhile made again elsewhere.
   bool replace_now = false;
+  bool stuck = false;             // It cannot move payload, though most nodes can.
+  bool overdue = false;           // Its `time_to_attach` has run out.
   Relaxed<uint32_t> repairs = 0;  // Those in progress that it sends or receives, in parts of kWholeRepair.
   // Repairs into it that have failed in a row, and until when others are therefore tried first.
   Relaxed<uint32_t> failed_repairs = 0;
@@ -89,6 +93,11 @@ struct alignas(64) Node {
   Instant leave_until{};
   Incarnation incarnation_on_leave{};
   Duration silence{};
+  // What is left of its grace period, counted from when it was last attached to every shard. Being heard does
+  // not renew it (R11).
+  Duration time_to_attach{};
+  uint32_t starts = 0;       // Its incarnations since then.
+  Duration stuck_for{};      // For how long it has been saying so.
   Duration arrived_after{};  // How long this server had been listening when the node last became present.
   uint32_t unattached_shards = 0;
   wire::NodeStats stats;
@@ -169,7 +178,7 @@ class Fleet {
   bool IsFresh(const Node& node) const {
     return node.reachable() && node.silence < 2 * timing_.node_heartbeat;
   }
-  // Whether any node is to be replaced now.
+  // Whether any node is to be replaced now, or is overdue.
   bool hurried() const { return hurried_; }
 
   // As of the last tick, over half of capacity_bytes was on nodes that were not full.
@@ -205,6 +214,7 @@ class Fleet {
   void SetAddress(NodeId id, const std::string& address);
   void SetRack(Node& node, const std::string& rack);
   Duration BoundedRestart(uint64_t micros) const;
+  void WeighService(Duration elapsed, bool doubtful);
   void WeighRestarts(const std::vector<NodeId>& gone);
   void FindUsualLink();
   void IndexHosts();
