@@ -51,6 +51,37 @@ heartbeat that its leader has. Heartbeats follow pages on one connection, so a p
 - *A window at the server* must be shared by its lanes, and lets a few slow nodes take it from the fast ones.
 - A wrong first try answered requests at the end of the node's turn. Two tests of unproven memory expect a request to act when it is received, and nothing but a message opens the window, so it is served then.
 
+**Being heard is not being in service.** A node has one grace period, from when it was last attached, in which to attach again. After that, repair does not count on its hidden replicas. They stay listed. A full pool evicts for their repair only if the node has died in a start.
+
+- *Giving up every node that is late to attach* would unlist a large drive that is slow to open, and in a full pool evict for its repair.
+- *Giving up one that has died in a start* was built. In 4 of 1,500 seeds, a saved object then became a miss, though no node had been silent for long.
+- *Counting only an attached node's heartbeats* would call a node absent while it lists, which suspends that very inventory.
+- *Shunning a node as soon as it says that it is stuck* would refuse Puts after every pause of a lone metadata server, since no trial is arranged meanwhile.
+
+**FREEs have a window** for each leader and node (`free_windows.h`), of 1,024 over all shards. With 2,048, a Clear overflowed a queue of 100 ms at 5 Mbit/s, and reads failed in one run of two. (Trials were not yet paced then.)
+
+- *One window for a lane or a server* needs cleaning whenever a leader goes.
+- *A window for evictions too* would put a heartbeat's delay between a Put and its space.
+
+**A late batch is probed for, not repeated.** The probe follows it on one connection, so the answer says whether it was lost. A snapshot pauses when its learner's echoes have been late for 300 ms. At 20 Mbit/s, 18 MB of copies took 8 s and 18 MB.
+
+**Payload keeps a switch's queue short** ([the rules](../docs/transfers.md#long-queues)). These were added in turn. Each figure is of one run, on busy cores.
+
+| | 160 readers, 1 Mbit/s | Repair of 14 pieces, 5 Mbit/s, first minute |
+|---|---|---|
+| As it was | Node given up | 1 to 4 made, 29 to 52 failed, 9 to 16 false absences |
+| Connections slow down; four peers may lapse without a ping | Given up. Reminders and dials filled the queue of 8 s. | 2 made, 1 failed, no absence |
+| None lapses without a ping; fewer reminders | The queue stayed between 0.4 and 1.9 s | |
+| Trials keep their distance | Not given up | 15 made, none failed, no absence |
+
+Our wrong guess was that the repair's own bytes were all of the load. A trial that took over 350 ms was followed by another, of 128 KiB, and trials go before repairs.
+
+- *A limit on all unacknowledged bytes* needs a slow start after every idle moment, which a fast link would pay for.
+- *Granting to a peer that has not answered its ping* let 120 stalled readers slow another token by up to four times, in the model.
+- *Braking when heartbeats are late* acts after the sockets have taken megabytes.
+- *A priority for heartbeats* needs switches that honour it.
+- *Keeping a silent node's session as suspect* saves an inventory. But a new Put could still replace the object.
+
 ## The cost
 
 A repair logs one more entry, and each replica in an entry takes one more byte. The index is no larger. An inventory takes seven round trips to reach full speed. Some needless repairs are made after a long absence.
@@ -63,21 +94,16 @@ None of this has been tried.
 **Limits of the pacing.** Each node may have one page, of up to 70 KB, on its way. So some 200 nodes that list at once into 100 Mbit/s are still called absent, though they no longer lose their progress.
 Pages should shrink with the window. Shards take turns, so a rebuild still ends early if one page of each takes over 13.5 s: below 2 Mbit/s with 64 shards. It should count a node's new page for any shard as progress.
 
-**FREEs** (`clear_floods_heartbeats`, `clear_swamps_node`). Give each node a queue of condemned replicas in each lane, as `frees_due` is, and a window of those that are unanswered.
-A report of MISSING makes room. Repeat one only when a later one has been answered, or probe with the oldest alone. The server must also go on reading a connection to which it cannot write.
-
-**Snapshots** (`snapshots_never_end`). Acknowledge each part, keep a window of them, and go on from the last acknowledged cursor. Judge a new backup by its progress, and not by how long the whole takes.
-
 **Other repeats.** A node repeats SEALED and a drain's proposals every 100 ms, and asks for verdicts every 500 ms. Each is bounded in number, but none by the link.
 
-**Slow is not dead** (`readers_get_node_given_up`, `repair_chokes_itself`).
+**Snapshots below about 10 Mbit/s.** A part is still 70 KB, and four may be on their way. If they take over 300 ms, their receiver is called silent. Parts should shrink with the link.
 
-1. Count any frame from a node as a sign of life.
-2. Bound payload by time at the measured rate. A range's floor of 64 KiB is 105 ms at 5 Mbit/s, and a range that has lapsed leaves the window though its bytes are still queued.
-3. When a node is given up, keep its session as *suspect* for `fragment_term`. Repair does not count on its replicas, as with `replace_now`, but they stay listed, and a heartbeat of the same incarnation
-   reopens the session with no inventory. A wrong suspicion then costs a surplus piece. Its tombstones must be kept meanwhile, and a key that cannot be read without it must still be free for a new Put.
+**Dials.** A reader that hears nothing for 1.5 s dials again, with a SYN every 250 ms. Once a queue is longer than that, the answers to 160 such readers keep 1 Mbit/s full by themselves. They should back off.
 
-**Nodes that cannot take repairs** (`no_records_no_repair`). A node should report the room that its records allow. One whose trials fail should get no Puts, and be treated as `replace_now`.
+**Small reads.** A read that fits a new connection's first burst leaves the machine at once, so no range is late and no ping is asked for.
+
+**A node that is given up while it runs,** as behind a cut of over 13.5 s, still has its replicas unlisted until its next inventory. If an object cannot be read without it, a new Put of the key takes its place.
+No leader can tell that node from a dead one, and the key of a lost object must be free.
 
 **A demotion** unlists its source before the node has confirmed the copy on SSD. The node keeps the source until it has heard both verdicts. But if they are lost, and it then begins a new session without restarting or being given up,
 its inventory offers only the condemned source. This was read from the code, and has not been shown. The mark of an unconfirmed copy would close it, for one more message and entry in each demotion.

@@ -1,9 +1,11 @@
 // What the kernel knows of the path that a connection takes.
 #include <linux/sock_diag.h>
 #include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 
@@ -38,6 +40,17 @@ uint64_t BytesYetToLeave(const Fd& socket) {
   socklen_t length = sizeof memory;
   getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
   return uint64_t{memory[SK_MEMINFO_WMEM_ALLOC]} + unsent;
+}
+
+Duration QueueingDelay(const Fd& socket) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return FromMicros(info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt));
+}
+
+void LimitRate(const Fd& socket, uint64_t bytes_per_s) {
+  setsockopt(socket.get(), SOL_SOCKET, SO_MAX_PACING_RATE, &bytes_per_s, sizeof bytes_per_s);
 }
 
 }  // namespace kvtarn::net

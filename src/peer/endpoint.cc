@@ -59,6 +59,7 @@ class Endpoint::Parts {
   Instant Follow(Instant now, LinkSchedule& schedule) {
     decisions_.grants.clear();
     decisions_.turned_away.clear();
+    decisions_.to_ping.clear();
     const Instant due = schedule.Poll(now, decisions_);
     for (const FlowId id : decisions_.turned_away) {
       if (flows::Flow* flow = hub_.Find(id)) flow->OnTurnedAway(now);
@@ -67,6 +68,10 @@ class Endpoint::Parts {
     for (size_t i = 0; i < grants.size(); ++i) {
       if (i + 1 < grants.size() && grants[i + 1].flow == grants[i].flow) continue;
       if (flows::Flow* flow = hub_.Find(grants[i].flow)) flow->OnGrant(now, grants[i].until);
+    }
+    for (const FlowId id : decisions_.to_ping) {
+      const flows::Flow* flow = hub_.Find(id);
+      if (flow != nullptr && flow->connection() != nullptr) flow->connection()->PingFor(now, id);
     }
     return due;
   }

@@ -43,6 +43,7 @@ class LinkSchedule {
   struct Decisions {
     std::vector<Grant> grants;
     std::vector<FlowId> turned_away;  // These have been removed.
+    std::vector<FlowId> to_ping;      // The sender passes over their peers until NotePassage.
   };
 
   virtual ~LinkSchedule() = default;
@@ -67,6 +68,10 @@ class LinkSchedule {
   // Whether a ping sent now would measure an idle round trip, and one is wanted. Asking counts as sending it.
   virtual bool TakePing(Instant now) = 0;
   virtual void NoteRoundTrip(Instant now, Duration took) = 0;
+  // A ping from that time has been answered. So whatever had left before it is in no queue of this link.
+  virtual void NotePassage(FlowId flow, Instant pinged_at) = 0;
+  // Whether it has lately waited long for that.
+  virtual bool IsSwamped(Instant now) const = 0;
 
   virtual InboundLink link() const = 0;
   // A rate by which others may call this link slow. Zero until it is well measured under the present load.

@@ -9,7 +9,7 @@ namespace kvtarn::node {
 Instant Trials::due() const {
   if (!gap_began_at_) return {};
   if (last_passed_ == begun_) return *gap_began_at_ + gap_;
-  return *gap_began_at_ + (stuck() ? kGapInDoubt : kRetryGap);
+  return *gap_began_at_ + std::max(stuck() ? kGapInDoubt : kRetryGap, TimeForATrial());
 }
 
 void Trials::Poll(Instant now, absl::FunctionRef<std::vector<Address>()> servers, Outbox& outbox) {
@@ -22,13 +22,11 @@ void Trials::Poll(Instant now, absl::FunctionRef<std::vector<Address>()> servers
 
   if (last_passed_ < begun_) {
     KVTARN_REACHED("trial_failed");
-    const int64_t allowed = kLagsPerTrial * longest_lag_ / kRetryGap;
-    if (++failures_ >= std::clamp<int64_t>(allowed, kFailuresWhenStuck, kMostFailures) &&
-        !std::exchange(stuck_, true)) {
+    if (++failures_ >= kFailuresWhenStuck && !std::exchange(stuck_, true)) {
       KVTARN_LOG(
           kError,
           "other nodes cannot read and write payload here; check that the network passes large packets "
-          "both ways, and that no system call such as splice is forbidden");
+          "both ways, and that no system call such as splice fails");
     }
   }
   gap_ = kRoutineGap;

@@ -7,7 +7,8 @@
 // examiner, so a bad examiner costs a sound node only a moment.
 //
 // The *lag* is the time until the examiner's request arrives, for which only small packets are needed. Where
-// those crawl too, the link or the cores are swamped, and trials get longer before the node is called stuck.
+// those crawl too, the link or the cores are swamped, and trials get longer. Repeating them
+// at the usual pace would take all of a slow link.
 //
 // However many ask, and however large the pool, a node begins at most one trial in kLeastGap.
 #pragma once
@@ -29,12 +30,13 @@ class Trials {
  public:
   static constexpr Duration kRoutineGap = 10s;
   static constexpr Duration kLeastGap = 250ms;
-  static constexpr Duration kRetryGap = 350ms;       // After a failure.
-  static constexpr Duration kGapInDoubt = 1s;        // While the node is stuck, or callers give up on it.
-  static constexpr uint32_t kFailuresWhenStuck = 6;  // Or as many as fit in kLagsPerTrial, if more.
-  static constexpr uint32_t kMostFailures = 48;
-  // A trial crosses the same queues a dozen times, and may lose packets in them.
-  static constexpr int kLagsPerTrial = 48;
+  static constexpr Duration kRetryGap = 350ms;  // After a failure.
+  static constexpr Duration kGapInDoubt = 1s;   // While the node is stuck, or callers give up on it.
+  static constexpr uint32_t kFailuresWhenStuck = 6;
+  static constexpr Duration kLongestRetryGap = 4s;
+  static constexpr uint32_t kTrialsRemembered = 48;
+  // A trial crosses the same queues about so many times.
+  static constexpr int kLagsPerTrial = 8;
 
   // With the incarnation, no trial from before a restart passes after it.
   explicit Trials(Incarnation incarnation) : origin_(Raw(incarnation) / 2) {}
@@ -42,7 +44,7 @@ class Trials {
   // Has the next trial begin as soon as it may.
   void Hasten() { gap_ = kLeastGap; }
   // A caller has given up on a transfer, which it may have done because no payload moves.
-  void Doubt() { gap_ = std::min(gap_, kGapInDoubt); }
+  void Doubt() { gap_ = std::min(gap_, std::max(kGapInDoubt, 4 * TimeForATrial())); }
   Instant due() const;
   // Begins a trial if one is due. `servers` gives the metadata servers that the node is in touch with. While
   // there is none, no trial can be arranged, so none fails.
@@ -60,12 +62,14 @@ class Trials {
   Duration lag() const { return std::min(lags_[0], lags_[1]); }
 
  private:
+  Duration TimeForATrial() const { return std::min(kLagsPerTrial * longest_lag_, kLongestRetryGap); }
+
   const uint64_t origin_;  // A trial's id is this plus its number.
   uint64_t begun_ = 0;
   uint64_t last_passed_ = 0;
   uint32_t failures_ = 0;  // Trials that have been given up since one last passed.
   bool stuck_ = false;
-  std::array<Instant, kMostFailures> began_at_{};  // Of the latest trials, by number.
+  std::array<Instant, kTrialsRemembered> began_at_{};  // Of the latest trials, by number.
   std::array<Duration, 2> lags_{};
   Duration longest_lag_{};      // Since a trial last passed, with that one's.
   Duration gap_ = kRoutineGap;  // Until the next, if the latest passes.

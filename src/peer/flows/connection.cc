@@ -41,6 +41,17 @@ void Connection::Detach(Flow& flow) {
 
 void Connection::OfferPing(Instant now) {
   if (same_host() || pinged_at_ != kNever || !hub_.fetcher->TakePing(now)) return;
+  fetcher_pinged_ = true;
+  Ping(now);
+}
+
+void Connection::PingFor(Instant now, FlowId flow) {
+  std::erase_if(pinged_for_, [&](FlowId earlier) { return hub_.Find(earlier) == nullptr; });
+  pinged_for_.push_back(flow);
+  if (pinged_at_ == kNever) Ping(now);
+}
+
+void Connection::Ping(Instant now) {
   pinged_at_ = now;
   Out().Frame().set_ping(++pings_);
 }
@@ -102,8 +113,11 @@ void Connection::ReceiveSignsOfLife(Instant now, const wire::NodeMessage& frame)
     }
   }
   if (frame.ping() != 0) Out().Frame().set_pong(frame.ping());
-  if (pinged_at_ != kNever && frame.pong() == pings_)
-    hub_.fetcher->NoteRoundTrip(now, now - std::exchange(pinged_at_, kNever));
+  if (pinged_at_ == kNever || frame.pong() != pings_) return;
+  if (std::exchange(fetcher_pinged_, false)) hub_.fetcher->NoteRoundTrip(now, now - pinged_at_);
+  hub_.changed |= !pinged_for_.empty();
+  for (const FlowId flow : std::exchange(pinged_for_, {})) hub_.sender->NotePassage(flow, pinged_at_);
+  pinged_at_ = kNever;
 }
 
 void Connection::Landed(Instant now, const FrameIntake& intake) {

@@ -32,6 +32,8 @@ class Connection {
   virtual void Detach(Flow& flow);
   // Measures the round trip, if the fetcher wants that.
   void OfferPing(Instant now);
+  // The sender is told of the next pong.
+  void PingFor(Instant now, FlowId flow);
   void HangUp();
   void ReviewBy(Instant time);
 
@@ -73,6 +75,7 @@ class Connection {
   bool ReceivePulls(Instant now, const wire::NodeMessage& frame);
   bool ReceiveData(Instant now, const wire::NodeMessage& frame, FrameIntake& intake);
   void ReceiveSignsOfLife(Instant now, const wire::NodeMessage& frame);
+  void Ping(Instant now);
   void CancelReview();
 
   Hub& hub_;
@@ -90,6 +93,8 @@ class Connection {
   Instant payload_at_ = Instant::min();
   Instant payload_awaited_since_ = kNever;
   Instant pinged_at_ = kNever;  // Until the pong comes.
+  bool fetcher_pinged_ = false;
+  std::vector<FlowId> pinged_for_;
   uint64_t pings_ = 0;
 };
 

@@ -66,8 +66,8 @@ void Flow::Review(Instant now) {
       wire::Reminder& reminder = *connection_->Out().Frame().mutable_reminder();
       (excuse() == Excuse::kInLine ? reminder.mutable_in_line() : reminder.mutable_awaits_source())
           ->Add(number_);
-      reminded_at_ += hub_.respite();
-      reminder.set_respite_us(ToMicros(hub_.respite()));
+      reminded_at_ += hub_.respite(now);
+      reminder.set_respite_us(ToMicros(hub_.respite(now)));
       reminder.set_link_bytes_per_s(hub_.ProvenBytesPerSecond(now));
     }
   }

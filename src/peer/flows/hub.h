@@ -36,11 +36,13 @@ struct Hub {
   }
 
   // Each reminder costs a system call, so an end with thousands of busy connections sends them less often.
+  // So does one whose link is swamped.
   Duration longest_respite() const { return 3 * review_period(); }
   Duration RespiteOf(const wire::Reminder& reminder) const {
     return FromMicros(std::min(reminder.respite_us(), ToMicros(longest_respite())));
   }
-  Duration respite() const {
+  Duration respite(Instant now) const {
+    if (sender->IsSwamped(now)) return longest_respite();
     constexpr int kConnectionsPerPeriod = 1000;
     return std::min<Duration>(review_period() * (std::ssize(reviews) / kConnectionsPerPeriod),
                               longest_respite());

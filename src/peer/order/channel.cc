@@ -8,6 +8,9 @@ namespace {
 
 // A range leaves the window when it has taken so many times as long as a full window does.
 constexpr int kHorizonsToLapse = 4;
+// A link is swamped while pings take this long, and for a while after.
+constexpr Duration kSwampedRoundTrip = 100ms;
+constexpr Duration kSwampLasts = 2s;
 // A job that has been kept waiting for this long may have a range whatever else fills the window. Most bursts
 // of restores have passed by then.
 constexpr Duration kLongestGivingWay = 2s;
@@ -122,18 +125,49 @@ Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
   Instant again_at = GrantAll(now, sizes, decisions);
   again_at = std::min(again_at, TurnAwayLate(now, decisions));
   if (full()) again_at = std::min(again_at, lapse());
+  again_at = std::min(again_at, AskForPassage(now, decisions));
   const Gauge::Pressure pressure = full() ? Gauge::Pressure::kBackground : Gauge::Pressure::kNone;
   gauge_.SetPressed(now, lines_[kRestores].waits() ? Gauge::Pressure::kRestores : pressure);
   return std::min(again_at, TellNeighbours(now, sizes));
 }
 
+// A sender cannot see the queue in its switch port. If its ranges are late because they wait there, each that
+// lapsed would let another in, until the heartbeats behind them were seconds late.
+bool Channel::MayLapse(const Flow& flow, Instant granted_at) const {
+  return inbound() || !flow.demand.crosses_link || granted_at < passed_until_ ||
+         KVTARN_MUTANT("queued_ranges_lapse");
+}
+
+// Every token is asked, so that none depends on another's answer.
+Instant Channel::AskForPassage(Instant now, LinkSchedule::Decisions& decisions) {
+  if (!full() || !(held_[kRestores] || held_[kBackground])) return asking_since_ = kNever;
+  if (asking_since_ <= now - kSwampedRoundTrip) swamped_until_ = now + kSwampLasts;
+  if (now < ask_again_at_ && asking_since_ != kNever) return ask_again_at_;
+  const size_t earlier = decisions.to_ping.size();
+  for (Line& line : lines_) line.PickToPing(decisions.to_ping);
+  if (decisions.to_ping.size() == earlier) return kNever;
+  asking_since_ = std::min(asking_since_, now);
+  return ask_again_at_ = now + kPingInterval;
+}
+
+void Channel::NotePassage(FlowId id, Instant pinged_at) {
+  if (Flow* flow = Find(id)) LineOf(*flow).NotePong(*flow);
+  passed_until_ = std::max(passed_until_, pinged_at);
+  if (pinged_at >= asking_since_) asking_since_ = kNever;
+}
+
 Instant Channel::Lapse(Instant now, Priority priority, const Sizes& sizes) {
   const Duration patience = kHorizonsToLapse * sizes.horizon[priority];
+  held_[priority] = false;
   for (std::deque<Granted>& granted = granted_[priority]; !granted.empty(); granted.pop_front()) {
     const Granted& oldest = granted.front();
     Flow* flow = Find(oldest.flow);
     if (flow == nullptr || flow->progress.through >= oldest.until) continue;
     if (now < oldest.at + patience) return oldest.at + patience;
+    if (!MayLapse(*flow, oldest.at)) {
+      held_[priority] = true;
+      break;
+    }
     Progress progress = flow->progress;
     progress.lapsed = std::clamp(oldest.until, progress.lapsed, progress.granted);
     lines_[priority].Update(*flow, progress, Fine(flow->progress.counted() - progress.counted()));

@@ -36,6 +36,8 @@ class Channel {
   bool full() const { return lines_[kRestores].waits() || lines_[kBackground].waits(); }
   bool TakePing(Instant now);
   void NoteRoundTrip(Duration took) { gauge_.NoteRoundTrip(took); }
+  void NotePassage(FlowId id, Instant pinged_at);
+  bool IsSwamped(Instant now) const { return now < swamped_until_; }
   InboundLink link() const;
   double ProvenRate(Instant now) const;
   double RecentRate(Instant now, bool only_if_full) const;
@@ -74,10 +76,12 @@ class Channel {
 
   // Each of these returns when it next has something to do.
   Instant Lapse(Instant now, Priority priority, const Sizes& sizes);
+  Instant AskForPassage(Instant now, LinkSchedule::Decisions& decisions);
   Instant GrantAll(Instant now, const Sizes& sizes, LinkSchedule::Decisions& decisions);
   Instant TellNeighbours(Instant now, const Sizes& sizes);
   Instant WhenToLookForRoom(Instant now, const Sizes& sizes) const;
 
+  bool MayLapse(const Flow& flow, Instant granted_at) const;
   Flow* Next(Instant now, const Sizes& sizes);
   bool HasRoom(const Flow& flow, const Sizes& sizes) const;
   bool IsStarved(Instant now, const Flow& flow) const;
@@ -103,6 +107,11 @@ class Channel {
   Instant paced_until_;
   std::array<Instant, 2> had_room_at_{};  // When each line last had a grant that was not for being starved.
   Instant ping_at_;
+  Instant passed_until_ = Instant::min();
+  std::array<bool, 2> held_{};  // Whether each line has a late range that may not lapse yet.
+  Instant asking_since_ = kNever;
+  Instant ask_again_at_;
+  Instant swamped_until_ = Instant::min();
 };
 
 }  // namespace kvtarn::order

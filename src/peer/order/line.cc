@@ -87,6 +87,7 @@ void Line::Describe(Work& work, const LinkSchedule::Demand& demand) {
 }
 
 void Line::Remove(Flow& flow) {
+  NotePong(flow);
   const uint64_t through = flow.progress.through;
   Update(flow, {.size = through, .ready = through, .granted = through, .through = through});
   const LinkSchedule::Demand& demand = flow.demand;
@@ -155,7 +156,7 @@ void Line::Seat(Strand& strand, int64_t charge) {
 
 void Line::Seat(Token& token, Peer& peer, bool has_room, int64_t charge) {
   std::optional<Peer::Key> key;
-  if (const Strand* first = peer.waiting.first(); first != nullptr && has_room)
+  if (const Strand* first = peer.waiting.first(); first != nullptr && has_room && !peer.pinged_for)
     key.emplace(first->work->rank, peer.owed, first->waiting.first()->number);
   token.waiting.Move(peer, key);
   Tenant& tenant = *token.tenant;
@@ -175,6 +176,24 @@ Line::Flow* Line::First(const PeerLimits& limits) {
     Seat(token, peer, has_room, 0);
   }
   return nullptr;
+}
+
+void Line::PickToPing(std::vector<FlowId>& flows) {
+  if (waiting_.first() == nullptr) return;
+  for (auto& [tenant_id, tenant] : tenants_) {
+    for (auto& [token_id, token] : tenant.tokens) {
+      Peer* peer = token.waiting.first();
+      if (peer == nullptr) continue;
+      peer->pinged_for = flows.emplace_back(peer->waiting.first()->waiting.first()->id);
+      Seat(token, *peer, false, 0);
+    }
+  }
+}
+
+void Line::NotePong(Flow& flow) {
+  if (flow.strand->peer->pinged_for != flow.id) return;
+  flow.strand->peer->pinged_for.reset();
+  Seat(*flow.strand, 0);
 }
 
 uint64_t Line::BytesAhead(const Work& work) const {

@@ -86,6 +86,7 @@ class Line {
     size_t strands = 0;
     uint64_t owed = 0;
     uint64_t counted = 0;
+    std::optional<FlowId> pinged_for;  // It gets no grant until it has answered, or that flow has ended.
     Seats<Rank, Strand> waiting;
     std::optional<Key> seat;
   };
@@ -121,6 +122,9 @@ class Line {
 
   // The flow to be granted next, if any.
   Flow* First(const PeerLimits& limits);
+  // Adds the next flow of each token. Its peer is then passed over until NotePong.
+  void PickToPing(std::vector<FlowId>& flows);
+  void NotePong(Flow& flow);
   // About how many bytes of other jobs this line will carry before the last of this one.
   uint64_t BytesAhead(const Work& work) const;
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "peer/sockets/frame_reader.h"
+#include "peer/sockets/pacer.h"
 #include "peer/sockets/parcel_writer.h"
 #include "wire/rights.h"
 
@@ -44,6 +45,7 @@ struct Channel : std::enable_shared_from_this<Channel> {
   bool changed = false;  // It is listed for the end of the turn.
   uint32_t armed = 0;    // The epoll events that will bring a loop to it.
   wire::TransferStatus why_ended = wire::BROKEN;
+  Pacer pacer;
 
   // It is closed as soon as no thread has it.
   std::atomic<bool> ended = false;

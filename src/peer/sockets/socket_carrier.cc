@@ -153,6 +153,7 @@ void SocketCarrier::Send(ConnectionId connection, std::unique_ptr<Parcel> parcel
 uint64_t SocketCarrier::QueuedBytes(ConnectionId connection) {
   const auto found = channels_.find(connection);
   if (found == channels_.end() || !found->second->open) return 0;
+  found->second->pacer.Review(Now(), found->second->stream->socket());
   // In this order, bytes that are being written count twice, and are never missed.
   const uint64_t unwritten = found->second->writer.unwritten_bytes();
   return unwritten + net::BytesYetToLeave(found->second->stream->socket());

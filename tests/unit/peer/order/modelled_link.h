@@ -105,7 +105,8 @@ class ModelledLink {
   struct Arrival {
     Instant at;
     FlowId flow;
-    uint64_t bytes;
+    uint64_t bytes;  // Zero for a pong.
+    Instant sent_at;
   };
 
   void Wake(const LinkSchedule& schedule) {
@@ -117,12 +118,16 @@ class ModelledLink {
   void Carry(FlowId flow, uint64_t bytes) {
     const Duration time(static_cast<int64_t>(static_cast<double>(bytes) / bytes_per_s * 1e9));
     busy_until_ = std::max(busy_until_, now + round_trip) + time;
-    arrivals_.push_back({busy_until_ + lag, flow, bytes});
+    arrivals_.push_back({busy_until_ + lag, flow, bytes, now});
   }
 
   void Arrive(const Arrival& arrival) {
     if (arrival.flow == kForeign) return Carry(kForeign, arrival.bytes);
     Flow& flow = at(arrival.flow);
+    if (arrival.bytes == 0) {
+      flow.schedule->NotePassage(arrival.flow, arrival.sent_at);
+      return Wake(*flow.schedule);
+    }
     flow.schedule->Through(now, arrival.flow, flow.through += arrival.bytes);
     Wake(*flow.schedule);
     if (flow.through < flow.demand.bytes) return;
@@ -138,6 +143,9 @@ class ModelledLink {
     for (const auto& [id, until] : decisions.grants) {
       const uint64_t bytes = until - std::exchange(at(id).granted, until);
       if (!stalled_peers.contains(at(id).demand.peer)) Carry(id, bytes);
+    }
+    for (const FlowId id : decisions.to_ping) {
+      if (!stalled_peers.contains(at(id).demand.peer)) Carry(id, 0);
     }
     for (const FlowId id : decisions.turned_away) {
       at(id).ended_at = now;

@@ -98,6 +98,25 @@ TEST_F(Sender, OneTokensSlowReaderDoesNotFillTheWindow) {
   EXPECT_LT(link_.Finish(Start(Restore(10 * kMB, {2, 2}), 1)), 0.012);
 }
 
+TEST(Window, ManyReadersDoNotFillTheQueueOfASlowLink) {
+  ModelledLink link(50e6);
+  LinkSchedule& sender = link.NewProcess(0, MakeSender);
+  link.Finish(link.Start(sender, Restore(20 * kMB)));
+  link.bytes_per_s = 625e3;
+  link.Start(sender, Restore(160 * kMB), 160);
+  for (int i = 0; i < 100; ++i) {
+    link.Run(100ms);
+    ASSERT_LT(link.queue(), 1s) << i;
+  }
+}
+
+TEST_F(Sender, ReadersThatAnswerNoPingHoldUpNobody) {
+  for (uint64_t peer = 10; peer < 110; ++peer) link_.stalled_peers.insert(peer);
+  Start(Restore(1000 * kMB, {1, 1}, 10), 100);
+  link_.Run(1s);
+  EXPECT_LT(link_.Finish(Start(Restore(100 * kMB, {2, 2}), 1)), 0.25);
+}
+
 TEST_F(Fetcher, DoesNotProbeALinkThatNobodyElseUses) {
   Start(Restore(10'000 * kMB));
   for (int i = 0; i < 300; ++i) {
