@@ -13,6 +13,7 @@
 #include "launch/process.h"
 #include "launch/programs.h"
 #include "monitor/routes.h"
+#include "node/shell/disk/detached.h"
 #include "node/shell/memory/image_folder.h"
 #include "node/shell/memory/memory_image.h"
 #include "node/shell/run.h"
@@ -56,9 +57,15 @@ void AddReleaseCommand(Command& kvtarn) {
 
 absl::Status AddFolders(std::vector<std::string>& folders, const std::string& list) {
   const auto place = [](const std::string& folder) {
-    std::error_code error;  // A drive that has failed is no reason not to start.
-    const std::filesystem::path path = std::filesystem::weakly_canonical(folder, error);
-    return (error ? std::filesystem::path(folder) : path) / "";
+    // A drive that has failed or hangs is no reason not to start.
+    auto resolved = node::RunDetached([folder] {
+      std::error_code error;
+      const std::filesystem::path path = std::filesystem::weakly_canonical(folder, error);
+      return error ? std::filesystem::path(folder) : path;
+    });
+    return (resolved.wait_for(2s) == std::future_status::ready ? resolved.get()
+                                                               : std::filesystem::path(folder)) /
+           "";
   };
   for (std::string& folder : std::vector<std::string>(absl::StrSplit(list, ','))) {
     absl::StripAsciiWhitespace(&folder);
@@ -94,6 +101,7 @@ absl::Status RunNode(NodeFlags& flags, bool ssd_given) {
   if (flags.options.ssd_bytes == 0) flags.options.ssd_folders.clear();
   if (flags.options.memory_folder.empty()) {
     flags.options.memory_folder = launch::DefaultMemoryFolder(flags.server.name, flags.server.listen);
+    flags.options.memory_folder_prefix = launch::DefaultMemoryFolder(flags.server.name, "");
   }
   flags.options.name = flags.server.name;
   flags.options.address = flags.server.advertise;
@@ -105,6 +113,7 @@ absl::Status RunNode(NodeFlags& flags, bool ssd_given) {
   const node::NodeHooks hooks = {
       .wait_for_stop =
           [] { return WaitForStopSignal() == SIGTERM ? node::Stop::kToRestart : node::Stop::kForGood; },
+      .stop = [] { kill(getpid(), SIGTERM); },
       .on_keeping_memory = [&] { ReleaseMemoryLater(flags.options); }};
   return node::RunNode(flags.options, *std::move(listener), window, hooks);
 }

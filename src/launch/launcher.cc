@@ -104,11 +104,14 @@ absl::Status Launcher::Stop(const std::vector<Process*>& processes, Duration pat
 }
 
 void Launcher::Undo() {
-  std::vector<Process*> started;
+  std::vector<Process*> keepers, others;
   for (Process& process : pool_.processes) {
-    if (started_.contains(process.name)) started.push_back(&process);
+    // Such a node may have moved its kept memory out of the image, and must move it back.
+    const bool keeps = process.role == Role::kNode && pool_.was_ever_ready;
+    if (started_.contains(process.name)) (keeps ? keepers : others).push_back(&process);
   }
-  Stop(started, 0s).IgnoreError();
+  Stop(keepers, kRestartPatience).IgnoreError();
+  Stop(others, 0s).IgnoreError();
 }
 
 absl::Status Launcher::Await(const std::string& what, Duration patience, const std::function<bool()>& done) {

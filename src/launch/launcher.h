@@ -12,6 +12,9 @@
 
 namespace kvtarn::launch {
 
+// For a node to finish its transfers and save its memory.
+inline constexpr Duration kRestartPatience = 2min;
+
 // Holds the folder against other changes, until the descriptor is closed.
 absl::StatusOr<net::Fd> LockFolder(const std::string& dir, const LaunchOptions& options);
 
@@ -31,7 +34,7 @@ class Launcher {
   absl::Status Start(Process& process, const std::vector<std::string>& argv);
   // No patience means SIGKILL.
   absl::Status Stop(const std::vector<Process*>& processes, Duration patience, int signal = SIGTERM);
-  // Stops whatever this launcher started.
+  // Stops whatever this launcher started. Nodes keep their memory.
   void Undo();
 
   // Polls `done`. Fails with Aborted, quoting its log, as soon as a process that this launcher started exits

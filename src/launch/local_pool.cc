@@ -35,9 +35,8 @@ constexpr Duration kCalm = 150ms;
 // While they are uneven, a lull may only mean that an heir has yet to hear every node. With --keep-leaders it
 // is the end.
 constexpr Duration kCalmIfUneven = 2s;
-// For a server to hand over its shards, or finish its transfers; and for a node to save its memory as well.
+// For a server to hand over its shards, or finish its transfers.
 constexpr Duration kStopPatience = 10s;
-constexpr Duration kRestartPatience = 2min;
 // Any program may take a port between its being chosen and its server's start. A new pool then chooses again.
 constexpr int kPortChoices = 4;
 

@@ -172,6 +172,9 @@ std::vector<std::string> Problems(const Survey& survey) {
   const auto attaching = [&](const auto& n) {
     return IsAttaching(n) || survey.just_returned.contains(n.name());
   };
+  name(Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_drives_deleted() > 0; }),
+       "an SSD's files have been deleted, and will end with the process. Drain the node, and then restart "
+       "it.");
   name(Naming(survey.nodes, attaching), "not yet attached to every shard.");
   note(survey.under_replicated, "object", "short of a replica.");
   note(survey.rack_exposed.value_or(0), "object",

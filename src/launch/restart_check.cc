@@ -91,13 +91,42 @@ std::string ObjectionForNodes(const Survey& survey, const Findings& findings, co
   return "";
 }
 
-std::string ObjectionForMemory(const Nodes& leaving) {
+// The room that is needed by the other nodes which may be saving their memory in this node's file system.
+uint64_t NeededBeside(const wire::NodeStatus& node, const Survey& survey, const Findings& findings,
+                      const Nodes& leaving) {
+  const uint64_t file_system = node.stats().memory_dir().file_system();
+  uint64_t bytes = 0;
+  for (const wire::NodeStatus& other : survey.nodes) {
+    const wire::MemoryDir& dir = other.stats().memory_dir();
+    if (&other == &node || file_system == 0 || dir.file_system() != file_system) continue;
+    const bool will_stop =
+        findings.on_leave.contains(other.name()) || std::ranges::count(leaving, &other) > 0;
+    if ((other.up() && will_stop) || other.back_within_us() > 0) bytes += dir.needed_bytes();
+  }
+  return bytes;
+}
+
+std::string ObjectionForMemory(const Survey& survey, const Findings& findings, const Nodes& leaving) {
   for (const wire::NodeStatus* node : leaving) {
-    const uint64_t lacking = node->stats().memory_dir_lacks_bytes();
-    if (!node->up() || lacking == 0) continue;
-    return absl::StrCat(node->name(), " could not keep its memory: its --memory-dir lacks ",
-                        FormatSize(lacking),
-                        ". Make room there, or drain the node. Nothing else stands in the way.");
+    if (!node->up()) continue;
+    if (node->stats().ssd_drives_deleted() > 0 && node->stats().ssd_used_bytes() > 0) {
+      return absl::StrCat(
+          node->name(),
+          " would lose what is on its SSD, whose files have been deleted. Drain the node first.");
+    }
+    if (const uint64_t lacking = node->stats().memory_dir_lacks_bytes(); lacking > 0) {
+      return absl::StrCat(node->name(), " could not keep its memory: its --memory-dir lacks ",
+                          FormatSize(lacking),
+                          ". Make room there, or drain the node. Nothing else stands in the way.");
+    }
+    const wire::MemoryDir& dir = node->stats().memory_dir();
+    if (dir.needed_bytes() > 0 &&
+        dir.needed_bytes() + NeededBeside(*node, survey, findings, leaving) > dir.room_bytes()) {
+      return absl::StrCat(
+          node->name(),
+          " might not keep its memory: other nodes that stop need the room in its --memory-dir "
+          "too. Make room there, or restart them in turn.");
+    }
   }
   return "";
 }
@@ -166,7 +195,7 @@ absl::StatusOr<std::string> ObjectionToRestart(const Survey& survey, const std::
 
   std::string objection = ObjectionForMeta(survey, findings, meta);
   if (objection.empty()) objection = ObjectionForNodes(survey, findings, nodes);
-  return objection.empty() ? ObjectionForMemory(nodes) : objection;
+  return objection.empty() ? ObjectionForMemory(survey, findings, nodes) : objection;
 }
 
 }  // namespace kvtarn::launch

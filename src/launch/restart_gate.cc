@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/parallel.h"
 #include "base/random.h"
 #include "base/status.h"
 #include "base/timing.h"
@@ -19,6 +20,7 @@ using Names = RestartGate::Names;
 constexpr Duration kSurveyPause = 100ms;
 // Waiting for one silent node makes the answers of all the others old. Beyond this they are asked again.
 constexpr Duration kOldestAnswer = 1s;
+constexpr size_t kMostTellers = 64;
 
 // A node may have the same name. No name has a space in it.
 std::string NameInLeave(const Survey::Meta& server) { return "meta " + server.name; }
@@ -97,6 +99,7 @@ absl::StatusOr<std::string> RestartGate::Ask(const Names& names, bool nodes_only
 
   Question question{names, nodes_only};
   told_.clear();
+  told_nodes_.clear();
   leave_.Clear();
   leave_.set_id(FreshSeed());
   leave_.set_of_roll(asker_ == Asker::kRoll);
@@ -120,7 +123,15 @@ absl::StatusOr<std::string> RestartGate::Ask(const Names& names, bool nodes_only
     objection = Confirm(question, *survey);
   if (!objection.ok() || !objection->empty()) {
     Release();
-  } else if (asker_ == Asker::kRoll) {
+    return objection;
+  }
+  for (const wire::NodeStatus& node : survey->nodes) {
+    if (asker_ != Asker::kOnlooker && node.up() && leave_.servers().contains(node.name()) &&
+        !question.silent.contains(node.name()))
+      told_nodes_.push_back(node.address());
+  }
+  TellNodes();
+  if (asker_ == Asker::kRoll) {
     leave_.set_granted(true);
     TellAll(leave_);
   }
@@ -162,6 +173,7 @@ absl::StatusOr<std::string> RestartGate::Confirm(Question& question, Survey& sur
   question.silent = asked.unanswering;
   for (const wire::NodeStatus& node : asked.nodes) {
     if (node.drives_probing() > 0 || node.stats().payload_stuck() > 0) question.silent.insert(node.name());
+    if (node.on_leave()) findings.on_leave.insert(node.name());
   }
   return ObjectionToRestart(asked, question.names, findings, question.nodes_only);
 }
@@ -199,7 +211,16 @@ absl::StatusOr<std::string> RestartGate::Announce(Question& question, const Surv
 void RestartGate::Release() {
   leave_.clear_servers();
   TellAll(leave_);
+  TellNodes();
   told_.clear();
+  told_nodes_.clear();
+}
+
+void RestartGate::TellNodes() const {
+  wire::NodeMessage message;
+  *message.mutable_status_request()->mutable_leave() = leave_;
+  InParallel(told_nodes_.size(), kMostTellers,
+             [&](size_t i) { net::AskNode(told_nodes_[i], identity_, message, patience_).IgnoreError(); });
 }
 
 void RestartGate::TellAll(const wire::Leave& leave) const {

@@ -11,6 +11,8 @@
 //   4. If nodes are to restart, it asks every node, which first reads from each of its drives, and passes a
 //      new trial of its path for payload (node/trials/trials.h). This is left out if a roll has a yes for the
 //      same nodes that is still reserved, or each of their stop hooks would ask the whole pool again.
+//   5. It gives the leave to the nodes that it names. They show it in step 4 of a later asker, even if every
+//      metadata server has forgotten it.
 //
 // After a no, the leave is taken back. After a yes, it lapses by itself, or ends for each server that has
 // restarted.
@@ -69,6 +71,7 @@ class RestartGate {
   absl::StatusOr<std::string> Announce(Question& question, const Survey& survey,
                                        std::vector<wire::Leave>& earlier);
   void TellAll(const wire::Leave& leave) const;
+  void TellNodes() const;
   absl::StatusOr<wire::Message> Tell(const Address& way, const wire::StatusRequest& request) const;
 
   const std::string addresses_;
@@ -78,6 +81,7 @@ class RestartGate {
   net::KeptConnections* const kept_;
   wire::Leave leave_;
   std::set<Address> told_;  // The ways to the servers that may have it.
+  std::vector<Address> told_nodes_;
 };
 
 }  // namespace kvtarn::launch

@@ -7,13 +7,13 @@
 
 #include "base/time.h"
 #include "wire/admin.pb.h"
+#include "wire/leave.h"
 
 namespace kvtarn::meta {
 
 class Leaves {
  public:
-  // Time for the asker to stop its servers, and for the pool to notice. From then on their absence says no.
-  static constexpr Duration kTerm = 10s;
+  static constexpr Duration kTerm = wire::kLeaveTerm;
 
   // As StatusRequest::leave says. One for which there is no room is not listed, and its asker says no.
   void Receive(Instant now, const wire::Leave& leave);

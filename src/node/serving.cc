@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "node/storage_node.h"
 #include "node/trials/sample.h"
+#include "wire/leave.h"
 
 namespace kvtarn::node {
 namespace {
@@ -150,6 +151,7 @@ std::optional<uint64_t> StorageNode::BytesOf(const wire::Write& request) const {
 void StorageNode::Answer(Instant now, const wire::NodeMessage& request, wire::NodeMessage& answer) {
   if (!request.has_status_request() && !request.has_release_node()) return;
   if (request.has_release_node() && request.release_node() == name()) ReleaseWithheld();
+  if (request.status_request().has_leave()) NoteLeave(now, request.status_request().leave());
   if (request.status_request().probe()) {
     rest_.Stir();
     if (probed_) probed_();
@@ -157,6 +159,16 @@ void StorageNode::Answer(Instant now, const wire::NodeMessage& request, wire::No
     HastenTrial();
   }
   *answer.mutable_node_status() = Status(now);
+}
+
+void StorageNode::NoteLeave(Instant now, const wire::Leave& leave) {
+  const auto named = leave.servers().find(name());
+  if (named != leave.servers().end() && Incarnation{named->second} == incarnation_) {
+    leave_ = leave.id();
+    on_leave_until_ = now + wire::kLeaveTerm;
+  } else if (leave.id() == leave_) {
+    on_leave_until_ = {};
+  }
 }
 
 void StorageNode::CountPayload(uint64_t bytes_sent, uint64_t bytes_received) {

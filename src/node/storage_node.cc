@@ -106,7 +106,10 @@ KeptMemory StorageNode::KeepMemory(Instant now) const {
 
 bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::ShardMap& map) {
   if (map.shards().empty()) return false;
-  if (pool_ == PoolId{} && map.pool() != 0) Join(now, PoolId{map.pool()});
+  if (pool_ == PoolId{} && map.pool() != 0) {
+    if (may_join_ && !may_join_(PoolId{map.pool()})) return false;
+    Join(now, PoolId{map.pool()});
+  }
   if (pool_ == PoolId{map.pool()}) {
     strangers_.erase(from);
     return true;
@@ -433,6 +436,7 @@ wire::NodeStatus StorageNode::Status(Instant now) const {
   status.set_incarnation(Raw(incarnation_));
   status.set_back_within_us(ToMicros(back_within_));
   status.set_draining(drainer_.draining());
+  status.set_on_leave(now < on_leave_until_);
   status.set_drives_probing(ssd_.CountProbing());
   status.set_trials_begun(trials_.begun());
   status.set_last_trial_passed(trials_.last_passed());

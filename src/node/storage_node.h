@@ -66,13 +66,22 @@ class StorageNode final : public Actor, private Store {
     if (report.abandoned_flows() > counters_.link().abandoned_flows()) trials_.Doubt();
     *counters_.mutable_link() = report;
   }
-  void NoteMemoryDirLacks(uint64_t bytes) { counters_.set_memory_dir_lacks_bytes(bytes); }
+  void NoteMemoryDir(const wire::MemoryDir& dir) {
+    *counters_.mutable_memory_dir() = dir;
+    counters_.set_memory_dir_lacks_bytes(dir.needed_bytes() - std::min(dir.needed_bytes(), dir.room_bytes()));
+  }
   // Told whenever the restart gate asks for fresh evidence.
   void OnProbe(std::function<void()> probed) { probed_ = std::move(probed); }
 
-  // A warm restart. Call the first before anything else, with the bytes in place; and the second last of all.
-  void RestoreMemory(KeptMemory kept) { kept_ = std::move(kept); }
+  // A warm restart. Call the first before it joins a pool, with the bytes in place; and the second last of
+  // all.
+  void RestoreMemory(KeptMemory kept) {
+    kept_ = std::move(kept);
+    next_heartbeat_ = {};
+  }
   KeptMemory KeepMemory(Instant now) const;
+  // The node joins a pool only once this agrees, and leaves its memory alone until then.
+  void AskBeforeJoining(std::function<bool(PoolId)> may_join) { may_join_ = std::move(may_join); }
 
   // A graceful stop. From the first call on, the node takes no new Put, and unless `back_within` is zero it
   // asks the leaders to wait so long for its return. The second says whether it has yet to tell them that, or
@@ -133,6 +142,7 @@ class StorageNode final : public Actor, private Store {
   }
   bool Unhurried(Instant now) const { return evictor_.Age(now) >= config_.timing.unhurried_age; }
   void SetDraining(bool draining);
+  void NoteLeave(Instant now, const wire::Leave& leave);
   bool Hears(Instant now, const Address& server) const;
   std::vector<Address> ServersInTouch(Instant now) const;
   void SendHeartbeats(Instant now);
@@ -171,12 +181,15 @@ class StorageNode final : public Actor, private Store {
   std::vector<std::pair<Key, ReplicaId>> freed_;  // Each FREE that it has yet to answer.
   std::optional<std::vector<ReplicaId>> undecided_at_stop_;
   Duration back_within_{};
+  uint64_t leave_ = 0;  // The last that the gate has given it. The metadata servers may all forget that.
+  Instant on_leave_until_{};
   bool drives_opening_ = false;  // As of the last Poll.
   wire::NodeStats counters_;
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.
   Instant next_tick_{};
   std::function<void()> probed_;
+  std::function<bool(PoolId)> may_join_;
   Rest rest_{config_.timing};
 };
 

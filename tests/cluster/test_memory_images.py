@@ -5,6 +5,7 @@ import shutil
 import signal
 import tempfile
 from pathlib import Path
+from typing import Any
 
 import pytest
 from harness import BINARY, KIB, free_address, missing, save
@@ -120,3 +121,13 @@ def test_another_user_who_takes_the_folders_name_does_not_stop_the_node(make_poo
     start_node()
     assert missing(client, objects) == (list(objects) if squat == "parent" else [])
     assert sorted(path.name for path in shm.iterdir()) == ["kvtarn", "memory"]
+
+
+def test_an_image_that_was_refused_is_gone_once_its_node_has_served_the_pool(make_pool: Any) -> None:
+    pool = make_pool(meta=1, nodes=1, replicas=1)
+    objects = save(pool.client(), "key", 5, 64 * KIB)
+    image = stop(pool)
+    (image / "table").chmod(0o666)
+    start(pool)
+    assert not image.exists()
+    assert missing(pool.client(), objects) == list(objects)

@@ -109,8 +109,10 @@ def test_a_damaged_image_costs_only_hits(lone, damaged):
     with open(image_of(lone) / damaged, "r+b") as file:
         file.write(b"damage")
     start(lone)
-    assert missing(client, objects)
-    assert not missing(client, save(client, "key", 10, MIB))
+    lost = missing(client, objects)
+    assert len(lost) == (10 if damaged == "table" else 1)
+    assert all(client.put(key, objects[key]).value == "stored" for key in lost)
+    assert not missing(client, objects)
     assert not image_of(lone).exists()
 
 

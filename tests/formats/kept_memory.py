@@ -26,8 +26,13 @@ def claim_for_this_machine(image: Path, node: str, token: str, stopped_for_s: in
     expires_us = max(1, int((time.monotonic() + _KEPT_FOR_S - stopped_for_s) * 1e6))
     table = _ORIGIN + _varint(len(origin)) + origin + _EXPIRY + _varint(expires_us) + rest
     if table[-_SIGNATURE_BYTES:].startswith(_SIGNATURE):
-        table = _signed_again(table, token)
+        table = _signed_again(table, token, [token])
     write_table(image, table)
+
+
+def sign_instead(image: Path, token: str, signers: list[str]) -> None:
+    """Replaces the token's signature with theirs."""
+    write_table(image, _signed_again((image / "table").read_bytes()[:-_HASH_BYTES], token, signers))
 
 
 def write_table(image: Path, table: bytes) -> None:
@@ -48,20 +53,20 @@ def _origin(image: Path, node: str) -> str:
     return text
 
 
-def _signed_again(table: bytes, token: str) -> bytes:
+def _signed_again(table: bytes, token: str, signers: list[str]) -> bytes:
     """With the image's own key, so that its replicas' tags stay good (src/node/shell/memory/image_key.cc)."""
 
-    def mac(*fields: bytes) -> bytes:
+    def mac(secret: str, *fields: bytes) -> bytes:
         return hmac.digest(
-            token.encode(), b"".join(b"%d:%s" % (len(each), each) for each in fields), "sha256"
+            secret.encode(), b"".join(b"%d:%s" % (len(each), each) for each in fields), "sha256"
         )
 
-    def mask(proof: bytes, key: bytes) -> bytes:
-        return bytes(a ^ b for a, b in zip(mac(b"memory image key", proof), key, strict=True))
+    def mask(secret: str, proof: bytes, key: bytes) -> bytes:
+        return bytes(a ^ b for a, b in zip(mac(secret, b"memory image key", proof), key, strict=True))
 
-    body, key = table[:-_SIGNATURE_BYTES], mask(table[-64:-32], table[-32:])
-    proof = mac(b"memory image", key, body)
-    return body + _SIGNATURE + proof + mask(proof, key)
+    body, key = table[:-_SIGNATURE_BYTES], mask(token, table[-64:-32], table[-32:])
+    proofs = {signer: mac(signer, b"memory image", key, body) for signer in signers}
+    return body + b"".join(_SIGNATURE + proof + mask(signer, proof, key) for signer, proof in proofs.items())
 
 
 def _varint(number: int) -> bytes:

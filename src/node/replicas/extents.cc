@@ -1,5 +1,7 @@
 #include "node/replicas/extents.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace kvtarn::node {
@@ -28,13 +30,19 @@ std::optional<Extents> ExtentAllocator::Allocate(uint64_t size_bytes) {
 }
 
 bool ExtentAllocator::Claim(const Extents& extents) {
+  const auto aligned = [&](Extent each) {
+    return each.offset % granule_ == 0 && each.length % granule_ == 0;
+  };
+  return std::ranges::all_of(extents, aligned) && ClaimRagged(extents);
+}
+
+bool ExtentAllocator::ClaimRagged(const Extents& extents) {
   for (auto extent = extents.begin(); extent != extents.end(); ++extent) {
     const auto after = length_by_offset_.upper_bound(extent->offset);
     Extent hole;
     if (after != length_by_offset_.begin()) hole = {std::prev(after)->first, std::prev(after)->second};
     const uint64_t skipped = extent->offset - hole.offset;
-    const bool aligned = extent->offset % granule_ == 0 && extent->length % granule_ == 0;
-    if (!aligned || extent->length == 0 || skipped >= hole.length || extent->length > hole.length - skipped) {
+    if (extent->length == 0 || skipped >= hole.length || extent->length > hole.length - skipped) {
       Free(Extents(extents.begin(), extent));
       return false;
     }

@@ -28,6 +28,8 @@ class ExtentAllocator {
   std::optional<Extents> Allocate(uint64_t size_bytes);
   // Takes these very extents, for a tier that outlives the process. All of them or, if false, none.
   bool Claim(const Extents& extents);
+  // The same for extents that were given out in a finer granule. Later ones may then be ragged too.
+  bool ClaimRagged(const Extents& extents);
   void Free(const Extents& extents);
 
   uint64_t Footprint(uint64_t size_bytes) const { return (size_bytes + granule_ - 1) / granule_ * granule_; }

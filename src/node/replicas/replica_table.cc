@@ -138,12 +138,15 @@ void ReplicaTable::Erase(Replica& replica) {
 
 Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& object,
                                const Checksum& payload_sum, const Extents& extents, DriveId drive) {
+  if (!object.HasValidSize()) return nullptr;
   const bool on_ssd = tier == wire::SSD;
   ExtentAllocator& space = on_ssd ? drives_[Raw(drive)].space : allocator_;
   uint64_t bytes = 0;
   for (const Extent& extent : extents) bytes += extent.length;
-  if (id == ReplicaId{} || !object.HasValidSize() || bytes != space.Footprint(object.piece_bytes()) ||
-      replicas_.contains(id) || !space.Claim(extents)) {
+  // Kept memory has the granule of the process that kept it, if that is finer.
+  const uint64_t most = space.Footprint(object.piece_bytes()), least = on_ssd ? most : object.piece_bytes();
+  if (id == ReplicaId{} || bytes < least || bytes > most || replicas_.contains(id) ||
+      !(on_ssd ? space.Claim(extents) : space.ClaimRagged(extents))) {
     return nullptr;
   }
   Replica& replica = *Add(id, object, tier, drive);
@@ -194,11 +197,14 @@ void ReplicaTable::SettleLoan() {
   const uint64_t records =
       lists_in_memory_ + std::clamp<int64_t>(lendable_replicas_ - spare_ssd_replicas_, 0, lendable_replicas_);
   const uint64_t wanted = records * kTableBytesPerGranule / kLoanBytes;
+  const bool was_lending = !loans_.empty();
   // One is kept over, so that a count which wavers does not cost page faults.
   for (; loans_.size() > wanted + (records > 0 ? 1 : 0); loans_.pop_back()) allocator_.Free(loans_.back());
+  if (was_lending && loans_.empty()) lending_(false);
   if (loans_.size() >= wanted) return;
   std::optional<Extents> loan = allocator_.Allocate(kLoanBytes);
   if (!loan) return;
+  if (loans_.empty()) lending_(true);
   for (const Extent& extent : *loan) replace_(memory_.subspan(extent.offset, extent.length));
   loans_.push_back(*std::move(loan));
 }

@@ -143,6 +143,8 @@ class ReplicaTable {
   void OnExposedSpaceFreed(std::function<void(std::span<std::byte>)> replace) {
     replace_ = std::move(replace);
   }
+  // Told whether any memory is on loan, before the first is lent and after the last is back.
+  void OnLending(std::function<void(bool)> lending) { lending_ = std::move(lending); }
   // Called once, before InShard.
   void SetShardCount(uint32_t shard_count);
 
@@ -154,6 +156,8 @@ class ReplicaTable {
   // What a drive can hold of objects like its present ones: less than its size, if the records run out first.
   uint64_t CapacityOf(DriveId drive) const;
   uint64_t reserved_bytes() const { return reserved_bytes_; }
+  // What the lists of the runs in memory count as.
+  uint64_t records_of_lists_in_memory() const { return lists_in_memory_; }
   uint64_t size() const { return replicas_.size(); }
   Owners& owners() { return owners_; }
   const Owners::Owner& OwnerOf(const Replica& replica) const {
@@ -179,6 +183,7 @@ class ReplicaTable {
   KeyHasher hasher_;
   std::span<std::byte> memory_;
   std::function<void(std::span<std::byte>)> replace_;
+  std::function<void(bool)> lending_ = [](bool) {};
   ExtentAllocator allocator_;
   absl::btree_map<ReplicaId, std::unique_ptr<Replica>> replicas_;
   std::vector<ShardIndex> by_shard_{1};

@@ -11,17 +11,18 @@
 #include "base/units.h"
 #include "net/machine.h"
 #include "node/shell/data_server.h"
+#include "node/shell/disk/detached.h"
 #include "node/shell/disk/drives.h"
 #include "node/shell/memory/arena.h"
-#include "node/shell/memory/host_memory.h"
 #include "node/shell/memory/image_folder.h"
-#include "node/shell/memory/memory_image.h"
+#include "node/shell/memory/memory_keeper.h"
 
 namespace kvtarn::node {
 namespace {
 
 // Repairs have what relays can never take.
 constexpr size_t kConnectionsToOtherNodes = Relays::kLevels * Relays::kFetchesPerLevel + 256;
+constexpr Duration kTimeToLock = 30s;  // As long as a drive in use may be silent.
 constexpr Duration kTimeToFinishPuts = 3s;
 constexpr Duration kTimeToFinishTransfers = 3s;
 // For the drives to close: before the memory is saved, which must not depend on them, and then after it.
@@ -31,9 +32,16 @@ constexpr Duration kRoomCheckPeriod = 2s;
 
 // Leaves out those on bad drives. A folder that is in use, or another node's, is an error.
 absl::StatusOr<std::vector<Folder>> LockSsdFolders(const NodeOptions& options) {
+  std::vector<std::future<absl::StatusOr<Folder>>> locking;
+  for (const std::string& path : options.ssd_folders)
+    locking.push_back(RunDetached([path, name = options.name] { return Folder::Lock(path, name); }));
+  const Instant give_up_at = Now() + kTimeToLock;
   std::vector<Folder> folders;
-  for (const std::string& path : options.ssd_folders) {
-    absl::StatusOr<Folder> folder = Folder::Lock(path, options.name);
+  for (size_t i = 0; i < locking.size(); ++i) {
+    const std::string& path = options.ssd_folders[i];
+    const bool answers = locking[i].wait_for(give_up_at - Now()) == std::future_status::ready;
+    absl::StatusOr<Folder> folder =
+        answers ? locking[i].get() : absl::DeadlineExceededError("it does not answer");
     if (absl::IsFailedPrecondition(folder.status())) return folder.status();
     folder.ok() ? folders.push_back(*std::move(folder)) : LogSsdFailure(path, folder.status());
   }
@@ -54,45 +62,14 @@ net::Window<wire::NodeStatus>::View ViewOf(SharedNode& node) {
   return {unready, status};
 }
 
-// With the tokens as they are now.
-ImageOwner OwnerOf(const NodeOptions& options) { return {options.name, options.identity.Tokens()}; }
-
-// Maps the node's memory, and fills it with what the last process kept, if anything.
-absl::StatusOr<std::unique_ptr<Arena>> TakeMemory(const NodeOptions& options, size_t drives,
-                                                  KeptMemory& kept) {
-  absl::StatusOr<MemoryImage> image = MemoryImage::Open(options.memory_folder);
-  if (absl::IsFailedPrecondition(image.status())) return image.status();
-  if (!image.ok() && !absl::IsNotFound(image.status())) {
-    KVTARN_LOG(kWarn, "ignoring what is in --memory-dir", {"error", std::string(image.status().message())});
-  }
-  // A refusal leaves the image alone, for a start with a better setting.
-  KVTARN_TRY(CheckMemoryFits(options.memory_bytes, image.ok() ? image->size_bytes() : 0));
-  absl::StatusOr<std::unique_ptr<Arena>> arena = Arena::Map(options.memory_bytes);
-  KVTARN_TRY(arena.status());
-
-  const uint64_t granule_bytes = LimitsFor(options.memory_bytes, drives).granule_bytes;
-  if (image.ok()) kept = std::move(*image).Load(OwnerOf(options), (*arena)->bytes(), granule_bytes);
-  const Extent last = kept.replicas.empty() ? Extent{} : kept.replicas.back().entry.extents.back();
-  (*arena)->TouchFrom(last.offset + last.length);
-
-  const uint64_t room = RoomForImage(options.memory_folder).value_or(0);
-  if (options.keep_memory > 0s && room < options.memory_bytes) {
-    KVTARN_LOG(kWarn, "--memory-dir is too small for all of the memory to outlive a restart",
-               {"folder", options.memory_folder}, {"room", FormatSize(room)});
-  }
-  return arena;
-}
-
-// How many bytes --memory-dir would lack if the node stopped now.
-uint64_t MeasureRoomLacking(const NodeOptions& options, size_t drives, SharedNode& node) {
-  const uint64_t needed = node.With([&](StorageNode& logic, Instant) {
-    const ReplicaTable& table = logic.table();
-    uint64_t replicas = table.size();
-    for (size_t i = 0; i < drives; ++i) replicas -= table.drive(static_cast<DriveId>(i)).replicas;
-    const uint64_t used = table.memory().capacity_bytes() - table.memory().free_bytes();
-    return used > 0 ? ImageBytes(replicas, used) : 0;
-  });
-  return needed - std::min(needed, RoomForImage(options.memory_folder).value_or(0));
+// What the node would need of --memory-dir if it stopped now.
+wire::MemoryDir MeasureMemoryDir(const NodeOptions& options, size_t drives, SharedNode& node) {
+  wire::MemoryDir dir;
+  dir.set_file_system(FileSystemOf(options.memory_folder));
+  dir.set_needed_bytes(
+      node.With([&](StorageNode& logic, Instant) { return ImageBytes(logic.table(), drives); }));
+  dir.set_room_bytes(RoomForImage(options.memory_folder).value_or(0));
+  return dir;
 }
 
 // Other programs fill /dev/shm too, so it measures again whenever the restart gate probes the node.
@@ -108,8 +85,8 @@ void WatchRoomForImage(const std::stop_token& stop, const NodeOptions& options, 
   };
   node.With([&](StorageNode& logic, Instant) { logic.OnProbe(wake); });
   while (options.keep_memory > 0s && !stop.stop_requested()) {
-    const uint64_t lacking = MeasureRoomLacking(options, drives, node);
-    node.With([&](StorageNode& logic, Instant) { logic.NoteMemoryDirLacks(lacking); });
+    const wire::MemoryDir dir = MeasureMemoryDir(options, drives, node);
+    node.With([&](StorageNode& logic, Instant) { logic.NoteMemoryDir(dir); });
     std::unique_lock lock(mutex);
     sleeper.wait_for(lock, stop, kRoomCheckPeriod, [&] { return std::exchange(probed, false); });
   }
@@ -124,11 +101,57 @@ void FinishPuts(SharedNode& node, Duration back_within) {
     std::this_thread::sleep_for(5ms);
 }
 
-// Serves until `wait_for_stop` returns how soon the node is to be back, or zero. `kept` is what `memory`
-// holds at the start, and then at the end.
-void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& drives,
-           std::span<std::byte> memory, KeptMemory& kept, net::Fd listener,
-           net::Window<wire::NodeStatus>& window, const std::function<Duration()>& wait_for_stop) {
+// Keeps the node from joining its pool until its memory is ready for that one. Its heartbeats go on
+// meanwhile.
+class Joiner {
+ public:
+  Joiner(MemoryKeeper& keeper, SharedNode& node, std::function<void()> stop)
+      : keeper_(keeper), node_(node), stop_(std::move(stop)) {}
+
+  // Under the node's lock.
+  bool MayJoin(PoolId pool) {
+    if (thread_.joinable()) return pool == ready_for_;
+    if (keeper_.IsReadyFor(pool)) return true;
+    thread_ = std::jthread([this, pool] { Prepare(pool); });
+    return false;
+  }
+
+  // Once the node's actor has stopped.
+  absl::Status Finish() {
+    thread_ = {};
+    return absl::IsCancelled(status_) ? absl::OkStatus() : status_;
+  }
+
+ private:
+  void Prepare(PoolId pool) {
+    KeptMemory kept = node_.With([](StorageNode& logic, Instant now) { return logic.KeepMemory(now); });
+    status_ = keeper_.PrepareFor(pool, kept);
+    node_.With([&](StorageNode& logic, Instant) {
+      logic.RestoreMemory(std::move(kept));
+      if (status_.ok()) ready_for_ = pool;
+    });
+    if (!status_.ok() && !absl::IsCancelled(status_)) stop_();
+  }
+
+  MemoryKeeper& keeper_;
+  SharedNode& node_;
+  const std::function<void()> stop_;
+  PoolId ready_for_{};
+  absl::Status status_;
+  std::jthread thread_;
+};
+
+// Returns how soon the node is to be back, or zero.
+Duration WaitForStop(const NodeOptions& options, const NodeHooks& hooks, MemoryKeeper& keeper) {
+  if (hooks.wait_for_stop() == Stop::kForGood || options.keep_memory == 0s) return {};
+  return keeper.BeginKeeping() || !options.ssd_folders.empty() ? options.back_within : Duration::zero();
+}
+
+// Serves until it is stopped. `kept` is what the memory holds at the start, and then at the end.
+absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& drives,
+                   MemoryKeeper& keeper, KeptMemory& kept, net::Fd listener,
+                   net::Window<wire::NodeStatus>& window, const NodeHooks& hooks) {
+  const std::span<std::byte> memory = keeper.arena().bytes();
   net::ActorLoop loop(options.identity);
   loop.TuneDialled(net::RetransmitPromptly);  // They carry heartbeats, beside payload.
   SharedNode* shared = nullptr;
@@ -156,9 +179,12 @@ void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& driv
                    .seed = FreshSeed()},
                   memory, carrier, disks);
   shared = &node;
+  Joiner joiner(keeper, node, hooks.stop);
   node.With([&](StorageNode& logic, Instant) {
     logic.table().OnExposedSpaceFreed(Arena::ReplacePages);
+    logic.table().OnLending(std::bind_front(&Arena::KeepHoles, &keeper.arena()));
     logic.RestoreMemory(std::move(kept));
+    logic.AskBeforeJoining(std::bind_front(&Joiner::MayJoin, &joiner));
   });
   DataServer server(node, carrier, std::move(listener));
   std::jthread actor([&] { loop.Run(node); });
@@ -169,13 +195,14 @@ void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& driv
   {
     const std::jthread room_watcher(WatchRoomForImage, std::cref(options), disks.size(), std::ref(node));
     const auto open = window.Open(loop, ViewOf(node));
-    back_within = wait_for_stop();
+    back_within = WaitForStop(options, hooks, keeper);
   }
   KVTARN_LOG(kInfo, "node is finishing its transfers");
   FinishPuts(node, back_within);
   server.Finish(kTimeToFinishTransfers);
   loop.Stop();
   actor.join();
+  absl::Status joined = joiner.Finish();
   drives.Detach();
   carrier.Stop();
   node.With([&](StorageNode& logic, Instant now) {
@@ -184,6 +211,7 @@ void Serve(const NodeOptions& options, std::vector<Folder> folders, Drives& driv
     }
     kept = logic.KeepMemory(now);
   });
+  return joined;
 }
 
 }  // namespace
@@ -195,31 +223,17 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
   auto folders = LockSsdFolders(options);
   KVTARN_TRY(folders.status());
   KeptMemory kept;
-  const auto arena = TakeMemory(options, folders->size(), kept);
-  KVTARN_TRY(arena.status());
+  MemoryKeeper keeper(options, folders->size(), hooks.on_keeping_memory);
+  KVTARN_TRY(keeper.Start(kept));
 
-  std::optional<MemoryImage> image;
-  const auto wait_for_stop = [&] {
-    if (hooks.wait_for_stop() == Stop::kForGood || options.keep_memory == 0s) return Duration::zero();
-    // Now, while the node still has its port (memory_image.h).
-    if (absl::StatusOr<MemoryImage> created = MemoryImage::Create(options.memory_folder); created.ok()) {
-      image = *std::move(created);
-    } else {
-      KVTARN_LOG(kWarn, "memory cannot be kept", {"error", std::string(created.status().message())});
-    }
-    return image || !options.ssd_folders.empty() ? options.back_within : Duration::zero();
-  };
   Drives drives;
-  Serve(options, *std::move(folders), drives, (*arena)->bytes(), kept, std::move(listener), window,
-        wait_for_stop);
+  absl::Status served =
+      Serve(options, *std::move(folders), drives, keeper, kept, std::move(listener), window, hooks);
   drives.BeginClosing();
   drives.AwaitClosed(kTimeToCloseFirst);
   // Only now, with every connection closed, so that no peer waits for the node while it copies.
-  if (image && !kept.replicas.empty()) hooks.on_keeping_memory();
-  if (image)
-    std::move(*image).Save(OwnerOf(options), std::move(kept), (*arena)->bytes(), options.keep_memory);
-  image.reset();
-  if (drives.AwaitClosed(kTimeToClose)) return absl::OkStatus();
+  keeper.Keep(std::move(kept));
+  if (drives.AwaitClosed(kTimeToClose)) return served;
   KVTARN_LOG(kError, "an SSD does not answer; stopping without closing it");
   FlushStandardError();
   std::_Exit(EXIT_SUCCESS);

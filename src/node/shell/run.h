@@ -24,6 +24,7 @@ struct NodeOptions {
   // Where its memory waits for the next start, and for how long. Zero keeps none.
   std::string memory_folder;
   Duration keep_memory = 1h;             // Enough to stop a whole fleet, and start it again.
+  std::string memory_folder_prefix;      // If set, what that folder begins with at any other address.
   Duration back_within = 2min;           // How long it asks repair to wait for that start.
   uint64_t max_bytes_per_s = 0;          // Each way. Zero means no cap.
   uint64_t ssd_bytes = 0;                // In all. It is split evenly between the folders.
@@ -36,6 +37,7 @@ enum class Stop { kForGood, kToRestart };
 
 struct NodeHooks {
   std::function<Stop()> wait_for_stop;
+  std::function<void()> stop;  // Has that return kToRestart.
   // The node is about to leave its memory in the folder. Somebody must release it if no other node comes.
   std::function<void()> on_keeping_memory;
 };

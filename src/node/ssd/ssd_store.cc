@@ -278,7 +278,8 @@ void SsdStore::Tick(Instant now) {
     if (!health_.failure().ok()) Fail(health_.failure());
   }
   if (takes_writes()) {
-    for (const ReplicaId id : std::exchange(erase_again_, {})) Erase(id);
+    for (size_t step = 0; step < kReplicasPerStep && !erase_again_.empty(); ++step, erase_again_.pop_back())
+      Erase(erase_again_.back());
     if (storing_horizons_ == Storing::kWantedAtTick) storing_horizons_ = Storing::kWanted;
     if (health_.TakeCheckOfRoom()) CheckRoom();
   }

@@ -45,6 +45,7 @@ class SsdStore {
   bool ailing() const { return usable() ? health_.ailing() : failed(); }
   bool idle() const { return !opening() && health_.idle(); }
   bool full() const { return health_.full(); }
+  bool deleted() const { return usable() && disk_.deleted(); }
   // Whether the next process could trust all that the catalogue lists, if this one ended now.
   bool sound() const { return usable() && !ailing() && unchecked_replicas() == 0; }
   // At least one, while the scrubber has yet to mark all that it doubts.

@@ -166,10 +166,22 @@ TEST_F(MemoryImageTest, BytesThatWereChangedToMatchTheirChecksumAreRefused) {
   EXPECT_THAT(Load(), ElementsAre(1, 3));
 }
 
-TEST_F(MemoryImageTest, ATableThatOthersCouldHaveWrittenIsNotRead) {
-  Save();
-  fs::permissions(folder_ / "table", fs::perms::others_write, fs::perm_options::add);
-  EXPECT_TRUE(absl::IsUnavailable(MemoryImage::Open(folder_).status()));
+TEST_F(MemoryImageTest, WhatOthersCouldHaveWrittenIsLoadedOnlyWithTheNodesSignature) {
+  using Tokens = std::vector<std::string>;
+  for (const char* file : {"table", "part-01"}) {
+    for (const fs::perms writers : {fs::perms::group_write, fs::perms::others_write}) {
+      for (const Tokens& before : {Tokens{}, Tokens{"token"}}) {
+        for (const Tokens& after : {Tokens{}, Tokens{"token"}}) {
+          std::ranges::copy(before_, arena_->bytes().begin());
+          tokens_ = before;
+          Save();
+          fs::permissions(folder_ / file, writers, fs::perm_options::add);
+          tokens_ = after;
+          EXPECT_EQ(Load().size(), before.empty() || after.empty() ? 0u : 3u) << file;
+        }
+      }
+    }
+  }
 }
 
 TEST_F(MemoryImageTest, ASuccessorWaitsForAnImageThatIsBeingWritten) {

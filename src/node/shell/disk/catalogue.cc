@@ -19,6 +19,10 @@
 namespace kvtarn::node {
 namespace {
 
+// The room that is set aside in the log, and how many scattered rows that is enough to erase at once.
+constexpr off_t kLogBytes = 2 << 20;
+constexpr size_t kErasuresAtOnce = 256;
+
 using Statement = std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>;
 
 // Null on failure. SQLite takes a null statement for misuse, so its next step fails.
@@ -86,6 +90,20 @@ bool HasLog(const std::filesystem::path& file) {
   return stat(LogOf(file).c_str(), &log) == 0 ? log.st_size > 0 : errno != ENOENT;
 }
 
+// It may fail on a disk that is full already, which is no reason to do without what that holds.
+void ReserveLog(const std::filesystem::path& file) {
+  const net::Fd log(open(LogOf(file).c_str(), O_WRONLY | O_CLOEXEC));
+  fallocate(log.get(), FALLOC_FL_KEEP_SIZE, 0, kLogBytes);
+}
+
+// Closing empties the log, which frees its room.
+int CloseAndReserveLog(sqlite3* database) {
+  const std::filesystem::path file = sqlite3_db_filename(database, "main");
+  const int result = sqlite3_close(database);
+  ReserveLog(file);
+  return result;
+}
+
 void Delete(const std::filesystem::path& file) {
   for (const char* suffix : {"-wal", "-journal", ""}) unlink((file.string() + suffix).c_str());
 }
@@ -122,7 +140,12 @@ absl::StatusOr<Catalogue> Catalogue::Open(const std::filesystem::path& folder,
   Catalogue catalogue;
   absl::Status status = catalogue.Connect(file, progress);
   if (status.ok()) status = catalogue.Scan(entries);
-  if (status.ok()) return catalogue;
+  const auto put_to_use = [&] {
+    ReserveLog(file);
+    catalogue.database_.get_deleter() = CloseAndReserveLog;
+    return std::move(catalogue);
+  };
+  if (status.ok()) return put_to_use();
   // A full or failing disk may be better tomorrow, so its catalogue is left alone.
   if (!absl::IsDataLoss(status)) return status;
 
@@ -139,7 +162,7 @@ absl::StatusOr<Catalogue> Catalogue::Open(const std::filesystem::path& folder,
   KVTARN_TRY(Replace(file, entries, progress));
   KVTARN_TRY(catalogue.Connect(file, progress));
   catalogue.last_sequence_ = entries.size();
-  return catalogue;
+  return put_to_use();
 }
 
 // The new file is finished under another name, so that a crash or a full disk leaves the old one.
@@ -158,12 +181,48 @@ absl::Status Catalogue::Replace(const std::filesystem::path& file, const std::ve
 }
 
 absl::Status Catalogue::Commit(const Changes& changes) {
-  errno = 0;
-  if (Execute("BEGIN") && Apply(changes) && Execute("COMMIT")) return absl::OkStatus();
-  const absl::Status error = LastError();
-  Execute("ROLLBACK");
-  return absl::IsDataLoss(error) ? absl::UnavailableError(error.message()) : error;
+  absl::Status status = Transact(changes);
+  if (!absl::IsResourceExhausted(status)) return status;
+  // The next transaction then writes the log from its beginning.
+  if (!Execute("PRAGMA wal_checkpoint(RESTART)")) return status;
+  if (changes.added.empty() && changes.erased.size() > 1) return EraseInParts(changes.erased);
+  return Transact(changes);
 }
+
+absl::Status Catalogue::EraseInParts(std::vector<ReplicaId> replicas) {
+  std::ranges::sort(replicas);  // Neighbours share a page.
+  const size_t step = std::min(replicas.size() / 2, kErasuresAtOnce);
+  for (std::span<const ReplicaId> left = replicas; !left.empty();) {
+    const auto part = left.first(std::min(step, left.size()));
+    KVTARN_TRY(Commit({.erased = {part.begin(), part.end()}}));
+    left = left.subspan(part.size());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Catalogue::Transact(const Changes& changes) {
+  errno = 0;
+  absl::Status status = Execute("BEGIN") && Apply(changes) ? absl::OkStatus() : LastError();
+  if (status.ok() && !changes.added.empty()) status = ReserveForPages();
+  if (status.ok() && !Execute("COMMIT")) status = LastError();
+  if (!status.ok()) Execute("ROLLBACK");
+  return absl::IsDataLoss(status) ? absl::UnavailableError(status.message()) : status;
+}
+
+// For the pages that are only in the log so far.
+absl::Status Catalogue::ReserveForPages() {
+  const Statement size =
+      Prepare(database_.get(), "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size");
+  if (sqlite3_step(size.get()) != SQLITE_ROW) return LastError();
+  const off_t wanted = sqlite3_column_int64(size.get(), 0);
+  const off_t had = lseek(file_.get(), 0, SEEK_END);
+  if (wanted <= had || fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, had, wanted - had) == 0 ||
+      errno == EOPNOTSUPP)
+    return absl::OkStatus();
+  return FileError("grow", kCatalogueFile);
+}
+
+bool Catalogue::deleted() const { return IsDeleted(file_); }
 
 absl::Status Catalogue::Connect(const std::filesystem::path& file, std::atomic<uint64_t>* progress) {
   KVTARN_TRY(MakePrivate(file));
@@ -185,7 +244,9 @@ absl::Status Catalogue::Connect(const std::filesystem::path& file, std::atomic<u
           "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
           "PRAGMA cell_size_check = ON; PRAGMA secure_delete = OFF;"
           "CREATE TABLE IF NOT EXISTS replicas (id INTEGER PRIMARY KEY, row BLOB, sum INTEGER)");
-  return ready ? absl::OkStatus() : LastError();
+  if (!ready) return LastError();
+  file_ = net::Fd(open(file.c_str(), O_WRONLY | O_CLOEXEC));
+  return file_.get() >= 0 ? absl::OkStatus() : FileError("open", file);
 }
 
 absl::Status Catalogue::Scan(std::vector<CatalogueEntry>& entries) {

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "net/socket.h"
 #include "node/ssd/disk.h"
 
 struct sqlite3;
@@ -26,8 +27,13 @@ class Catalogue {
                                         std::vector<CatalogueEntry>& entries,
                                         std::atomic<uint64_t>* progress = nullptr);
 
-  // All or nothing, and durable on success. Never DataLoss, which Disk keeps for payloads.
+  // Durable on success. All or nothing, unless it only erases. Never DataLoss, which Disk keeps for payloads.
+  //
+  // An erasure needs no free space in the file system. The log has room set aside, and can always be emptied,
+  // since no row is added before the file has the room for it too.
   absl::Status Commit(const Changes& changes);
+  // Whether its file has lost its name.
+  bool deleted() const;
 
  private:
   Catalogue() = default;
@@ -36,10 +42,14 @@ class Catalogue {
                               std::atomic<uint64_t>* progress);
   absl::Status Connect(const std::filesystem::path& file, std::atomic<uint64_t>* progress);
   absl::Status Scan(std::vector<CatalogueEntry>& entries);
+  absl::Status Transact(const Changes& changes);
+  absl::Status EraseInParts(std::vector<ReplicaId> replicas);
+  absl::Status ReserveForPages();
   bool Apply(const Changes& changes);
   bool Execute(const char* sql);
   absl::Status LastError() const;
 
+  net::Fd file_;
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> database_{nullptr, nullptr};
   uint64_t last_sequence_ = 0;
 };

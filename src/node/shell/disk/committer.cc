@@ -67,6 +67,7 @@ void Committer::Commit(Group group) {
   }
   absl::Status status = broken_ ? flush_error_ : catalogue_.Commit(changes);
   if (flushes && KVTARN_MUTANT("entry_before_payload")) Flush(group);
+  deleted_ = catalogue_.deleted();
   for (const Done& done : adders) done(status);
 
   // A Remove waits for its erasure, which may fit where new rows do not.

@@ -26,6 +26,8 @@ class Committer {
   // entry is. With no entry, it is only flushed.
   void Add(std::optional<CatalogueEntry> entry, uint64_t failed_flushes, Done done);
   void Erase(ReplicaId replica, Done done);
+  // As Catalogue::deleted was at the last commit.
+  bool deleted() const { return deleted_; }
 
  private:
   struct Addition {
@@ -45,6 +47,7 @@ class Committer {
 
   Segments& segments_;
   Catalogue catalogue_;
+  std::atomic<bool> deleted_ = false;
   std::mutex mutex_;
   std::condition_variable_any changed_;
   Group next_;

@@ -169,6 +169,7 @@ void FileDisk::Rewrite(uint64_t offset, bool is_free, Done done) {
       return result->get_future().get();
     };
     const uint64_t failed_flushes = committer_->failed_flushes();
+    segments_deleted_ = segments_->deleted();
     absl::Status status = is_free ? absl::OkStatus() : move(IoDirection::kRead);
     if (status.ok()) status = move(IoDirection::kWrite);
     if (!status.ok()) return done(status);

@@ -131,6 +131,11 @@ absl::Status FileError(std::string_view action, const std::filesystem::path& fil
                           std::generic_category().message(error))};
 }
 
+bool IsDeleted(const net::Fd& file) {
+  struct stat facts = {};
+  return fstat(file.get(), &facts) == 0 && facts.st_nlink == 0;
+}
+
 std::string Fingerprint(const std::filesystem::path& folder,
                         std::initializer_list<std::string_view> prefixes) {
   std::set<std::string> lines;

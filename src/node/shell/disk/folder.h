@@ -67,6 +67,9 @@ absl::Status CheckOneOwner(const std::vector<Folder>& folders);
 std::string Fingerprint(const std::filesystem::path& folder,
                         std::initializer_list<std::string_view> prefixes);
 
+// Whether the file has lost its last name, so that it ends when it is closed.
+bool IsDeleted(const net::Fd& file);
+
 // "cannot ACTION FILE: REASON". ResourceExhausted if the disk is full.
 absl::Status FileError(std::string_view action, const std::filesystem::path& file, int error = errno);
 

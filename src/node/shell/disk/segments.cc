@@ -193,6 +193,10 @@ std::vector<Segments::Part> Segments::PartsOf(const Extents& extents, uint64_t o
   return parts;
 }
 
+bool Segments::deleted() const {
+  return std::ranges::any_of(files_, [](const auto& file) { return IsDeleted(file.fd); });
+}
+
 absl::Status Segments::Sync() {
   for (size_t index = 0; index < files_.size(); ++index) {
     if (!unsynced_[index].exchange(false)) continue;

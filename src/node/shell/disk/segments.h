@@ -38,6 +38,8 @@ class Segments {
   absl::Status Write(const Extents& extents, uint64_t offset, std::span<std::byte> bytes);
   // Makes every finished write durable. Blocks.
   absl::Status Sync();
+  // Whether any of the files has lost its name.
+  bool deleted() const;
 
  private:
   struct File {

@@ -48,6 +48,10 @@ void Arena::TouchFrom(uint64_t offset) {
              });
 }
 
+void Arena::KeepHoles(bool keep) {
+  madvise(bytes_.data(), bytes_.size(), keep ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
+}
+
 void Arena::ReplacePages(std::span<std::byte> bytes) {
   const auto pages = net::WholePages(bytes);
   KVTARN_CHECK(madvise(pages.data(), pages.size(), MADV_DONTNEED) == 0 || pages.empty());

@@ -20,6 +20,8 @@ class Arena {
 
   // Writes to every page from there on, so that no Put pays for a page fault.
   void TouchFrom(uint64_t offset);
+  // While this is on, the kernel makes no new huge pages, for which it would fill discarded pages in again.
+  void KeepHoles(bool keep);
   // Discards the whole pages among these bytes. Fresh ones appear when they are next written.
   static void ReplacePages(std::span<std::byte> bytes);
 

@@ -5,6 +5,7 @@
 
 #include <cstdlib>
 
+#include "net/machine.h"
 #include "node/shell/disk/folder.h"
 
 namespace kvtarn::node {
@@ -21,9 +22,23 @@ fs::path Plain(const fs::path& folder) {
   return path.has_filename() ? path : path.parent_path();
 }
 
-absl::StatusOr<uint64_t> RoomIn(fs::path nearest) {
+fs::path NearestThatExists(fs::path path) {
+  std::error_code ignored;
+  while (!fs::exists(path, ignored) && path.has_relative_path()) path = path.parent_path();
+  return path;
+}
+
+void AddPathsFrom(const fs::path& prefix, std::vector<fs::path>& paths) {
   std::error_code error;
-  while (!fs::exists(nearest, error) && nearest.has_relative_path()) nearest = nearest.parent_path();
+  for (fs::directory_iterator it(prefix.parent_path(), error), end; !error && it != end;
+       it.increment(error)) {
+    if (it->path().string().starts_with(prefix.string())) paths.push_back(it->path());
+  }
+}
+
+absl::StatusOr<uint64_t> RoomIn(const fs::path& folder) {
+  const fs::path nearest = NearestThatExists(folder);
+  std::error_code error;
   if (access((nearest / ".").c_str(), W_OK) != 0) return FileError("write in", nearest);
   const uint64_t available = fs::space(nearest, error).available;
   if (error) return FileError("measure", nearest, error.value());
@@ -51,15 +66,34 @@ absl::StatusOr<fs::path> MakeSpareFolder(const fs::path& folder) {
   return fs::path(name);
 }
 
+void RemoveEmptyImageFolder(const fs::path& folder) {
+  rmdir(folder.c_str());
+  if (folder.string().starts_with(InnerFolder(folder.parent_path()).string() + kSpareMark))
+    rmdir(folder.parent_path().c_str());
+}
+
 std::vector<fs::path> ImageFolders(const fs::path& folder) {
   std::vector<fs::path> folders = {folder};
-  const fs::path plain = Plain(folder);
-  std::error_code error;
-  for (fs::directory_iterator it(plain.parent_path(), error), end; !error && it != end; it.increment(error)) {
-    if (it->path().string().starts_with(plain.string() + kSpareMark)) folders.push_back(it->path());
-  }
+  AddPathsFrom(Plain(folder).string() + kSpareMark, folders);
+  AddPathsFrom(InnerFolder(Plain(folder)).string() + kSpareMark, folders);
   std::erase_if(folders, IsSquatted);
   return folders;
+}
+
+std::set<fs::path> ImageFoldersFrom(const std::string& prefix) {
+  std::vector<fs::path> outer;
+  AddPathsFrom(prefix, outer);
+  std::vector<fs::path> folders = outer;
+  for (const fs::path& each : outer) AddPathsFrom(InnerFolder(each).string() + kSpareMark, folders);
+  std::erase_if(folders, IsSquatted);
+  return {folders.begin(), folders.end()};
+}
+
+uint64_t FileSystemOf(const fs::path& folder) {
+  const uint64_t machine = net::MachineId();
+  struct stat facts = {};
+  return machine != 0 && stat(NearestThatExists(Plain(folder)).c_str(), &facts) == 0 ? machine + facts.st_dev
+                                                                                     : 0;
 }
 
 absl::StatusOr<uint64_t> RoomForImage(const fs::path& folder) {

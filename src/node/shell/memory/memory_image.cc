@@ -8,8 +8,8 @@
 #include <xxhash.h>
 
 #include <cstring>
+#include <numeric>
 
-#include "base/files.h"
 #include "base/log.h"
 #include "base/parallel.h"
 #include "base/probe.h"
@@ -29,21 +29,20 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint32_t kFormat = 2;
-// The releases that numbered no format gave an image two minutes, in which no fleet stops and starts.
-constexpr Duration kLongerIfUnnumbered = 1h;
 constexpr char kTable[] = "table";
-constexpr char kPartPrefix[] = "part-";
 // A file takes one writer at a time, so this is also the most threads that are of any use.
 constexpr uint64_t kMostParts = 32;
 // What each thread holds twice while it copies. A multiple of the huge page, so that giving it up frees it.
 constexpr uint64_t kStretchBytes = 4 << 20;
-// A node has two tokens while one is being replaced. Checking a signature takes a pass over the table.
-constexpr int kMostSignatures = 8;
+// The most that a table takes for a replica in one extent, for the standing of one on SSD, and for the rest.
+constexpr uint64_t kRowBytes = 320;
+constexpr uint64_t kStandingBytes = 40;
+constexpr uint64_t kHeadBytes = 16 << 10;
 constexpr Duration kLockPatience = 5min;
 constexpr Duration kLockPause = 20ms;
 
 fs::path PartPath(const fs::path& folder, uint64_t index) {
-  return folder / absl::StrFormat("%s%02d", kPartPrefix, index);
+  return folder / absl::StrFormat("%s%02d", kImagePartPrefix, index);
 }
 
 size_t Threads() { return std::min<size_t>(kMostParts, std::thread::hardware_concurrency()); }
@@ -61,8 +60,8 @@ absl::StatusOr<net::Fd> OpenOwnFile(const fs::path& path, int flags = 0) {
     return absl::NotFoundError("there is no " + path.string());
   if (file.get() < 0) return FileError("open", path);
   const struct stat facts = StatOf(file);
-  if (!S_ISREG(facts.st_mode) || facts.st_uid != geteuid() || (facts.st_mode & 077) != 0) {
-    return absl::UnavailableError(path.string() + " is not a file that belongs to this user alone");
+  if (!S_ISREG(facts.st_mode) || facts.st_uid != geteuid()) {
+    return absl::UnavailableError(path.string() + " is not a file that belongs to this user");
   }
   return file;
 }
@@ -79,33 +78,10 @@ bool MoveAll(Call call, const net::Fd& file, Bytes bytes, uint64_t offset) {
   return true;
 }
 
-absl::Status WriteTable(const net::Fd& file, const fs::path& path, const ImageTable& table,
-                        const ImageKey& key, const std::vector<std::string>& tokens) {
-  std::string text = table.SerializeAsString();
-  ImageTable ending;
-  for (const std::string& token : tokens) {
-    if (ending.signatures_size() < kMostSignatures) ending.add_signatures(key.Sign(token, text));
-  }
-  ending.AppendToString(&text);
+absl::Status WriteTable(const net::Fd& file, const fs::path& path, std::string text) {
   const uint64_t hash = XXH3_64bits(text.data(), text.size());
   text.append(reinterpret_cast<const char*>(&hash), sizeof hash);
   return MoveAll(pwrite, file, std::span(text), 0) ? absl::OkStatus() : FileError("write", path);
-}
-
-// The image's key, if one of these tokens has signed `text`, which is `table` as it was written.
-std::optional<ImageKey> Authenticate(const ImageTable& table, std::string_view text,
-                                     const std::vector<std::string>& tokens) {
-  ImageTable ending;
-  *ending.mutable_signatures() = table.signatures();
-  if (table.signatures_size() > kMostSignatures || !text.ends_with(ending.SerializeAsString()))
-    return std::nullopt;
-  text.remove_suffix(ending.ByteSizeLong());
-  for (const std::string& token : tokens) {
-    for (const std::string& signature : table.signatures()) {
-      if (std::optional<ImageKey> key = ImageKey::Verify(token, text, signature)) return key;
-    }
-  }
-  return std::nullopt;
 }
 
 // The table as it was written, without its hash.
@@ -129,29 +105,6 @@ absl::Status CheckFormat(const net::Fd& file, const fs::path& folder) {
       absl::StrFormat("the memory kept in %1$s has format %2$d, and this release reads format %3$d; run the "
                       "release that wrote it, or discard it with `kvtarn release-memory %1$s`",
                       folder.string(), stated.format(), kFormat));
-}
-
-bool HasExpired(const ImageTable& table, Instant now) {
-  const uint64_t longer_us = table.format() == 0 ? ToMicros(kLongerIfUnnumbered) : 0;
-  return ToMicros(now.time_since_epoch()) > table.expires_us() + longer_us;
-}
-
-// Leaves the file empty. Sets `key` if the table is signed.
-absl::StatusOr<ImageTable> TakeTable(const net::Fd& file, const ImageOwner& owner,
-                                     std::optional<ImageKey>& key) {
-  const absl::StatusOr<std::string> text = ReadTable(file);
-  if (ftruncate(file.get(), 0) != 0) return absl::UnavailableError("its table cannot be emptied");
-  KVTARN_TRY(text.status());
-  ImageTable table;
-  if (!table.ParseFromString(*text) || table.part_bytes() == 0)
-    return absl::DataLossError("its table is damaged");
-  key = Authenticate(table, *text, owner.tokens);
-  if (key || owner.tokens.empty()) return table;
-  const bool predates_signatures = table.format() == 0 && !table.has_horizons() && table.notebook().empty();
-  if (!predates_signatures && !KVTARN_MUTANT("unsigned_image_loaded"))
-    return absl::DataLossError("none of this node's tokens has signed it");
-  table.set_unproven(true);
-  return table;
 }
 
 ConstPieces BytesOf(const CatalogueEntry& entry, std::span<const std::byte> memory) {
@@ -218,6 +171,27 @@ bool LoadReplica(const std::vector<net::Fd>& parts, uint64_t part_bytes, const C
   return into.empty() && summer.sum() == entry.payload_sum;
 }
 
+// In a coarser granule than they had, small replicas might not fit in as much memory as before, or in more.
+uint64_t GranuleFor(const ImageTable& table, uint64_t granule_bytes) {
+  for (const ImageTable::Replica& replica : table.replicas()) {
+    for (const uint64_t number : replica.row().extents()) granule_bytes = std::gcd(granule_bytes, number);
+  }
+  return granule_bytes;
+}
+
+// Notes the pages that these extents touch, and returns the bytes of those that no earlier one did.
+uint64_t TakePages(const Extents& extents, std::vector<bool>& taken) {
+  uint64_t bytes = 0;
+  for (const Extent& extent : extents) {
+    for (uint64_t page = extent.offset / kSectorBytes; page * kSectorBytes < extent.offset + extent.length;
+         ++page) {
+      bytes += taken[page] ? 0 : kSectorBytes;
+      taken[page] = true;
+    }
+  }
+  return bytes;
+}
+
 std::vector<KeptReplica> LoadReplicas(const fs::path& folder, const ImageTable& table,
                                       const std::optional<ImageKey>& key, std::span<std::byte> memory,
                                       uint64_t granule_bytes) {
@@ -228,7 +202,7 @@ std::vector<KeptReplica> LoadReplicas(const fs::path& folder, const ImageTable& 
   }
 
   // The memory is empty, so each replica gets one extent, right after the last.
-  ExtentAllocator space(memory.size(), granule_bytes);
+  ExtentAllocator space(memory.size() / granule_bytes * granule_bytes, GranuleFor(table, granule_bytes));
   std::vector<KeptReplica> replicas;
   std::vector<Extent> places;
   std::vector<int> rows;
@@ -261,17 +235,24 @@ std::vector<KeptReplica> LoadReplicas(const fs::path& folder, const ImageTable& 
 
 }  // namespace
 
-// A page or two more for each, for where it begins and ends and for its row in the table.
-uint64_t ImageBytes(uint64_t replicas, uint64_t payload_bytes) {
-  return payload_bytes + replicas * 2 * kSectorBytes;
+// A replica may begin and end inside a page. But the parts are laid out as the memory is, and are no larger.
+uint64_t ImageBytes(const ReplicaTable& table, size_t drives) {
+  const uint64_t capacity = table.memory().capacity_bytes(), used = capacity - table.memory().free_bytes();
+  if (used == 0) return 0;
+  uint64_t on_ssd = 0;
+  for (size_t i = 0; i < drives; ++i) on_ssd += table.drive(static_cast<DriveId>(i)).replicas;
+  const uint64_t in_memory = table.size() - on_ssd;
+  return std::min(used + in_memory * 2 * kSectorBytes, capacity) +
+         (in_memory + table.records_of_lists_in_memory()) * kRowBytes + on_ssd * kStandingBytes + kHeadBytes;
 }
 
 absl::StatusOr<MemoryImage> MemoryImage::Create(const fs::path& folder) {
   absl::StatusOr<MemoryImage> image = CreateIn(folder);
   if (image.ok()) return image;
-  const absl::StatusOr<fs::path> spare = MakeSpareFolder(folder);
+  const bool holds_another = !IsSquatted(folder) && OpenUnlocked(folder).ok();
+  const absl::StatusOr<fs::path> spare = MakeSpareFolder(holds_another ? InnerFolder(folder) : folder);
   if (!spare.ok()) return image;
-  KVTARN_LOG(kWarn, "--memory-dir cannot be used, so the memory goes in a folder beside it",
+  KVTARN_LOG(kWarn, "--memory-dir is taken, so the memory goes in a spare folder",
              {"error", std::string(image.status().message())}, {"folder", spare->string()});
   return CreateIn(*spare);
 }
@@ -293,17 +274,6 @@ absl::StatusOr<MemoryImage> MemoryImage::OpenUnlocked(const fs::path& folder) {
 }
 
 absl::StatusOr<MemoryImage> MemoryImage::Open(const fs::path& folder) {
-  absl::StatusOr<MemoryImage> found = absl::NotFoundError("there is no image");
-  for (const fs::path& each : ImageFolders(folder)) {
-    absl::StatusOr<MemoryImage> image = OpenIn(each);
-    if (absl::IsFailedPrecondition(image.status())) return image;
-    if (found.ok() && image.ok()) image->Delete();  // None may be left for a later start.
-    if (!found.ok() && !absl::IsNotFound(image.status())) found = std::move(image);
-  }
-  return found;
-}
-
-absl::StatusOr<MemoryImage> MemoryImage::OpenIn(const fs::path& folder) {
   absl::StatusOr<MemoryImage> image = OpenUnlocked(folder);
   KVTARN_TRY(image.status());
   for (const Instant give_up_at = Now() + kLockPatience;
@@ -322,8 +292,11 @@ absl::StatusOr<MemoryImage> MemoryImage::OpenIn(const fs::path& folder) {
 }
 
 absl::Status MemoryImage::Release(const fs::path& folder, Duration after) {
+  const std::vector<fs::path> folders = ImageFolders(folder);
+  std::vector<absl::Status> results(folders.size());
+  InParallel(folders.size(), kMostParts, [&](size_t i) { results[i] = ReleaseIn(folders[i], after); });
   absl::Status status;
-  for (const fs::path& each : ImageFolders(folder)) status.Update(ReleaseIn(each, after));
+  for (const absl::Status& result : results) status.Update(result);
   return status;
 }
 
@@ -352,9 +325,20 @@ uint64_t MemoryImage::size_bytes() const {
   return bytes;
 }
 
-std::string MemoryImage::Origin(const std::string& node) const {
-  return absl::StrCat(node, "\n", ReadFile("/proc/sys/kernel/random/boot_id").value_or(""),
-                      Fingerprint(folder_, {kPartPrefix}));
+ImageVerdict MemoryImage::Judge(const ImageOwner& owner) const {
+  ImageTable table;
+  return Read(owner, table);
+}
+
+ImageVerdict MemoryImage::Read(const ImageOwner& owner, ImageTable& table) const {
+  const absl::StatusOr<std::string> text = ReadTable(table_);
+  if (!text.ok()) return {.why = std::string(text.status().message())};
+  if (!table.ParseFromString(*text) || table.part_bytes() == 0) return {.why = "its table is damaged"};
+  mode_t modes = StatOf(table_).st_mode;
+  for (uint64_t index = 0; index < kMostParts; ++index) {
+    if (const auto part = OpenOwnFile(PartPath(folder_, index)); part.ok()) modes |= StatOf(*part).st_mode;
+  }
+  return JudgeImage(table, *text, folder_, (modes & (S_IWGRP | S_IWOTH)) == 0, owner);
 }
 
 void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::byte> memory,
@@ -362,12 +346,27 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
   const Instant began = Now();
   const uint64_t room = RoomForImage(folder_).value_or(0);
   ImageTable table;
+  for (const auto& [id, standing] : kept.on_ssd) {
+    ImageTable::Standing& stored = *table.add_on_ssd();
+    stored.set_id(Raw(id));
+    stored.set_idle_us(ToMicros(standing.idle));
+    stored.set_rank_us(ToMicros(standing.rank));
+    stored.set_merit(standing.merit);
+  }
+  table.set_has_horizons(kept.horizons.has_value());
+  if (kept.horizons) ToRow(*kept.horizons, table.mutable_horizons());
+  table.set_notebook(kept.notebook);
+
   std::vector<Extent> extents;
-  uint64_t bytes = 0;
+  std::vector<bool> pages(memory.size() / kSectorBytes + 1);
+  uint64_t table_bytes = kHeadBytes + table.ByteSizeLong(), payload_bytes = 0;
   for (const KeptReplica& replica : kept.replicas) {
-    bytes += ImageBytes(1, replica.entry.object.piece_bytes());
-    if (bytes > room) break;
-    ToStored(replica, table.add_replicas());
+    ImageTable row;
+    ToStored(replica, row.add_replicas());
+    payload_bytes += TakePages(replica.entry.extents, pages);
+    if (payload_bytes + table_bytes + row.ByteSizeLong() > room) break;
+    table_bytes += row.GetCachedSize();
+    table.add_replicas()->Swap(row.mutable_replicas(0));
     extents.insert(extents.end(), replica.entry.extents.begin(), replica.entry.extents.end());
   }
   if (const size_t left_out = kept.replicas.size() - table.replicas_size(); left_out > 0) {
@@ -376,6 +375,8 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
   }
   if (extents.empty()) return Delete();
   std::ranges::sort(extents, {}, &Extent::offset);
+  // Others may take the room meanwhile. That must cost only some replicas, and not the table.
+  fallocate(table_.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(table_bytes));
 
   const ImageKey key = ImageKey::Random();
   InParallel(owner.tokens.empty() ? 0 : table.replicas_size(), Threads(), [&](size_t i) {
@@ -389,23 +390,13 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
     results[index] = SavePart(PartPath(folder_, index), memory, part, extents);
   });
 
-  for (const auto& [id, standing] : kept.on_ssd) {
-    ImageTable::Standing& stored = *table.add_on_ssd();
-    stored.set_id(Raw(id));
-    stored.set_idle_us(ToMicros(standing.idle));
-    stored.set_rank_us(ToMicros(standing.rank));
-    stored.set_merit(standing.merit);
-  }
-  table.set_has_horizons(kept.horizons.has_value());
-  if (kept.horizons) ToRow(*kept.horizons, table.mutable_horizons());
-  table.set_notebook(kept.notebook);
   table.set_unproven(kept.unproven);
   table.set_format(kFormat);
-  table.set_origin(Origin(owner.name));
+  table.set_origin(ImageOrigin(owner.name, folder_));
   table.set_expires_us(ToMicros((Now() + keep_for).time_since_epoch()));
   table.set_pool(Raw(kept.pool));
   table.set_part_bytes(part_bytes);
-  absl::Status status = WriteTable(table_, folder_ / kTable, table, key, owner.tokens);
+  absl::Status status = WriteTable(table_, folder_ / kTable, SignedTable(table, key, owner.tokens));
   if (!status.ok()) Delete();
   for (const absl::Status& result : results) status.Update(result);
   if (!status.ok()) {
@@ -420,42 +411,41 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
 KeptMemory MemoryImage::Load(const ImageOwner& owner, std::span<std::byte> memory,
                              uint64_t granule_bytes) && {
   const Instant began = Now();
-  std::optional<ImageKey> key;
-  absl::StatusOr<ImageTable> table = TakeTable(table_, owner, key);
-  if (table.ok() && table->origin() != Origin(owner.name)) {
-    table =
-        absl::DataLossError("it is another node's, is from before a reboot, or has been changed or copied");
-  } else if (table.ok() && HasExpired(*table, began)) {
-    table = absl::DataLossError("it has expired");
+  ImageTable table;
+  ImageVerdict verdict = Read(owner, table);
+  if (ftruncate(table_.get(), 0) != 0) verdict = {.why = "its table cannot be emptied"};
+  if (verdict.kind > ImageVerdict::kUsableInItsPool) {
+    std::move(*this).Discard(verdict.why);
+    return {};
   }
 
-  KeptMemory kept;
-  if (table.ok()) {
-    kept = {PoolId{table->pool()}, LoadReplicas(folder_, *table, key, memory, granule_bytes)};
-    for (const ImageTable::Standing& stored : table->on_ssd()) {
-      kept.on_ssd[ReplicaId{stored.id()}] = {FromMicros(stored.idle_us()), FromMicros(stored.rank_us()),
-                                             static_cast<uint8_t>(stored.merit())};
-    }
-    kept.horizons = table->has_horizons() ? std::optional(FromRow(table->horizons())) : std::nullopt;
-    kept.notebook = table->notebook();
-    kept.unproven = table->unproven();
+  KeptMemory kept{PoolId{table.pool()}, LoadReplicas(folder_, table, verdict.key, memory, granule_bytes)};
+  for (const ImageTable::Standing& stored : table.on_ssd()) {
+    kept.on_ssd[ReplicaId{stored.id()}] = {FromMicros(stored.idle_us()), FromMicros(stored.rank_us()),
+                                           static_cast<uint8_t>(stored.merit())};
   }
+  kept.horizons = table.has_horizons() ? std::optional(FromRow(table.horizons())) : std::nullopt;
+  // A notebook would be believed at once.
+  if (verdict.key || owner.tokens.empty()) kept.notebook = table.notebook();
+  kept.unproven = verdict.unproven;
   Delete();
-  if (table.ok()) {
-    KVTARN_LOG(kInfo, "memory is back from before the restart", {"replicas", kept.replicas.size()},
-               {"of", table->replicas_size()}, {"took_ms", (Now() - began) / 1ms});
-  } else {
-    KVTARN_LOG(kWarn, "discarding the memory kept from before the restart", {"folder", folder_.string()},
-               {"why", std::string(table.status().message())});
-  }
+  KVTARN_LOG(kInfo, "memory is back from before the restart", {"replicas", kept.replicas.size()},
+             {"of", table.replicas_size()}, {"took_ms", (Now() - began) / 1ms});
   return kept;
+}
+
+void MemoryImage::Discard(const std::string& why) && {
+  KVTARN_LOG(kWarn, "discarding the memory kept from before the restart", {"folder", folder_.string()},
+             {"why", why});
+  std::ignore = ftruncate(table_.get(), 0);  // The folder may let nothing be deleted.
+  Delete();
 }
 
 // The table goes last, so that whoever is cut short in here leaves what the next one looks for.
 void MemoryImage::Delete() {
   InParallel(kMostParts, Threads(), [&](size_t index) { unlink(PartPath(folder_, index).c_str()); });
   unlink((folder_ / kTable).c_str());
-  rmdir(folder_.c_str());
+  RemoveEmptyImageFolder(folder_);
 }
 
 }  // namespace kvtarn::node

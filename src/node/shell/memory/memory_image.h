@@ -11,12 +11,13 @@
 //
 // Whoever uses the folder holds a lock on the table.
 //
-// An image must never be loaded once its node has served again, or a key that was removed in between would
-// come back. So:
+// An image must never be loaded once its node has served that pool again, or a key that was removed in
+// between would come back. So:
 //
 // 1. A node takes the lock before it gives up its port. Its successor then waits for the image, and cannot
 //    start without it and leave it to a later one.
-// 2. Every start empties the table, whether or not it has any use for it, before it serves.
+// 2. A node empties the table before it joins that image's pool, whether or not it can use it
+//    (memory_keeper.h).
 // 3. The table names the files that it was written with, so a copy of the folder is worth nothing.
 // 4. An image expires, which covers a node that has been running with another folder.
 //
@@ -35,49 +36,48 @@
 
 #include "net/socket.h"
 #include "node/replicas/warm_restart.h"
+#include "node/shell/memory/image_trust.h"
 
 namespace kvtarn::node {
 
-// The most room that an image takes for so many replicas, with these bytes in all.
-uint64_t ImageBytes(uint64_t replicas, uint64_t payload_bytes);
-
-// The node whose image it is.
-struct ImageOwner {
-  std::string name;
-  std::vector<std::string> tokens;  // With none, it signs nothing and demands no signature.
-};
+// The most room that an image of this node would take now.
+uint64_t ImageBytes(const ReplicaTable& table, size_t drives);
 
 class MemoryImage {
  public:
   // Makes the folder, or a spare (image_folder.h), and an empty image in it.
   static absl::StatusOr<MemoryImage> Create(const std::filesystem::path& folder);
-  // The image that a node left there, once that node has finished it. NotFound if there is none.
-  // FailedPrecondition if the node must not start, as when the image is of a later format.
+  // The image that a node left in this very folder, once that node has finished it. NotFound if there is
+  // none. FailedPrecondition if the node must not start, as when the image is of a later format.
   static absl::StatusOr<MemoryImage> Open(const std::filesystem::path& folder);
-  // Deletes the image, unless a node loads it first. One that was never finished goes at once.
+  // The same without the lock or any wait, so it is good only for a look.
+  static absl::StatusOr<MemoryImage> OpenUnlocked(const std::filesystem::path& folder);
+  // Deletes each image there or in a spare, unless a node loads it first. One that was never finished goes at
+  // once.
   static absl::Status Release(const std::filesystem::path& folder, Duration after);
 
   // The memory that loading or deleting it would give back.
   uint64_t size_bytes() const;
+  // Changes nothing.
+  ImageVerdict Judge(const ImageOwner& owner) const;
 
   // Moves in as much of the head of `kept` as there is room for, and leaves `memory` empty. A failure costs
   // the replicas that it touches, and is logged.
   void Save(const ImageOwner& owner, KeptMemory kept, std::span<std::byte> memory, Duration keep_for) &&;
   // Moves as much of the head as fits to the start of `memory`, which is untouched so far, and deletes the
-  // image. What it returns has been verified, and has extents of this granule.
+  // image. What it returns has been verified, and has extents of this granule or a finer one.
   KeptMemory Load(const ImageOwner& owner, std::span<std::byte> memory, uint64_t granule_bytes) &&;
+  void Discard(const std::string& why) &&;
 
  private:
   MemoryImage(std::filesystem::path folder, net::Fd table)
       : folder_(std::move(folder)), table_(std::move(table)) {}
 
-  // These four are for exactly that folder.
+  // These two are for exactly that folder.
   static absl::StatusOr<MemoryImage> CreateIn(const std::filesystem::path& folder);
-  static absl::StatusOr<MemoryImage> OpenUnlocked(const std::filesystem::path& folder);
-  static absl::StatusOr<MemoryImage> OpenIn(const std::filesystem::path& folder);
   static absl::Status ReleaseIn(const std::filesystem::path& folder, Duration after);
 
-  std::string Origin(const std::string& node) const;
+  ImageVerdict Read(const ImageOwner& owner, ImageTable& table) const;
   void Delete();
 
   std::filesystem::path folder_;

@@ -1,0 +1,47 @@
+// What a node may make of a memory image, going by its table. memory_image.h has the reasons.
+#pragma once
+
+#include <filesystem>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "node/shell/memory/image_key.h"
+
+namespace kvtarn::node {
+
+class ImageTable;
+
+inline constexpr char kImagePartPrefix[] = "part-";
+
+// The node whose image it is.
+struct ImageOwner {
+  std::string name;
+  std::vector<std::string> tokens;  // With none, it signs nothing and demands no signature.
+};
+
+struct ImageVerdict {
+  enum Kind {
+    kUsable,
+    kUsableInItsPool,  // It is signed, and this node has no token with which to sign it again.
+    kRefused,          // A start with other tokens or permissions might use it.
+    kAnotherNodes,
+    kWorthless,  // No start ever could.
+  };
+
+  Kind kind = kWorthless;
+  std::string why = {};  // It is not usable.
+  PoolId pool{};
+  Instant expires{};
+  std::optional<ImageKey> key = {};  // If one of the node's tokens has signed it.
+  bool unproven = false;             // As in KeptMemory.
+};
+
+// For ImageTable::origin, once the parts have been written.
+std::string ImageOrigin(const std::string& node, const std::filesystem::path& folder);
+// The table, with a signature by each token.
+std::string SignedTable(const ImageTable& table, const ImageKey& key, const std::vector<std::string>& tokens);
+// `text` is `table` as it was written. `is_private` says that no other user can write the image's files.
+ImageVerdict JudgeImage(const ImageTable& table, std::string_view text, const std::filesystem::path& folder,
+                        bool is_private, const ImageOwner& owner);
+
+}  // namespace kvtarn::node

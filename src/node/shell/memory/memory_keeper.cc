@@ -1,0 +1,161 @@
+#include "node/shell/memory/memory_keeper.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "base/check.h"
+#include "base/log.h"
+#include "base/status.h"
+#include "base/units.h"
+#include "net/clock.h"
+#include "node/shell/memory/host_memory.h"
+#include "node/shell/memory/image_folder.h"
+
+namespace kvtarn::node {
+
+namespace fs = std::filesystem;
+
+absl::Status MemoryKeeper::Start(KeptMemory& kept) {
+  KVTARN_TRY(FindInOwnFolders());
+  std::optional<Found> lone;
+  if (waiting_.size() == 1 && waiting_.front().verdict.kind == ImageVerdict::kUsable)
+    lone = std::exchange(waiting_, {}).front();
+  FindUnderOtherAddresses();
+
+  uint64_t largest = 0;
+  for (const Found& found : waiting_) largest = std::max(largest, found.bytes);
+  KVTARN_TRY(CheckMemoryFits(options_.memory_bytes, lone ? lone->bytes : largest));
+  absl::StatusOr<std::unique_ptr<Arena>> arena = Arena::Map(options_.memory_bytes);
+  KVTARN_TRY(arena.status());
+  arena_ = *std::move(arena);
+  if (lone) KVTARN_TRY(Take(*lone, kept));
+  // Otherwise an image may be about to move in, and the machine would need the memory twice.
+  if (lone || waiting_.empty()) Touch(kept);
+  return absl::OkStatus();
+}
+
+absl::Status MemoryKeeper::FindInOwnFolders() {
+  for (const fs::path& folder : ImageFolders(options_.memory_folder)) {
+    absl::StatusOr<MemoryImage> image = MemoryImage::Open(folder);
+    if (absl::IsFailedPrecondition(image.status())) return image.status();
+    if (absl::IsNotFound(image.status())) continue;
+    if (!image.ok()) {
+      KVTARN_LOG(kWarn, "ignoring what is in --memory-dir", {"error", std::string(image.status().message())});
+      continue;
+    }
+    const ImageVerdict verdict = image->Judge(Owner());
+    if (verdict.kind == ImageVerdict::kWorthless) {
+      std::move(*image).Discard(verdict.why);
+      continue;
+    }
+    if (verdict.kind != ImageVerdict::kUsable) {
+      KVTARN_LOG(kWarn, "leaving the kept memory where it is for now", {"folder", folder.string()},
+                 {"why", verdict.why});
+    }
+    if (verdict.kind != ImageVerdict::kAnotherNodes)
+      waiting_.push_back({folder, verdict, image->size_bytes()});
+  }
+  return absl::OkStatus();
+}
+
+// These may belong to a namesake in another pool, so it only looks.
+void MemoryKeeper::FindUnderOtherAddresses() {
+  if (options_.memory_folder_prefix.empty()) return;
+  std::set<fs::path> folders = ImageFoldersFrom(options_.memory_folder_prefix);
+  for (const fs::path& own : ImageFolders(options_.memory_folder)) folders.erase(own);
+  for (const fs::path& folder : folders) {
+    const absl::StatusOr<MemoryImage> image = MemoryImage::OpenUnlocked(folder);
+    if (!image.ok()) continue;
+    const ImageVerdict verdict = image->Judge(Owner());
+    if (verdict.kind <= ImageVerdict::kRefused) waiting_.push_back({folder, verdict, image->size_bytes()});
+  }
+}
+
+bool MemoryKeeper::IsReadyFor(PoolId pool) const {
+  return touched_ && (!loaded_ || loaded_->pool == pool) &&
+         std::ranges::none_of(waiting_, [&](const Found& found) { return found.verdict.pool == pool; });
+}
+
+absl::Status MemoryKeeper::PrepareFor(PoolId pool, KeptMemory& kept) {
+  const std::lock_guard lock(mutex_);
+  if (stopping_) return absl::CancelledError("the node is stopping");
+  if (loaded_ && loaded_->pool != pool) KVTARN_TRY(PutBack(kept));
+
+  std::string elsewhere = options_.memory_folder;
+  uint64_t held_bytes = 0;
+  for (const Found& found : waiting_) {
+    if (found.verdict.pool == pool) held_bytes += found.bytes;
+    if (found.verdict.pool != pool) elsewhere = found.folder;
+  }
+  if (const absl::Status fits = CheckMemoryFits(options_.memory_bytes, held_bytes); !touched_ && !fits.ok()) {
+    return {fits.code(), absl::StrCat(fits.message(),
+                                      ". If that is memory kept for another pool, check --address, "
+                                      "or give it up with `kvtarn release-memory ",
+                                      elsewhere, "`")};
+  }
+  for (const Found& found : std::exchange(waiting_, {})) {
+    if (found.verdict.pool == pool) KVTARN_TRY(Take(found, kept));
+  }
+  if (!touched_) Touch(kept);
+  KVTARN_CHECK(IsReadyFor(pool));
+  return absl::OkStatus();
+}
+
+absl::Status MemoryKeeper::Take(const Found& found, KeptMemory& kept) {
+  absl::StatusOr<MemoryImage> image = MemoryImage::Open(found.folder);
+  if (!image.ok()) return absl::IsNotFound(image.status()) ? absl::OkStatus() : image.status();
+  if (loaded_) {
+    std::move(*image).Discard("the node has loaded another image of that pool");
+    return absl::OkStatus();
+  }
+  loaded_by_ = Owner();
+  kept = std::move(*image).Load(loaded_by_, arena_->bytes(),
+                                LimitsFor(options_.memory_bytes, drives_).granule_bytes);
+  if (!kept.replicas.empty()) loaded_ = found.verdict;
+  return absl::OkStatus();
+}
+
+// It expires when it would have, so that a node which keeps starting does not keep it for ever.
+absl::Status MemoryKeeper::PutBack(KeptMemory& kept) {
+  KVTARN_LOG(kWarn, "the memory kept from before the restart is another pool's; putting it back");
+  absl::StatusOr<MemoryImage> image = MemoryImage::Create(options_.memory_folder);
+  KVTARN_TRY(image.status());
+  on_keeping_();
+  std::move(*image).Save(loaded_by_, std::exchange(kept, {}), arena_->bytes(), loaded_->expires - Now());
+  Arena::ReplacePages(arena_->bytes());
+  loaded_.reset();
+  touched_ = false;
+  return absl::OkStatus();
+}
+
+void MemoryKeeper::Touch(const KeptMemory& kept) {
+  const Extent last = kept.replicas.empty() ? Extent{} : kept.replicas.back().entry.extents.back();
+  arena_->TouchFrom(last.offset + last.length);
+  touched_ = true;
+
+  const uint64_t room = RoomForImage(options_.memory_folder).value_or(0);
+  if (options_.keep_memory > 0s && room < options_.memory_bytes) {
+    KVTARN_LOG(kWarn, "--memory-dir is too small for all of the memory to outlive a restart",
+               {"folder", options_.memory_folder}, {"room", FormatSize(room)});
+  }
+}
+
+bool MemoryKeeper::BeginKeeping() {
+  const std::lock_guard lock(mutex_);
+  stopping_ = true;
+  absl::StatusOr<MemoryImage> created = MemoryImage::Create(options_.memory_folder);
+  if (!created.ok()) {
+    KVTARN_LOG(kWarn, "memory cannot be kept", {"error", std::string(created.status().message())});
+    return false;
+  }
+  next_ = *std::move(created);
+  return true;
+}
+
+void MemoryKeeper::Keep(KeptMemory kept) {
+  if (!next_) return;
+  if (!kept.replicas.empty()) on_keeping_();
+  std::move(*next_).Save(Owner(), std::move(kept), arena_->bytes(), options_.keep_memory);
+  next_.reset();
+}
+
+}  // namespace kvtarn::node

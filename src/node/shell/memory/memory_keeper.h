@@ -1,0 +1,68 @@
+// Gives a node its memory, and decides which images go into it and out of it.
+//
+// To refuse an image is not to delete it, since one mistake in a fleet's settings reaches every node. An
+// image is deleted only if no start could use it, or as its node joins its pool, which makes it stale.
+//
+// A node learns its pool only from a metadata server, and that may start later. So a lone image is loaded at
+// once if the node could write it again, and is put back if the pool turns out to be another. Any other image
+// waits until the pool is known.
+#pragma once
+
+#include <mutex>
+
+#include "node/shell/memory/arena.h"
+#include "node/shell/memory/memory_image.h"
+#include "node/shell/run.h"
+
+namespace kvtarn::node {
+
+// In every call, `kept` is what the memory holds.
+class MemoryKeeper {
+ public:
+  // `on_keeping` is as NodeHooks::on_keeping_memory.
+  MemoryKeeper(const NodeOptions& options, size_t drives, std::function<void()> on_keeping)
+      : options_(options), drives_(drives), on_keeping_(std::move(on_keeping)) {}
+
+  absl::Status Start(KeptMemory& kept);
+  Arena& arena() { return *arena_; }
+
+  // The node may join a pool if the first is true, or once the second has succeeded. That one blocks.
+  bool IsReadyFor(PoolId pool) const;
+  absl::Status PrepareFor(PoolId pool, KeptMemory& kept);
+
+  // Call it while the node still has its port (memory_image.h). It waits for PrepareFor, and cancels a later
+  // one. Returns whether the memory can be kept.
+  bool BeginKeeping();
+  // Does nothing unless that was true.
+  void Keep(KeptMemory kept);
+
+ private:
+  struct Found {
+    std::filesystem::path folder;
+    ImageVerdict verdict;
+    uint64_t bytes;
+  };
+
+  // With the tokens as they are now.
+  ImageOwner Owner() const { return {options_.name, options_.identity.Tokens()}; }
+  absl::Status FindInOwnFolders();
+  void FindUnderOtherAddresses();
+  absl::Status Take(const Found& found, KeptMemory& kept);
+  absl::Status PutBack(KeptMemory& kept);
+  void Touch(const KeptMemory& kept);
+
+  const NodeOptions& options_;
+  const size_t drives_;
+  const std::function<void()> on_keeping_;
+  std::unique_ptr<Arena> arena_;
+  bool touched_ = false;
+  std::vector<Found> waiting_;
+  std::optional<ImageVerdict> loaded_;
+  ImageOwner loaded_by_;
+
+  std::mutex mutex_;
+  bool stopping_ = false;
+  std::optional<MemoryImage> next_;
+};
+
+}  // namespace kvtarn::node
