@@ -85,7 +85,7 @@ TEST_F(Orders, ADrainThatAnEarlierVersionNotedBecomesAnOrderOnce) {
   EXPECT_FALSE(Drains());
 }
 
-TEST_F(Orders, ADrainEndsAnHourAfterItsNodeHasLeft) {
+TEST_F(Orders, ADrainOutlastsTheHourForWhichItsNodeIsListed) {
   Boot({});
   node().SetDraining(true);
   ASSERT_TRUE(RunUntil([&] { return Drains(); }));
@@ -93,7 +93,10 @@ TEST_F(Orders, ADrainEndsAnHourAfterItsNodeHasLeft) {
   RunFor(55min);
   EXPECT_TRUE(HasOrder());
   RunFor(10min);
-  EXPECT_FALSE(HasOrder());
+  EXPECT_FALSE(IsListed());
+  EXPECT_TRUE(HasOrder());
+  node().Start();
+  EXPECT_TRUE(RunUntil([&] { return Drains(); }));
 }
 
 }  // namespace

@@ -108,5 +108,17 @@ TEST(Fleet, ARetirementEndsOnlyWithAHeartbeatThatWasSentAfterIt) {
   }
 }
 
+TEST(Fleet, OfTooManyDrainsOfForgottenNodesTheOldestEnd) {
+  Fleet fleet{Timing()};
+  NodeOrders orders;
+  for (uint64_t version = 1; version <= 257; ++version)
+    orders["node-" + std::to_string(1000 - version)] = {NodeOrder::Kind::kDrain, version};
+  fleet.Follow(orders, 257);
+  for (Instant now = Instant() + 1h; now < Instant() + 61min; now += Timing().node_heartbeat)
+    fleet.Tick(now, 0s);
+  EXPECT_EQ(fleet.lapsed_orders().size(), 1u);
+  EXPECT_TRUE(fleet.lapsed_orders().contains("node-999"));
+}
+
 }  // namespace
 }  // namespace kvtarn::meta

@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kMaxNodes = 100'000;
 // How long the status goes on listing a node that is gone.
 constexpr Duration kRemembered = 1h;
+// The drains of so many nodes outlast that. The pool's record has room for these, even with the longest
+// names.
+constexpr size_t kMostDormantDrains = 256;
 
 bool IsLabel(std::string_view text) { return text.size() <= Fleet::kMaxNameBytes && IsPrintable(text); }
 
@@ -375,11 +378,17 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
       Forget(NodeId{i});
     }
   }
+  std::vector<std::pair<uint64_t, std::string>> dormant;
   for (const auto& [name, order] : orders_) {
+    if (order.kind == NodeOrder::Kind::kDrain && !Find(name)) {
+      dormant.emplace_back(order.given_in, name);
+      continue;
+    }
     // A node must be known before it can be forgotten, which is what ends its order.
     if (!Find(name) && KnowsWhoIsAbsent()) Recall(name, "");
     if (const std::optional<NodeId> id = Find(name)) ApplyOrder((*this)[*id]);
   }
+  if (dormant.size() > kMostDormantDrains && KnowsWhoIsAbsent()) LapseOrder(std::ranges::min(dormant).second);
   WeighRestarts(gone);
   return gone;
 }
@@ -420,7 +429,7 @@ void Fleet::Forget(NodeId id) {
   Node& node = (*this)[id];
   if (node.connected) by_connection_.erase(node.connection);
   by_name_.erase(node.name);
-  LapseOrder(node.name);
+  if (!node.draining) LapseOrder(node.name);
   SetAddress(id, "");
   node = {.presence = Node::Presence::kGone};
   vacant_.push_back(id);
