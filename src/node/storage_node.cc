@@ -322,6 +322,8 @@ Instant StorageNode::Poll(Instant now) {
   ssd_.NoteCopies(relays_.bytes(), reservation_queue_.waiting_bytes());
   tickets_.Poll(now);
   unlisted_.ReportNew();
+  for (size_t i = 0; i < ssd_.drive_count(); ++i)
+    drainer_.SetEvacuating(static_cast<DriveId>(i), drive(i).evacuating());
   drainer_.Poll(now);
   Instant next = std::min(ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict)));
   if (!outbox().batches().empty() || reservation_queue_.size() > 0 || drainer_.draining()) rest_.Stir();

@@ -21,7 +21,7 @@ void Drainer::Kept(const Replica& replica, const wire::Verdict& verdict, Instant
 }
 
 void Drainer::Poll(Instant now) {
-  if (!draining_) return;
+  if (!draining_ && evacuating_.none()) return;
   uint64_t window_bytes = 0;
   for (auto it = window_.begin(); it != window_.end();) {
     const Replica* replica = table_.Find(it->first);
@@ -47,11 +47,12 @@ void Drainer::Poll(Instant now) {
 }
 
 void Drainer::Refill(Instant now, uint64_t window_bytes) {
-  while (window_.size() < kWindowReplicas && window_bytes < kWindowBytes) {
+  for (size_t step = 0;
+       step < kReplicasPerStep && window_.size() < kWindowReplicas && window_bytes < kWindowBytes; ++step) {
     const Replica* replica = table_.FirstAfter(cursor_);
     cursor_ = replica != nullptr ? replica->id : ReplicaId{};
     if (replica == nullptr) return;
-    if (replica->state == ReplicaState::kPublished &&
+    if (replica->state == ReplicaState::kPublished && MustLeave(*replica) &&
         window_.emplace(replica->id, Leaving{now, now}).second) {
       window_bytes += replica->object.piece_bytes();
     }

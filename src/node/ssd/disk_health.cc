@@ -41,7 +41,7 @@ void DiskHealth::End(Operation operation, Kind kind, const absl::Status& status)
     // The writes that were in flight together count as one.
     if (full || resting) return;
   }
-  if (++errors >= kFatalErrors) failure_.Update(status);
+  if (++errors >= kFatalErrors) (kind == Kind::kRead ? failure_ : write_failure_).Update(status);
 }
 
 bool DiskHealth::TakeCheckOfRoom() {

@@ -32,9 +32,11 @@ class DiskHealth {
   bool idle() const { return began_.empty() && awake_ >= std::max({wary_until_, rest_until_, full_until_}); }
 
   // False while the disk lags, and for a moment after an error.
-  bool takes_writes() const { return failure_.ok() && !lagging_ && awake_ >= rest_until_; }
+  bool takes_writes() const {
+    return failure_.ok() && write_failure_.ok() && !lagging_ && awake_ >= rest_until_;
+  }
   // Whether that is the fault of the device, and not for want of room on it.
-  bool ailing() const { return !takes_writes() && (lagging_ || !full_); }
+  bool ailing() const { return !takes_writes() && (lagging_ || !full_ || !write_failure_.ok()); }
   // Whether it has lately been short of room, and has taken no write since.
   bool full() const { return awake_ < full_until_; }
   // Whether it counts as full only because nothing has been written for a while. Asking counts as a check.
@@ -48,6 +50,8 @@ class DiskHealth {
   }
   // Once not OK, for good.
   const absl::Status& failure() const { return failure_; }
+  // Likewise for a disk that may still be read.
+  const absl::Status& write_failure() const { return write_failure_; }
 
  private:
   Timing timing_;
@@ -64,6 +68,7 @@ class DiskHealth {
   bool full_ = false;            // Why it last rested.
   std::array<int, 3> errors_{};  // In a row, for each kind.
   absl::Status failure_;
+  absl::Status write_failure_;
 };
 
 void LogSsdFailure(const std::string& folder, const absl::Status& why);

@@ -277,12 +277,25 @@ void SsdStore::Tick(Instant now) {
     health_.Tick(now);
     if (!health_.failure().ok()) Fail(health_.failure());
   }
+  if (evacuating()) ReviewEvacuation(now);
   if (takes_writes()) {
     for (size_t step = 0; step < kReplicasPerStep && !erase_again_.empty(); ++step, erase_again_.pop_back())
       Erase(erase_again_.back());
     if (storing_horizons_ == Storing::kWantedAtTick) storing_horizons_ = Storing::kWanted;
     if (health_.TakeCheckOfRoom()) CheckRoom();
   }
+}
+
+// There may be no other place for the replicas, and the gate allows no restart beside a drive in doubt.
+void SsdStore::ReviewEvacuation(Instant now) {
+  const uint64_t left = table_.drive(drive_).replicas;
+  if (!left_to_evacuate_) {
+    KVTARN_LOG(kError, "SSD takes no writes; moving its replicas to other nodes", {"folder", disk_.name()},
+               {"replicas", left});
+  }
+  if (std::exchange(left_to_evacuate_, left) != left)
+    evacuate_until_ = now + timing_.grace + timing_.max_lease;
+  if (left == 0 || now >= evacuate_until_) Fail(health_.write_failure());
 }
 
 void SsdStore::Fail(const absl::Status& why) {

@@ -40,10 +40,13 @@ class SsdStore {
   bool opening() const { return state_ == State::kOpening || state_ == State::kRestoring; }
   bool usable() const { return state_ == State::kOpen; }
   bool failed() const { return state_ == State::kFailed; }
+  // Whether its writes have failed for good, so that its replicas are to move to other nodes before it is
+  // given up.
+  bool evacuating() const { return usable() && !health_.write_failure().ok(); }
   bool takes_writes() const { return usable() && health_.takes_writes(); }
   // Whether the disk takes no writes through a fault of its own, for now or for good.
   bool ailing() const { return usable() ? health_.ailing() : failed(); }
-  bool idle() const { return !opening() && health_.idle(); }
+  bool idle() const { return !opening() && !evacuating() && health_.idle(); }
   bool full() const { return health_.full(); }
   bool deleted() const { return usable() && disk_.deleted(); }
   // Whether the next process could trust all that the catalogue lists, if this one ended now.
@@ -121,6 +124,7 @@ class SsdStore {
   void Verified(Replica& replica, bool sound);
   void Erase(ReplicaId id);
   void StoreHorizons(ReplicaId entry);
+  void ReviewEvacuation(Instant now);
   void Fail(const absl::Status& why);
 
   ReplicaTable& table_;
@@ -132,6 +136,8 @@ class SsdStore {
   uint64_t open_progress_ = 0;
   Restoring restoring_;
   std::optional<ReplicaId> walked_;  // How far, in a walk over the table to restore the drive or give it up.
+  std::optional<uint64_t> left_to_evacuate_;
+  Instant evacuate_until_{};  // Unless another replica leaves by then.
   DiskHealth health_;
   SsdReads reads_;
   Scrubber scrubber_;
