@@ -113,7 +113,14 @@ absl::Status Readmit(Launcher& launcher, Process& member, const Process& sponsor
       [&](Membership& membership) {
         Call(sponsor, "/v3/cluster/member/promote", {{"ID", membership[peer].id}});
       }));
-  return launcher.Await(member.name + " to serve", kStepPatience, [&] { return IsInQuorum(member); });
+  KVTARN_TRY(launcher.Await(member.name + " to serve", kStepPatience, [&] { return IsInQuorum(member); }));
+  // A disk notes that an entry is committed only with a later one, so this one would restart as a learner.
+  // Deleting no key makes such an entry. A member may answer before it has flushed that, but not before the
+  // one ahead of it.
+  int entries = 0;
+  return launcher.Await(member.name + " to store its promotion", kStepPatience, [&] {
+    return Call(member, "/v3/kv/deleterange", {{"key", "AA=="}}) && ++entries == 2;
+  });
 }
 
 }  // namespace
