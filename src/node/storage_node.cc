@@ -106,7 +106,10 @@ KeptMemory StorageNode::KeepMemory(Instant now) const {
 
 bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::ShardMap& map) {
   if (map.shards().empty()) return false;
-  if (pool_ == PoolId{} && map.pool() != 0) Join(now, PoolId{map.pool()});
+  if (pool_ == PoolId{} && map.pool() != 0) {
+    if (may_join_ && !may_join_(PoolId{map.pool()})) return false;
+    Join(now, PoolId{map.pool()});
+  }
   if (pool_ == PoolId{map.pool()}) {
     strangers_.erase(from);
     return true;
@@ -331,6 +334,8 @@ Instant StorageNode::Poll(Instant now) {
   ssd_.NoteCopies(relays_.bytes(), reservation_queue_.waiting_bytes());
   tickets_.Poll(now);
   unlisted_.ReportNew();
+  for (size_t i = 0; i < ssd_.drive_count(); ++i)
+    drainer_.SetEvacuating(static_cast<DriveId>(i), drive(i).evacuating());
   drainer_.Poll(now);
   Instant next = std::min(ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict)));
   if (!outbox().batches().empty() || reservation_queue_.size() > 0 || drainer_.draining()) rest_.Stir();
@@ -446,6 +451,7 @@ wire::NodeStatus StorageNode::Status(Instant now) const {
   status.set_incarnation(Raw(incarnation_));
   status.set_back_within_us(ToMicros(back_within_));
   status.set_draining(drainer_.draining());
+  status.set_on_leave(now < on_leave_until_);
   status.set_drives_probing(ssd_.CountProbing());
   status.set_trials_begun(trials_.begun());
   status.set_last_trial_passed(trials_.last_passed());
