@@ -61,7 +61,9 @@ void Lane::Prefetch(std::span<const Task> tasks) {
 }
 
 void Lane::Do(const Task& task) {
+  state_.payer = task.sender->message.sender_token();
   std::visit([&](const auto* item) { Decide(task, *item); }, task.item);
+  state_.payer = 0;
 }
 
 Leader* Lane::Admit(const Task& task, Priority priority, std::optional<uint64_t> tag) {

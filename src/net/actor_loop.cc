@@ -9,6 +9,7 @@
 
 #include <thread>
 
+#include "base/check.h"
 #include "base/log.h"
 #include "base/timing.h"
 #include "net/admission.h"
@@ -150,6 +151,7 @@ class ActorLoop::Impl {
     line->io_thread = io_thread;
     line->from_server = from_server;
     line->rights = std::move(caller.rights);
+    line->token = line->rights.token_id();
     line->buffered = std::move(caller.buffered);
     line->host = DigestOfPeerHost(caller.stream->socket());
     asio::dispatch(station.io,
@@ -215,13 +217,14 @@ class ActorLoop::Impl {
 
   void Receive(Instant now, const Inbox::Arrival& arrival) {
     Line& line = *arrival.line;
-    // Its end may overtake its frames.
+    KVTARN_CHECK(!line.ended);  // R16.
     if (!std::exchange(line.known, true)) {
       lines_[line.peer] = arrival.line;
       if (!line.rights.name().empty())
         actor_->Greeted(line.peer, line.rights.name_space(), line.rights.name());
     }
     if (arrival.ended) {
+      line.ended = true;
       lines_.erase(line.peer);
       admitted_by_.erase(line.peer);
       return actor_->Disconnected(now, line.peer);
@@ -237,6 +240,7 @@ class ActorLoop::Impl {
       ++rejections.requests;
     } else {
       batch.set_sender_host(batch.detoured() ? 0 : line.host);
+      batch.set_sender_token(line.token);
       return actor_->Receive(now, line.peer, batch);
     }
     line.hung_up = true;

@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "base/timing.h"
+#include "net/portions.h"
 #include "net/seats.h"
 
 namespace kvtarn::net {
@@ -31,6 +32,12 @@ void PrefetchLine(const Line& line) {
   __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(&line) - 64), /*rw=*/1);
   __builtin_prefetch(&line.waiting_bytes, /*rw=*/1);
   __builtin_prefetch(&line.peer);
+}
+
+// Adds to what the line, and its token, have waiting.
+void Count(Line& line, Urgency urgency, int64_t bytes) {
+  line.waiting_bytes[urgency] += static_cast<uint32_t>(bytes);
+  if (line.buffered) line.buffered->Add(bytes);
 }
 
 bool MayPass(const Line& line) { return line.waiting_bytes[kNewLookups] <= kMostPassingBytes; }
@@ -100,12 +107,10 @@ void Inbox::Add(const LinePtr& line, std::string_view frame) {
   Add({line, impostor ? kNewPuts : urgency, /*ended=*/false, frame.size()}, frame);
 }
 
-// It follows the connection's heartbeats, so that none of them undoes the news.
 void Inbox::AddEnd(const LinePtr& line) { Add({line, kHeartbeats, /*ended=*/true, 0}, {}); }
 
 void Inbox::Add(Added added, std::string_view frame) {
-  added.line->waiting_bytes[added.urgency] += frame.size() + kOverheadBytes;
-  if (added.line->buffered) added.line->buffered->Add(std::ssize(frame) + int64_t{kOverheadBytes});
+  Count(*added.line, added.urgency, std::ssize(frame) + int64_t{kOverheadBytes});
   std::unique_lock lock(mutex_);
   const bool waits = heartbeats_wait_ && added.urgency == kHeartbeats;
   const bool first = !waits && !std::exchange(woken_, true);
@@ -113,6 +118,10 @@ void Inbox::Add(Added added, std::string_view frame) {
   added_frames_.append(frame);
   lock.unlock();
   if (first) wake_();
+}
+
+bool Inbox::Holds(const Line& line) {
+  return std::ranges::any_of(line.waiting_bytes, [](const auto& bytes) { return bytes != 0; });
 }
 
 bool Inbox::IsFull(const Line& line) {
@@ -145,7 +154,8 @@ size_t Inbox::Collect(Instant now, bool heartbeats_wait) {
   std::string_view frames = *storage;
   for (auto& [line, urgency, ended, size_bytes] : spare_) {
     PrefetchLine(*line);
-    collected_[urgency].push_back({std::move(line), frames.substr(0, size_bytes), ended, now, storage});
+    const uint64_t token = line->token;
+    collected_[urgency].Push(token, {std::move(line), frames.substr(0, size_bytes), ended, now, storage});
     frames.remove_prefix(size_bytes);
   }
   spare_.clear();
@@ -155,22 +165,32 @@ size_t Inbox::Collect(Instant now, bool heartbeats_wait) {
 }
 
 size_t Inbox::Shed(Instant now, Urgency urgency) {
-  const std::deque<Arrival>& queue = collected_[urgency];
+  FairQueue<Arrival>& queue = collected_[urgency];
   if (queue.size() <= kShortQueueFrames) short_at_[urgency] = now;
   if (now - short_at_[urgency] < kLongestBurst) return 0;
   size_t shed = 0;
   // It is left long, so that it counts as short only once the actor has gained on it.
-  for (; queue.size() > 2 * kShortQueueFrames && now - queue.front().collected_at > kLongestWait; ++shed)
-    Pop(urgency);
+  const size_t kept = std::max<size_t>(2 * kShortQueueFrames / queue.holders().size(), 1);
+  for (const uint64_t token : queue.holders()) {
+    for (; queue.SizeOf(token) > kept && now - queue.FirstOf(token).collected_at > kLongestWait; ++shed)
+      Pop(urgency, token);
+  }
   return shed;
 }
 
 Inbox::Arrival Inbox::Take(Urgency urgency) {
   // Its line may have used up its right to pass since the frame came.
-  if (urgency == kLookupsUnderWay && !MayPass(*collected_[urgency].front().line) &&
-      LongestWait(now_, kNewLookups) > LongestWait(now_, urgency))
-    urgency = kNewLookups;
-  Arrival arrival = Pop(urgency);
+  if (urgency == kLookupsUnderWay) {
+    const Arrival& next = collected_[urgency].FirstOf(collected_[urgency].holders().front());
+    if (!MayPass(*next.line) && collected_[kNewLookups].oldest() < next.collected_at) {
+      // The turn is spent, or other tokens' lookups would wait with it.
+      collected_[urgency].Charge(next.line->token, kOverheadBytes);
+      urgency = kNewLookups;
+    }
+  }
+  const uint64_t token = collected_[urgency].holders().front();
+  Arrival arrival = token == 0 ? Pop(urgency, token) : TakePortion(urgency, token);
+  collected_[urgency].Charge(token, arrival.frame.size() + kOverheadBytes);
   if (urgency == kLookupsUnderWay && !KVTARN_MUTANT("lookups_under_way_pass_for_free")) NotePassing(arrival);
   const Duration waited = now_ - arrival.collected_at;
   const bool from_node = urgency == kHeartbeats || urgency == kNodesWork;
@@ -184,12 +204,27 @@ Inbox::Arrival Inbox::Take(Urgency urgency) {
   return arrival;
 }
 
-Inbox::Arrival Inbox::Pop(Urgency urgency) {
-  Arrival arrival = std::move(collected_[urgency].front());
-  collected_[urgency].pop_front();
-  arrival.line->waiting_bytes[urgency] -= arrival.frame.size() + kOverheadBytes;
-  if (arrival.line->buffered)
-    arrival.line->buffered->Add(-std::ssize(arrival.frame) - int64_t{kOverheadBytes});
+Inbox::Arrival Inbox::TakePortion(Urgency urgency, uint64_t token) {
+  Arrival& rest = collected_[urgency].FirstOf(token);
+  const size_t bytes = FirstPortionBytes(rest.frame);
+  const bool last = bytes == rest.frame.size();
+  if (last && !rest.envelope) return Pop(urgency, token);
+  if (!rest.envelope) rest.envelope = EnvelopeOf(rest.frame);
+  const auto storage =
+      std::make_shared<const std::string>(*rest.envelope + std::string(rest.frame.substr(0, bytes)));
+  Arrival portion{rest.line, *storage, /*ended=*/false, rest.collected_at, storage};
+  if (last) {
+    Pop(urgency, token);
+  } else {
+    rest.frame.remove_prefix(bytes);
+    Count(*rest.line, urgency, -static_cast<int64_t>(bytes));
+  }
+  return portion;
+}
+
+Inbox::Arrival Inbox::Pop(Urgency urgency, uint64_t token) {
+  Arrival arrival = collected_[urgency].Pop(token);
+  Count(*arrival.line, urgency, -std::ssize(arrival.frame) - int64_t{kOverheadBytes});
   if (urgency == kNewLookups) EndPassings();
   return arrival;
 }
@@ -204,7 +239,7 @@ void Inbox::NotePassing(const Arrival& arrival) {
 }
 
 void Inbox::EndPassings() {
-  const Instant oldest = Has(kNewLookups) ? collected_[kNewLookups].front().collected_at : kNever;
+  const Instant oldest = collected_[kNewLookups].oldest();
   for (; !passings_.empty() && passings_.front().collected_at < oldest; passings_.pop_front())
     passings_.front().line->waiting_bytes[kNewLookups] -= passings_.front().size_bytes;
 }

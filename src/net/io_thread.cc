@@ -11,6 +11,9 @@ namespace {
 
 constexpr Duration kRedialPause = 25ms;
 constexpr Duration kSweepInterval = 500ms;
+// While a line waits for the actor.
+constexpr Duration kFirstPause = 500us;
+constexpr Duration kLongestPause = 16ms;
 constexpr size_t kReadBytes = 64 << 10;
 // A line is read once between two turns. But one turn of another server can add more than that to its logs.
 constexpr size_t kReadsOfAServer = 16;
@@ -46,7 +49,7 @@ IoThread::LinkPtr IoThread::AddLink(Link link) {
 
 Task<void> IoThread::RunInbound(LinkPtr link) {
   co_await ReceiveAll(link);
-  Drop(*link);
+  co_await Drop(link);
 }
 
 Task<void> IoThread::RunOutbound(LinkPtr link, std::function<void(const absl::Status&)> answered) {
@@ -63,7 +66,7 @@ Task<void> IoThread::RunOutbound(LinkPtr link, std::function<void(const absl::St
   if (dialled.ok() && peer.find(kHeartbeatMark) != Address::npos) RetransmitPromptly(link->stream->socket());
   if (dialled.ok()) co_await ReceiveAll(link);
   recently_failed_[peer] = Now();
-  Drop(*link);
+  co_await Drop(link);
 }
 
 Task<void> IoThread::ReceiveAll(LinkPtr link) {
@@ -78,10 +81,10 @@ Task<void> IoThread::ReceiveAll(LinkPtr link) {
     if (bytes.empty() || !Deliver(*link, received, partial)) co_return;
     drained = bytes.size() < kReadBytes;
     if (!drained && (!link->line->from_server || ++reads % kReadsOfAServer == 0)) co_await Yield();
-    Duration pause = 500us;
+    Duration pause = kFirstPause;
     while (Inbox::IsFull(*link->line) || (link->inbound && link->unsent.size() > kPushBackBytes)) {
       co_await Sleep(pause);
-      pause = std::min<Duration>(2 * pause, 16ms);
+      pause = std::min(2 * pause, kLongestPause);
     }
   }
 }
@@ -159,11 +162,16 @@ Task<void> IoThread::SendUnsent(LinkPtr link) {
   link->sending = false;
 }
 
-void IoThread::Drop(Link& link) {
-  link.stream->Abort();
-  Recount(link);
-  links_.erase(link.line->id);
-  inbox_.AddEnd(link.line);
+// The inbox has many queues, so an end that was added at once could overtake the line's frames (R16). The
+// line keeps its seat meanwhile, and so its token cannot shake off what it has buffered by hanging up.
+Task<void> IoThread::Drop(LinkPtr link) {
+  link->stream->Abort();
+  Recount(*link);
+  links_.erase(link->line->id);
+  std::string().swap(link->unsent);
+  for (Duration pause = kFirstPause; Inbox::Holds(*link->line); pause = std::min(2 * pause, kLongestPause))
+    co_await Sleep(pause);
+  inbox_.AddEnd(link->line);
 }
 
 void IoThread::HangUpAll() {

@@ -32,7 +32,8 @@ class IoThread {
  public:
   IoThread(asio::io_context& io, const Identity& identity, Inbox& inbox);
 
-  // Takes over a connection that has been admitted. The line's end reaches the inbox.
+  // Takes over a connection that has been admitted. The line's end reaches the inbox, once its frames have
+  // left it.
   void Accept(LinePtr line, std::shared_ptr<Stream> stream);
   // So it does here, whatever happens. `answered` hears how the server took the handshake, if it did answer.
   void Dial(LinePtr line, std::function<void(const absl::Status&)> answered);
@@ -69,7 +70,7 @@ class IoThread {
   static bool Recount(Link& link);
   void StartSending(const LinkPtr& link);
   Task<void> SendUnsent(LinkPtr link);
-  void Drop(Link& link);
+  Task<void> Drop(LinkPtr link);
   Task<void> KeepSweeping();
 
   asio::io_context& io_;

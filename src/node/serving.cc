@@ -82,7 +82,7 @@ std::unique_ptr<Source> StorageNode::OpenRead(Instant now, const wire::Read& req
     return RefuseRead(wire::NO_REPLICA);
   const bool sealed = replica != nullptr && replica->state >= ReplicaState::kSealed;
   if (request.relay() && !request.local()) counters_.set_relayed_reads(counters_.relayed_reads() + 1);
-  if (!sealed && request.relay()) return relays_.Open(now, request, std::move(wake));
+  if (!sealed && request.relay()) return relays_.Open(now, request, reader, std::move(wake));
   if (!sealed || uint64_t{request.offset()} + request.length() > replica->object.piece_bytes()) {
     KVTARN_REACHED("stale_read_refused");
     counters_.set_stale_reads(counters_.stale_reads() + 1);
@@ -92,13 +92,13 @@ std::unique_ptr<Source> StorageNode::OpenRead(Instant now, const wire::Read& req
 
   if (request.job().kind() != wire::Job::REPAIR) {
     CountUse(now, *replica, request);
-    if (ssd_.Sheds(*replica, request, reader.party)) return RefuseRead(wire::BEHIND);
+    if (ssd_.Sheds(*replica, request, reader.PartyOf(request))) return RefuseRead(wire::BEHIND);
   }
   if (replica->tier == wire::SSD)
-    return ssd_.store(replica->drive).Read(now, *replica, request, reader.party, std::move(wake));
+    return ssd_.store(replica->drive).Read(now, *replica, request, reader.PartyOf(request), std::move(wake));
   // A pin for the whole read would keep a fan-out copy's room from the copies that are wanted sooner.
   if (request.relay() && replica->state == ReplicaState::kSealed)
-    return relays_.Open(now, request, std::move(wake));
+    return relays_.Open(now, request, reader, std::move(wake));
   return ReadMemory(table_, *replica, request.offset(), request.length());
 }
 

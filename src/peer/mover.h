@@ -17,6 +17,14 @@ namespace kvtarn {
 
 enum class TransferId : uint64_t {};
 
+// Whose work it is. Both are zero for the pool's own token, and for this process.
+struct Party {
+  auto operator<=>(const Party&) const = default;
+
+  uint64_t tenant = 0;
+  uint64_t token = 0;
+};
+
 // One restore, publish or repair. Both ends of a link put jobs in order, and admit or turn away each as a
 // whole. Every transfer carries its job, and what the latest one says of it holds for all.
 struct Job {
@@ -28,6 +36,8 @@ struct Job {
   bool optional = false;       // It may be turned away, and its parts then end as BEHIND.
   // Its place in the order, if that is not to follow from its start and size. A relay has its reader's.
   std::optional<Instant> due = {};
+  Party sponsor = {};    // A relay fetches in the share of its reader, at both ends of the link (R18).
+  bool hearsay = false;  // Its times are the word of a narrow token on another machine.
 };
 
 // Shared by the writes of one object's pieces, so that the writer reads each byte once. The parity's write

@@ -14,14 +14,6 @@ namespace kvtarn {
 // Unique among all the connections of an endpoint.
 enum class FlowId : uint64_t {};
 
-// Whose work it is. Both are zero for the pool's own token, and for this process.
-struct Party {
-  auto operator<=>(const Party&) const = default;
-
-  uint64_t tenant = 0;
-  uint64_t token = 0;
-};
-
 class LinkSchedule {
  public:
   struct Demand {

@@ -12,6 +12,10 @@ namespace kvtarn {
 // Who has dialled this node. Its frames have been checked against its rights.
 struct Visitor {
   bool narrow() const { return party.token != 0; }
+  // In whose share its read is served.
+  Party PartyOf(const wire::Read& read) const {
+    return narrow() ? party : Party{read.for_tenant(), read.for_token()};
+  }
 
   Party party = {};
   std::string name_space = {};

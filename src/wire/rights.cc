@@ -29,7 +29,8 @@ std::string ProofOf(const std::string& pool_token, const wire::Object& object, c
                               object.group(),
                               object.member_count(),
                               target.replica(),
-                              target.stamp()};
+                              target.stamp(),
+                              uint64_t{target.into_room()}};
   return RepeatedMac(pool_token, {"ticket", Packed<uint64_t>(numbers), target.node(), object.members()});
 }
 

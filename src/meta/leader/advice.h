@@ -27,6 +27,11 @@ class Advice {
     return entries_[name];
   }
 
+  bool Says(const Name& name, const Value& value) const {
+    const auto found = entries_.find(name);
+    return found != entries_.end() && found->second == value;
+  }
+
   size_t size() const { return entries_.size(); }
 
  private:

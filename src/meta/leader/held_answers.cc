@@ -39,11 +39,23 @@ void Defer(Outbox& outbox, const Address& peer, uint64_t tag, wire::Deferral::Re
   deferral.set_reason(reason);
 }
 
+size_t HeldAnswers::SizeOf(uint64_t payer) const {
+  const auto found = by_payer_.find(payer);
+  return found == by_payer_.end() ? 0 : found->second;
+}
+
+void HeldAnswers::PopFirst() {
+  const auto count = by_payer_.find(held_.front().payer);
+  if (--count->second == 0) by_payer_.erase(count);
+  held_.pop_front();
+}
+
 // A deferral tells a client that its request had no effect. A lookup or a claim can be sent away like that,
 // since a lease or a ticket that nobody has heard of harms nobody. A publish cannot: its entry may have
 // reached the next leader, and the object would be seen after its writer was told otherwise (R3). So it gets
 // no word, like everything else here, and its writer asks again.
 void HeldAnswers::Redirect(Outbox& outbox, absl::btree_set<Address>& redirected) {
+  by_payer_.clear();
   for (const Held& held : std::exchange(held_, {})) {
     if (const auto* lookup = std::get_if<wire::LookupAnswer*>(&held.item)) {
       ForEachAnswer(**lookup, [&](const wire::LookupAnswer& answer) {
@@ -58,7 +70,7 @@ void HeldAnswers::Redirect(Outbox& outbox, absl::btree_set<Address>& redirected)
 }
 
 void HeldAnswers::Release(Instant now, Round done, Outbox& outbox, wire::Histogram& lookup_latency) {
-  for (; !held_.empty() && held_.front().round <= done; held_.pop_front()) {
+  for (; !held_.empty() && held_.front().round <= done; PopFirst()) {
     KVTARN_INVARIANT(held_.size() == 1 || held_[0].round <= held_[1].round);
     if (std::holds_alternative<wire::LookupAnswer*>(held_.front().item)) {
       Observe(lookup_latency, now - held_.front().since);

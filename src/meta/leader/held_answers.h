@@ -14,6 +14,7 @@
 // Rounds are done in order, so what is held is a queue.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <deque>
@@ -30,12 +31,13 @@ void Defer(Outbox& outbox, const Address& peer, uint64_t tag, wire::Deferral::Re
 
 class HeldAnswers {
  public:
-  // An empty item, to be filled in, that goes to `peer` once `round` is done.
+  // An empty item, to be filled in, that goes to `peer` once `round` is done. It counts against `payer`.
   template <typename Item>
-  Item& Hold(Instant now, Round round, const Address& peer, Outbox& outbox) {
-    while (!held_.empty() && now - held_.front().since > kLongestHold) held_.pop_front();
+  Item& Hold(Instant now, Round round, const Address& peer, uint64_t payer, Outbox& outbox) {
+    while (!held_.empty() && now - held_.front().since > kLongestHold) PopFirst();
     Item* item = Outbox::Arena::CreateMessage<Item>(outbox.arena().get());
-    held_.push_back({now, round, peer, outbox.arena(), item});
+    held_.push_back({now, round, peer, payer, outbox.arena(), item});
+    ++by_payer_[payer];
     return *item;
   }
 
@@ -46,6 +48,7 @@ class HeldAnswers {
   void Redirect(Outbox& outbox, absl::btree_set<Address>& redirected);
 
   size_t size() const { return held_.size(); }
+  size_t SizeOf(uint64_t payer) const;
 
  private:
   // Any message may be lost, and after this long it has been asked for again. Each keeps a whole turn's
@@ -59,13 +62,17 @@ class HeldAnswers {
     Instant since;
     Round round;
     Address peer;
+    uint64_t payer;
     std::shared_ptr<Outbox::Arena> arena;
     OneOf<wire::LookupAnswer, wire::ClaimAnswer, wire::PublishAnswer, wire::Cutoff, wire::Done, wire::Verdict,
           wire::InventoryRequest, wire::Attached, wire::KeyQuestion, wire::CopyOrder, wire::Explanation>
         item;
   };
 
+  void PopFirst();
+
   std::deque<Held> held_;
+  absl::btree_map<uint64_t, size_t> by_payer_;  // None is zero.
 };
 
 }  // namespace kvtarn::meta

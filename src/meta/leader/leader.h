@@ -59,6 +59,8 @@ struct Leader {
   Sweeper sweeper{leadership, sessions, removals};
   FanOut fan_out{leadership, sessions};
   absl::btree_map<ReplicaId, Instant> complaints;  // Until when further ones are ignored.
+  // The same for hints, by object and intent.
+  Advice<std::pair<ObjectId, wire::Lookup::Intent>, std::optional<Instant>> hints;
 };
 
 // lookups.cc

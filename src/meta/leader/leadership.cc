@@ -139,17 +139,24 @@ void Leadership::MoveInSpread(const Record& record) const {
 }
 
 bool Leadership::Admits(Priority priority) const {
+  // Many tokens together could take any amount of memory, so in the end only those with few answers are
+  // spared.
+  constexpr size_t kCrowded = 131'072;
+  constexpr size_t kFew = 1'024;
+  const uint64_t payer = shared_state_.payer;
+  const size_t own = payer == 0 ? 0 : answers_.SizeOf(payer);
+  const size_t held = answers_.size() >= kCrowded && own >= kFew ? answers_.size() : own + answers_.SizeOf(0);
   switch (priority) {
     case Priority::kBackground:
-      return answers_.size() < 4'096 && !shared_state_.log.Congested(shard_);
+      return held < 4'096 && !shared_state_.log.Congested(shard_);
     case Priority::kNewPut:
-      return answers_.size() < 16'384 && !shared_state_.log.Congested(shard_);
+      return held < 16'384 && !shared_state_.log.Congested(shard_);
     case Priority::kRepair:
-      return answers_.size() < 24'576 && !shared_state_.log.Congested(shard_);
+      return held < 24'576 && !shared_state_.log.Congested(shard_);
     case Priority::kLookup:
-      return answers_.size() < 32'768 && !shared_state_.log.Congested(shard_);
+      return held < 32'768 && !shared_state_.log.Congested(shard_);
     case Priority::kWorkUnderWay:
-      return answers_.size() < 65'536;
+      return held < 65'536;
   }
   KVTARN_UNREACHABLE();
 }

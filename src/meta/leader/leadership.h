@@ -80,7 +80,8 @@ class Leadership {
   // An item to fill in. It is sent after the next round, or never.
   template <typename Item>
   Item& Say(const Address& peer) {
-    return answers_.Hold<Item>(now(), shared_state_.log.NextRound(shard_), peer, shared_state_.outbox);
+    return answers_.Hold<Item>(now(), shared_state_.log.NextRound(shard_), peer, shared_state_.payer,
+                               shared_state_.outbox);
   }
   template <typename Item>
   Item& Answer(const Caller& caller) {
@@ -89,7 +90,11 @@ class Leadership {
     return item;
   }
   size_t answers_held() const { return answers_.size(); }
+  // What is said now is sent once the first of these has become the second.
+  Round next_round() const { return shared_state_.log.NextRound(shard_); }
+  std::optional<Round> done_round() const { return done_round_; }
   void RoundDone(Instant at, Round round) {
+    done_round_ = round;
     answers_.Release(at, round, shared_state_.outbox, counters().lookup_latency);
     for (; !unsent_tickets_.empty() && unsent_tickets_.front().first <= round; unsent_tickets_.pop_front())
       quotas().TicketSent(unsent_tickets_.front().second);
@@ -106,7 +111,7 @@ class Leadership {
   }
   void End() { answers_.Redirect(shared_state_.outbox, shared_state_.misdirected); }
 
-  // Work is shed in this order when rounds fall behind.
+  // Work is shed in this order when rounds fall behind. A narrow token's answers shed only its own (R17).
   enum class Priority { kBackground, kNewPut, kRepair, kLookup, kWorkUnderWay };
   bool Admits(Priority priority) const;
   // What to tell a client whose request is not admitted.
@@ -127,6 +132,7 @@ class Leadership {
   Racks racks_{index_, shared_state_.fleet};
   bool old_leases_ended_ = false;
   HeldAnswers answers_;
+  std::optional<Round> done_round_;
   std::deque<std::pair<Round, ObjectId>> unsent_tickets_;
   std::string encoded_;  // Kept for its capacity.
   // Of the latest spell in which it was stuck and clients kept asking.

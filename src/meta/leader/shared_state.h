@@ -57,6 +57,7 @@ struct SharedState {
 
   // ---- The lane's own ----
   Random random{server.random.Next()};
+  uint64_t payer = 0;  // The token whose request is being decided, as in Message.sender_token.
   Counters counters{};
   absl::btree_set<Address> misdirected{};       // Clients that have been told that this server does not lead.
   absl::btree_map<PromptId, Roster> rosters{};  // For FanOut.

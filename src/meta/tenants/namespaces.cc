@@ -68,15 +68,21 @@ void Namespaces::Connected(const Address& peer, NamespaceId id, const std::strin
   if (clients_.contains(peer)) return;
   Namespace& name_space = FindOrAdd(id);
   SetName(name_space, name);
-  ++name_space.connections;
+  ++name_space.pins;
   clients_[peer] = &name_space;
 }
 
 void Namespaces::Disconnected(const Address& peer) {
   const auto client = clients_.extract(peer);
-  if (!client) return;
-  --client.mapped()->connections;
-  NoteIfIdle(*client.mapped());
+  if (client) Unpin(client.mapped()->id);
+}
+
+void Namespaces::Pin(NamespaceId id) { ++FindOrAdd(id).pins; }
+
+void Namespaces::Unpin(NamespaceId id) {
+  Namespace& name_space = all_.at(id);
+  --name_space.pins;
+  NoteIfIdle(name_space);
 }
 
 void Namespaces::Found(NamespaceId id, const std::string& name) {
@@ -107,7 +113,7 @@ void Namespaces::SetName(Namespace& name_space, const std::string& name) {
 }
 
 void Namespaces::NoteIfIdle(Namespace& name_space) {
-  const auto is_idle = [](const Namespace& each) { return each.connections == 0 && each.held.empty(); };
+  const auto is_idle = [](const Namespace& each) { return each.pins == 0 && each.held.empty(); };
   if (!is_idle(name_space) || std::exchange(name_space.listed_idle, true)) return;
   idle_.push_back(name_space.id);
   if (idle_.size() <= kMaxIdle) return;

@@ -53,9 +53,13 @@ class Namespaces {
 
   // ---- Names ----
 
-  // A client has connected, or gone. A name is kept for at least as long as it has a client or an object.
+  // A client has connected, or gone. A name is kept for at least as long as it has a client, a claim or an
+  // object.
   void Connected(const Address& peer, NamespaceId id, const std::string& name);
   void Disconnected(const Address& peer);
+  // A claim has begun, or ended. It may outlive its writer's connection.
+  void Pin(NamespaceId id);
+  void Unpin(NamespaceId id);
 
   struct Errands {
     std::vector<std::string> save;  // Names that have objects here.
@@ -122,7 +126,7 @@ class Namespaces {
     absl::InlinedVector<std::pair<Generation, Holdings>, 1> held;  // None is empty.
     Generations by_prefix;  // The greatest of all the cleared prefixes of its name.
     Activity activity;
-    uint32_t connections = 0;
+    uint32_t pins = 0;  // Its connections and claims.
     bool listed_idle = false;
   };
 
@@ -148,7 +152,7 @@ class Namespaces {
   absl::btree_set<NamespaceId> partly_charged_;  // Each may hold objects that its quota does not count.
   std::map<std::string, Tenant, std::less<>> tenants_;
   absl::flat_hash_map<Address, Namespace*> clients_;
-  // Those that have come to have no client and no object, the earliest first. They are kept for a while,
+  // Those that have come to have no pin and no object, the earliest first. They are kept for a while,
   // since a namespace with misses and nothing else is what an operator looks for.
   std::deque<NamespaceId> idle_;
   Activity nobodys_;

@@ -47,6 +47,16 @@ void TenantView::Found(NamespaceId id, const std::string& name) {
   namespaces_.Found(id, name);
 }
 
+void TenantView::Pin(NamespaceId id) {
+  const Lock lock = Take();
+  namespaces_.Pin(id);
+}
+
+void TenantView::Unpin(NamespaceId id) {
+  const Lock lock = Take();
+  namespaces_.Unpin(id);
+}
+
 Generation TenantView::CurrentGeneration(NamespaceId id) {
   if (log_.cleared_prefixes().empty()) return log_.CurrentGeneration(id);
   const Lock lock = Take();

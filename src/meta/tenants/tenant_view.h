@@ -36,6 +36,8 @@ class TenantView {
   Quota* QuotaCharged(const Object& object);
   std::string_view NameOf(NamespaceId id);
   void Found(NamespaceId id, const std::string& name);
+  void Pin(NamespaceId id);
+  void Unpin(NamespaceId id);
   Generation CurrentGeneration(NamespaceId id);
   bool IsCleared(NamespaceId id, Generation generation);
   uint64_t clears_version() const { return namespaces_.clears_version(); }

@@ -39,7 +39,7 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
     reservation->replica().cold = order.source().tier() == wire::SSD;
     table_.owners().Learn(reservation->replica().object.key.name_space, order.name_space());
     reservation_queue_.NoteTicket(order.into_room(), now);
-    ssd_.RepairArrives(order, now);
+    order.for_writer() ? ssd_.PutArrives() : ssd_.RepairArrives(order, now);
     return reservation;
   }
 
@@ -80,7 +80,8 @@ void Copier::Poll(Instant now, bool routine_waits) {
       continue;
     }
     const wire::CopyOrder& order = it->second.order;
-    if (order.purpose() != wire::CopyOrder::CHANGE_TIER && table_.Find(it->first) == nullptr)
+    if (order.purpose() != wire::CopyOrder::CHANGE_TIER && !order.for_writer() &&
+        table_.Find(it->first) == nullptr)
       ssd_.RepairFailed(PieceBytesOf(order.object()));
     it = copies_.erase(it);
   }

@@ -14,12 +14,14 @@ constexpr Duration kStepTime = 40ms;
 }  // namespace
 
 RelayFetch::RelayFetch(Context& context, CopyPlan plan, std::unique_ptr<Reservation> reservation,
-                       wire::Read cause, Instant caused_at)
+                       wire::Read cause, Instant caused_at, Party sponsor, bool hearsay)
     : context_(context),
       plan_(std::move(plan)),
       reservation_(std::move(reservation)),
       cause_(std::move(cause)),
-      caused_at_(caused_at) {}
+      caused_at_(caused_at),
+      sponsor_(sponsor),
+      hearsay_(hearsay) {}
 
 std::optional<wire::TransferStatus> RelayFetch::Poll(Instant now) {
   if (status_) return status_;
@@ -62,6 +64,8 @@ void RelayFetch::Ask(Instant now) {
   request.set_offset(fetched_bytes_);
   request.set_length(bytes);
   request.set_depth(cause_.depth());
+  request.set_for_token(sponsor_.token);
+  request.set_for_tenant(sponsor_.tenant);
   request.set_relay(source().relay());
   if (source().relay()) *request.mutable_plan() = cause_.plan();
 
@@ -86,8 +90,8 @@ void RelayFetch::Ask(Instant now) {
       [this](Instant then, std::vector<PartResult> results) { Answered(then, results.front()); });
 }
 
-// A copy that others wait for goes first on this node's link, where it is a small part of the whole, and at
-// its source, whose other readers it will relieve.
+// Among its sponsor's jobs, a copy that others wait for goes first on this node's link, where it is a small
+// part of the whole, and at its source, whose other readers it will relieve.
 Job RelayFetch::JobFor(uint64_t bytes) const {
   const Timing& timing = context_.timing;
   const Duration head_start = plan_.passes_on ? timing.max_lease : 0s;
@@ -96,7 +100,9 @@ Job RelayFetch::JobFor(uint64_t bytes) const {
   return {.id = cause_.replica(),
           .began_at = caused_at_ - std::min(FromMicros(cause_.job().waited_us()), timing.longest_restart),
           .lacking_bytes = bytes,
-          .due = caused_at_ + due_in + TimeToReach() - head_start};
+          .due = caused_at_ + due_in + TimeToReach() - head_start,
+          .sponsor = sponsor_,
+          .hearsay = hearsay_};
 }
 
 void RelayFetch::Watch(Instant now) {

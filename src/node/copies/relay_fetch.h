@@ -37,8 +37,9 @@ class RelayFetch {
   };
 
   // `cause` is the read that first wanted the copy. The fetch takes the place of its restore in every line.
+  // The last two are as in Job.
   RelayFetch(Context& context, CopyPlan plan, std::unique_ptr<Reservation> reservation, wire::Read cause,
-             Instant caused_at);
+             Instant caused_at, Party sponsor, bool hearsay);
   RelayFetch(const RelayFetch&) = delete;
 
   // Nothing while it goes on, and OK once the copy is sealed. NO_REPLICA means that the replicas have failed,
@@ -62,6 +63,8 @@ class RelayFetch {
   const std::unique_ptr<Reservation> reservation_;
   const wire::Read cause_;
   const Instant caused_at_;
+  const Party sponsor_;
+  const bool hearsay_;
   size_t next_source_ = 0;
   std::optional<WatchedTransfer> transfer_;
   uint64_t fetched_bytes_ = 0;

@@ -6,21 +6,16 @@
 #include "base/probe.h"
 
 namespace kvtarn::node {
-namespace {
-
-void Subtract(absl::btree_map<uint64_t, uint64_t>& bytes_by_tenant, uint64_t tenant, uint64_t bytes) {
-  if ((bytes_by_tenant[tenant] -= bytes) == 0) bytes_by_tenant.erase(tenant);
-}
-
-}  // namespace
 
 // It hands out a copy's bytes as they arrive, and pins only those that it has handed out.
 class Relays::Relay final : public Source {
  public:
-  Relay(Relays& relays, Instant now, wire::Read read, Store::Wake waker)
+  Relay(Relays& relays, Instant now, wire::Read read, const Visitor& reader, Store::Wake waker)
       : request(std::move(read)),
         plan(PlanOf(request, now, relays.tickets_.Stamp(now))),
         opened_at(now),
+        party(reader.PartyOf(request)),
+        hearsay(party.token != 0 && !(reader.narrow() && reader.same_host)),
         wake(std::move(waker)),
         relays_(relays),
         number_(relays.opened_++) {
@@ -57,6 +52,8 @@ class Relays::Relay final : public Source {
   const wire::Read request;
   const std::optional<CopyPlan> plan;
   const Instant opened_at;
+  const Party party;
+  const bool hearsay;  // As in Job.
   const Store::Wake wake;
   Interest interest = Interest::kAnnounced;
   Instant patient_since = opened_at;
@@ -80,8 +77,9 @@ class Relays::Relay final : public Source {
   Instant wanted_at_ = opened_at;
 };
 
-std::unique_ptr<Source> Relays::Open(Instant now, const wire::Read& request, Store::Wake wake) {
-  return std::make_unique<Relay>(*this, now, request, std::move(wake));
+std::unique_ptr<Source> Relays::Open(Instant now, const wire::Read& request, const Visitor& reader,
+                                     Store::Wake wake) {
+  return std::make_unique<Relay>(*this, now, request, reader, std::move(wake));
 }
 
 void Relays::Poll(Instant now, bool draining, bool may_displace) {
@@ -97,7 +95,8 @@ void Relays::Poll(Instant now, bool draining, bool may_displace) {
     copy.fetch.reset();
     copy.used = now;
     --fetches_by_level_[copy.level];
-    Subtract(fetching_bytes_by_tenant_, copy.tenant, copy.bytes);
+    payers_fetches_[copy.level].Subtract(copy.payer, 1);
+    payers_fetching_bytes_.Subtract(copy.payer, copy.bytes);
     if (status == wire::OK) {
       WakeReadersOf(copy.id);
       sealed_.push_back(std::move(copy));
@@ -138,44 +137,46 @@ bool Relays::Supply(Instant now, Relay& reader, bool draining) {
   if (!may_displace_ && bytes > bytes_ + context_.table.memory().free_bytes()) return refuse(wire::BUSY);
   // These two wait for fetches that are under way, which end. The server's own readers leave half the room to
   // other nodes, or two nodes could each be full of fetches that wait for the other.
-  const auto fetching = fetching_bytes_by_tenant_.find(plan.tenant);
-  const bool at_home_behind_others = reader.request.local() && fetching != fetching_bytes_by_tenant_.end();
-  const bool no_connection = fetches_by_level_[level] == kFetchesPerLevel;
+  const Party payer{plan.tenant, reader.party.token};
+  const uint64_t fetching = payers_fetching_bytes_.Of(payer);
+  const bool at_home_behind_others = reader.request.local() && fetching > 0;
+  const bool no_connection =
+      fetches_by_level_[level] >= kFetchesPerLevel && payers_fetches_[level].Of(payer) >= kFetchesOfAnyParty;
   if (at_home_behind_others || no_connection) reader.patient_since = now;
-  if (no_connection || (at_home_behind_others && fetching->second + bytes > room / 2)) return false;
+  if (no_connection || (at_home_behind_others && fetching + bytes > room / 2)) return false;
   // A read that is waiting goes before those that are only announced. Another node's has its next source to
   // turn to.
-  const bool has_room =
-      MakeRoom(plan.tenant, bytes, Interest::kAnnounced) ||
-      (reader.interest == Interest::kWaiting && MakeRoom(plan.tenant, bytes, Interest::kWaiting));
+  const bool has_room = MakeRoom(payer, bytes, Interest::kAnnounced) ||
+                        (reader.interest == Interest::kWaiting && MakeRoom(payer, bytes, Interest::kWaiting));
   if (!has_room) return reader.request.local() ? wait() : refuse(wire::BUSY);
   auto reservation = reservation_queue_.Begin(now, reader.id(), object, Urgency::kFanOut, {});
   if (!reservation) return wait();
 
   if (plan.charged) unlisted_.Add(reader.id());
   bytes_ += bytes;
-  bytes_by_tenant_[plan.tenant] += bytes;
-  fetching_bytes_by_tenant_[plan.tenant] += bytes;
+  payers_bytes_.Add(payer, bytes);
+  payers_fetching_bytes_.Add(payer, bytes);
+  payers_fetches_[level].Add(payer, 1);
   ++fetches_by_level_[level];
-  auto fetch =
-      std::make_unique<RelayFetch>(context_, plan, std::move(reservation), reader.request, reader.opened_at);
+  auto fetch = std::make_unique<RelayFetch>(context_, plan, std::move(reservation), reader.request,
+                                            reader.opened_at, reader.party, reader.hearsay);
   fetch->Poll(now);
-  fetching_.emplace(reader.id(), Copy{reader.id(), plan.tenant, bytes, level, now, std::move(fetch)});
+  fetching_.emplace(reader.id(), Copy{reader.id(), payer, bytes, level, now, std::move(fetch)});
   return true;
 }
 
 // Drops the oldest copies that nobody is reading.
-bool Relays::MakeRoom(uint64_t tenant, uint64_t bytes, Interest spared) {
+bool Relays::MakeRoom(Party payer, uint64_t bytes, Interest spared) {
   const uint64_t capacity = context_.table.memory().capacity_bytes();
   for (auto it = sealed_.begin();;) {
-    const auto held = bytes_by_tenant_.find(tenant);
-    const bool over_share =
-        held != bytes_by_tenant_.end() && held->second + bytes > FanOutRoom(capacity, tenant);
+    const bool tenant_over = payers_bytes_.OfTenant(payer) + bytes > FanOutRoom(capacity, payer.tenant);
+    const bool over_share = payers_bytes_.Of(payer) + bytes > FanOutRoom(capacity, payer.tenant);
     const bool has_space = may_displace_ || bytes <= context_.table.memory().free_bytes();
     if (!over_share && has_space && bytes_ + bytes <= FanOutRoom(capacity)) return true;
     it = std::find_if(it, sealed_.end(), [&](const Copy& copy) {
       const Replica* replica = context_.table.Find(copy.id);
-      return (!over_share || copy.tenant == tenant) && (replica == nullptr || replica->pins == 0) &&
+      const bool own = tenant_over ? copy.payer.tenant == payer.tenant : copy.payer.token == payer.token;
+      return (!over_share || own) && (replica == nullptr || replica->pins == 0) &&
              !HasReaders(copy.id, spared);
     });
     if (it == sealed_.end()) return false;
@@ -195,7 +196,7 @@ void Relays::Fail(Instant now, ReplicaId id, wire::TransferStatus status) {
 
 void Relays::Release(const Copy& copy) {
   bytes_ -= copy.bytes;
-  Subtract(bytes_by_tenant_, copy.tenant, copy.bytes);
+  payers_bytes_.Subtract(copy.payer, copy.bytes);
 }
 
 bool Relays::HasReaders(ReplicaId id, Interest least) const {

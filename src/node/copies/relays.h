@@ -14,6 +14,7 @@
 #include <array>
 #include <deque>
 
+#include "node/copies/party_tally.h"
 #include "node/copies/relay_fetch.h"
 #include "node/replicas/sources.h"
 #include "node/sessions/tickets.h"
@@ -29,6 +30,8 @@ class Relays {
   // at 20,000 nodes.
   static constexpr size_t kLevels = 7;
   static constexpr size_t kFetchesPerLevel = 128;
+  // Beyond those, so that no tenant can keep the others from fetching.
+  static constexpr size_t kFetchesOfAnyParty = 4;
 
   Relays(ReplicaTable& table, Sessions& sessions, ReservationQueue& reservation_queue, Unlisted& unlisted,
          const Tickets& tickets, Mover& mover, Outbox& outbox, const Timing& timing)
@@ -39,7 +42,8 @@ class Relays {
 
   // Until a read is pulled it is only *announced*: its copy is fetched if there
   // is room, and makes way for one that a reader is waiting for.
-  std::unique_ptr<Source> Open(Instant now, const wire::Read& request, Store::Wake wake);
+  std::unique_ptr<Source> Open(Instant now, const wire::Read& request, const Visitor& reader,
+                               Store::Wake wake);
 
   bool needs_poll() const { return needs_poll_; }
   // A node that is draining makes no copy. Unless `may_displace`, a copy gets only memory that is free, or
@@ -64,7 +68,7 @@ class Relays {
   // A copy that has space, or is waiting for it.
   struct Copy {
     ReplicaId id;
-    uint64_t tenant;
+    Party payer;  // Its plan's tenant, and the token of the read that caused it.
     uint64_t bytes;
     size_t level;
     Instant used;
@@ -73,7 +77,7 @@ class Relays {
 
   // Returns whether the reader has no more to wait for from this.
   bool Supply(Instant now, Relay& reader, bool draining);
-  bool MakeRoom(uint64_t tenant, uint64_t bytes, Interest spared);
+  bool MakeRoom(Party payer, uint64_t bytes, Interest spared);
   void Fail(Instant now, ReplicaId id, wire::TransferStatus status);
   void Release(const Copy& copy);
   bool HasReaders(ReplicaId id, Interest least = Interest::kAnnounced) const;
@@ -87,9 +91,10 @@ class Relays {
   absl::btree_map<ReplicaId, Copy> fetching_;
   std::deque<Copy> sealed_;  // The oldest first.
   std::array<size_t, kLevels> fetches_by_level_{};
-  absl::btree_map<uint64_t, uint64_t> fetching_bytes_by_tenant_;
+  std::array<PartyTally, kLevels> payers_fetches_;
+  PartyTally payers_fetching_bytes_;
   uint64_t bytes_ = 0;  // Of both.
-  absl::btree_map<uint64_t, uint64_t> bytes_by_tenant_;
+  PartyTally payers_bytes_;
   // Both by the order in which they came; and the second holds those whose copy has not been begun.
   absl::btree_map<std::pair<ReplicaId, uint64_t>, Relay*> readers_;
   absl::btree_map<uint64_t, Relay*> unsupplied_;

@@ -40,6 +40,7 @@ void Part::Schedule(Instant now, Flow& flow, Dialled& connection) {
   result().same_host = connection.same_host();
   flow.schedule().Add(now, flow.id(),
                       {.job = errand_.transfer.job,
+                       .party = errand_.transfer.job.sponsor,
                        .peer = errand_.peer->id,
                        .bytes = flow.size(),
                        .crosses_link = !connection.same_host()});

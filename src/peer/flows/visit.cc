@@ -75,6 +75,7 @@ bool Visit::OpenRead(Instant now, const wire::Read& request) {
   const bool restore = request.job().kind() == wire::Job::RESTORE;
   LinkSchedule::Demand demand =
       DemandOf(now, request.job(), restore ? wire::Job::RESTORE : wire::Job::REPAIR);
+  demand.party = visitor_.PartyOf(request);
   demand.capped = !request.local();
   if (restore) {
     const bool lapsed = now - restore_asked_at_ > hub().settings.timing.node_heartbeat;
@@ -92,13 +93,13 @@ bool Visit::OpenWrite(Instant now, const wire::Write& request) {
   const uint64_t bytes = store_.BytesOf(request).value_or(0);
   if (!MayOpen(request.flow()) || bytes == 0 || bytes > kMaxObjectBytes) return false;
   if (!CountOrRefuse(hub().writes_by_token, request.flow())) return true;
-  Admit(now, hub().Make<ServedWrite>(now, *this, request, bytes), request.flow(),
-        DemandOf(now, request.job(), wire::Job::PUT));
+  LinkSchedule::Demand demand = DemandOf(now, request.job(), wire::Job::PUT);
+  demand.party = visitor_.party;
+  Admit(now, hub().Make<ServedWrite>(now, *this, request, bytes), request.flow(), demand);
   return true;
 }
 
 void Visit::Admit(Instant now, Flow& flow, uint64_t number, LinkSchedule::Demand demand) {
-  demand.party = visitor_.party;
   demand.peer = Raw(id());
   demand.bytes = flow.size();
   demand.crosses_link = !same_host();

@@ -24,6 +24,11 @@ int64_t Fine(uint64_t bytes) {
   return static_cast<int64_t>(bytes) * (kHorizonsToLapse * kFetchersSlack / kSendersSlack);
 }
 
+// The processes of a server go by due times alone, and not by shares. So hearsay gets no head start there.
+Instant DueAmongNeighbours(const Line::Work& work) {
+  return work.job.hearsay ? std::max(work.rank.first, work.since) : work.rank.first;
+}
+
 }  // namespace
 
 Channel::Channel(Direction direction, const LinkSettings& settings)
@@ -37,9 +42,11 @@ Channel::Flow* Channel::Find(FlowId id) {
   return found == flows_.end() ? nullptr : &found->second;
 }
 
-// A narrow token's word is not taken: what it writes is a Put, and what it reads a restore.
+// A narrow token's word is not taken: what it writes is a Put, and what it reads a restore. This process's
+// own is, whomever it works for.
 Channel::Priority Channel::PriorityOf(const LinkSchedule::Demand& demand) const {
-  const bool restore = demand.party == Party{} ? demand.job.kind == wire::Job::RESTORE : !inbound();
+  const bool restore =
+      demand.party == demand.job.sponsor ? demand.job.kind == wire::Job::RESTORE : !inbound();
   return restore ? kRestores : kBackground;
 }
 
@@ -194,7 +201,7 @@ Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
 bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
   const Priority priority = PriorityOf(flow.demand);
   const LinkUse& others = neighbours_.use();
-  if (others.first_due[priority] < flow.strand->work->rank.first) return false;
+  if (others.first_due[priority] < DueAmongNeighbours(*flow.strand->work)) return false;
   uint64_t counted = lines_[priority].counted() + others.counted_bytes[priority];
   if (priority == kBackground) {
     if (others.first_due[kRestores] != kNever) return false;
@@ -236,7 +243,7 @@ Instant Channel::TellNeighbours(Instant now, const Sizes& sizes) {
     // A sender's count is out of date unless its bytes wait, and then its due time says enough.
     if (inbound()) use.counted_bytes[priority] = lines_[priority].counted();
     if (const Flow* first = lines_[priority].First(sizes.peer[priority]))
-      use.first_due[priority] = first->strand->work->rank.first;
+      use.first_due[priority] = DueAmongNeighbours(*first->strand->work);
   }
   return neighbours_.Tell(now, use, 2 * sizes.range);
 }

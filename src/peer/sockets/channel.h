@@ -39,10 +39,11 @@ struct Channel : std::enable_shared_from_this<Channel> {
   bool unread = false;  // There may be input.
 
   // Under the carrier's lock.
-  bool open = false;     // The handshake is over.
-  bool taken = false;    // A thread has it.
-  bool changed = false;  // It is listed for the end of the turn.
-  uint32_t armed = 0;    // The epoll events that will bring a loop to it.
+  bool open = false;        // The handshake is over.
+  bool taken = false;       // A thread has it.
+  bool changed = false;     // It is listed for the end of the turn.
+  uint32_t armed = 0;       // The epoll events that will bring a loop to it.
+  size_t header_bytes = 0;  // As UnfinishedHeaders has counted them.
   wire::TransferStatus why_ended = wire::BROKEN;
 
   // It is closed as soon as no thread has it.

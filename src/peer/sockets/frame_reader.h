@@ -46,6 +46,8 @@ class FrameReader {
 
   // Since when the rest of a frame has been awaited in vain, or kNever.
   Instant stalled_since() const { return intake_ || !partial_.empty() ? read_at_ : kNever; }
+  // The memory that an unfinished header takes.
+  size_t header_bytes() const { return partial_.empty() ? 0 : partial_.capacity(); }
   // The bytes read since the last call.
   uint64_t TakeCount() { return std::exchange(read_bytes_, 0); }
   void DropIntake() { intake_.reset(); }

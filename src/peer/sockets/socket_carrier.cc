@@ -136,6 +136,7 @@ void SocketCarrier::Close(Channel& channel) {
   channel.reader.DropIntake();
   channel.writer.DropParcels();
   if (channel.rights) --visitors_;
+  unfinished_headers_.Recount(channel.token, std::exchange(channel.header_bytes, 0), 0);
   stalled_since_.erase(channel.id);
   channels_.erase(channel.id);
   endpoint_.Closed(Now(), channel.id, channel.why_ended);

@@ -13,6 +13,7 @@
 #include "peer/endpoint.h"
 #include "peer/sockets/loops.h"
 #include "peer/sockets/request_budgets.h"
+#include "peer/sockets/unfinished_headers.h"
 
 namespace kvtarn {
 
@@ -101,6 +102,7 @@ class SocketCarrier final : private Carrier {
   absl::flat_hash_map<ConnectionId, Instant> stalled_since_;  // Of visitors.
   std::vector<ChannelPtr> changed_;                           // The end of the turn sees to these.
   std::vector<Event> reports_;
+  UnfinishedHeaders unfinished_headers_;
   RequestBudgets budgets_;
   size_t visitors_ = 0;
   Instant alarm_at_ = kNever;

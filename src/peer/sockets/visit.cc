@@ -57,6 +57,15 @@ class SocketCarrier::Visit final : private FrameReader::Listener {
     uncounted_bytes_ += bytes;
   }
 
+  void CountUnfinishedHeader() {
+    const size_t bytes = channel_.reader.header_bytes();
+    if (carrier_.unfinished_headers_.Recount(channel_.token, std::exchange(channel_.header_bytes, bytes),
+                                             bytes))
+      return;
+    KVTARN_LOG(kWarn, "hanging up on a peer whose token has too much buffered here");
+    channel_.ended = true;
+  }
+
   // Returns whether this thread still has the connection.
   bool TakeTurn() {
     const Turn turn(carrier_);
@@ -64,6 +73,7 @@ class SocketCarrier::Visit final : private FrameReader::Listener {
     if (channel_.narrow()) {
       carrier_.budgets_.Charge(now, channel_.token, std::exchange(header_bytes_, 0), uncounted_bytes_);
       if (channel_.unread) carrier_.HoldBackIfInDebt(channel_);
+      CountUnfinishedHeader();
     }
     carrier_.loops_.CountMoved(now, std::exchange(uncounted_bytes_, 0),
                                now - std::exchange(counted_at_, now));

@@ -54,6 +54,42 @@ TEST_F(InboxTest, UnderLastingOverloadWhatIsServedIsFreshAndTheQueueEndsWithTheL
   }
 }
 
+TEST_F(InboxTest, ANarrowTokensLongFrameComesInPortionsThatEachHaveItsEnvelope) {
+  line_->token = 1;
+  Add(1, [](wire::Message& message) {
+    for (uint64_t tag = 0; tag < 1000; ++tag) message.add_claims()->set_tag(tag);
+    message.set_pool(7);
+    message.set_detoured(true);
+  });
+  inbox_.Collect(now_);
+  uint64_t next_tag = 0;
+  while (inbox_.Has(kNewPuts)) {
+    EXPECT_TRUE(Inbox::Holds(*line_));
+    wire::Message portion;
+    ASSERT_TRUE(portion.ParseFromString(std::string(inbox_.Take(kNewPuts).frame)));
+    EXPECT_LE(portion.claims_size(), 128);
+    EXPECT_EQ(portion.pool(), 7);
+    EXPECT_TRUE(portion.detoured());
+    for (const wire::Claim& claim : portion.claims()) EXPECT_EQ(claim.tag(), next_tag++);
+  }
+  EXPECT_EQ(next_tag, 1000);
+  EXPECT_FALSE(Inbox::Holds(*line_));
+}
+
+TEST_F(InboxTest, ATokenNeitherWaitsBehindAnothersFloodNorIsShedWithIt) {
+  line_->token = 1;
+  Run(1s, kNewPuts, 60, 20);
+  line_ = std::make_shared<Line>();
+  line_->token = 3;
+  Run(1ms, kNewPuts, 1, 0);
+  const LinePtr modest = std::exchange(line_, std::make_shared<Line>());
+  line_->token = 1;
+  Run(50ms, kNewPuts, 60, 0);
+  ASSERT_TRUE(Inbox::Holds(*modest));
+  Run(1ms, kNewPuts, 0, 20);
+  EXPECT_FALSE(Inbox::Holds(*modest));
+}
+
 TEST_F(InboxTest, AFewFramesAreKeptHoweverSlowTheActorIs) {
   Run(1ms, kNewLookups, 60, 0);
   Run(1s, kNewLookups, 0, 0);

@@ -167,6 +167,11 @@ const CopyTickets::CopyTicket* CopyTickets::Find(const Name& name) const {
   return Find(name.first, [&](const CopyTicket& ticket) { return ticket.replica == name.second; });
 }
 
+void CopyTickets::BlameWriter(const Object& object) {
+  const auto gone = [&](const Key& key, ObjectId) { return !leadership_.index().Find(key); };
+  blamed_.Of(object.key, gone) = object.id;
+}
+
 void CopyTickets::Send(const Object& object, Slot target, const CopyTicket& ticket) {
   auto& order = sessions_.Tell<wire::CopyOrder>(target);
   ToWire(leadership_.index().WithList(object), order.mutable_object());
@@ -179,6 +184,7 @@ void CopyTickets::Send(const Object& object, Slot target, const CopyTicket& tick
   order.set_purpose(ticket.purpose);
   order.set_protects(ticket.protects);
   order.set_into_room(ticket.into_room);
+  order.set_for_writer(blamed_.Says(object.key, object.id));
   TenantView& namespaces = leadership_.namespaces();
   if (ticket.purpose == wire::CopyOrder::REPAIR && namespaces.QuotaOf(object.key.name_space) != nullptr)
     order.set_name_space(std::string(namespaces.NameOf(object.key.name_space)));

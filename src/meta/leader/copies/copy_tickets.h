@@ -30,6 +30,10 @@ class CopyTickets {
   void Order(const Object& object, const Replicas& sources, Slot target, Tier tier, Purpose purpose,
              bool protects = false, bool into_room = false);
 
+  // The object is about to lose a replica by a writer's doing. Its repairs then have no more rights than a
+  // Put (R18).
+  void BlameWriter(const Object& object);
+
   // Has the source's node copy it to its other tier, or repeats that order. False if too much is being
   // copied.
   bool ChangeTier(const Object& object, const Replica& source);
@@ -98,6 +102,7 @@ class CopyTickets {
   Confirmations& confirmations_;
   absl::flat_hash_map<Key, std::vector<CopyTicket>> tickets_;  // No list is empty.
   size_t size_ = 0;
+  Advice<Key, ObjectId> blamed_;
   Timers<Name> lapses_;
   Timers<Name> last_lapses_;  // Of those that are overdue.
   uint64_t repairs_made_ = 0;

@@ -5,7 +5,6 @@
 namespace kvtarn::meta {
 namespace {
 
-constexpr size_t kMaxClients = 4'096;
 constexpr int kMaxNodesInReport = 32;
 
 }  // namespace
@@ -26,7 +25,7 @@ std::vector<std::string> Reachability::Hear(Instant now, const Address& client,
     }
   }
   reports_.erase(client);
-  if (!nodes.empty() && reports_.size() < kMaxClients) reports_[client] = {now, std::move(nodes)};
+  if (!nodes.empty()) reports_[client] = {now, std::move(nodes)};
   return absent;
 }
 

@@ -1,7 +1,7 @@
 // Which nodes the clients say that they cannot reach, though this server hears them (client/prober.h).
 //
-// It is only for the status. Nothing is decided by it, so a client that lies misleads nobody but the
-// operator: each Put avoids what its own client cannot reach, and no more.
+// It is for the status and the restart gate. Each Put avoids what its own client cannot reach, and no more.
+// Every connection has room for one report, so that no client's can crowd out another's.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -38,7 +38,7 @@ void Report(Leader& leader, Slot from, const wire::ReplicaReport& report) {
   const ReplicaId id{report.replica()};
   for (Rechecks* rechecks : {&leader.rechecks, &leader.readers_rechecks}) rechecks->Hear(key, id, report);
   if (report.state() == wire::ReplicaReport::HELD) return leader.confirmations.Held(key, id);
-  leader.confirmations.NotHeld(key, id);
+  const bool seal_was_false = leader.confirmations.NotHeld(key, id);
 
   const bool damaged = report.state() == wire::ReplicaReport::DAMAGED;
   const std::string& node = leader.sessions.NodeOf(from).name;
@@ -51,6 +51,7 @@ void Report(Leader& leader, Slot from, const wire::ReplicaReport& report) {
   KVTARN_REACHED("replica_reported_bad");
   KVTARN_LOG(kWarn, "a node has lost a replica", {"key", ToString(key)}, {"node", node},
              {"state", damaged ? "damaged" : "missing"});
+  if (seal_was_false) leader.copies.BlameWriter(record->object);
   leader.removals.DropOne(*record, damaged ? Cause::kDamaged : Cause::kLost, id);
 }
 

@@ -28,6 +28,7 @@ void DropWrongReplica(Leader& leader, Record& record, const Replica& replica) {
   // Data pieces that are each sound and do not add up together leave nothing to repair from.
   if (record.object.has_parity() && !record.object.IsParity(replica.id))
     return leader.removals.DropAll(record, Cause::kDamaged);
+  leader.copies.BlameWriter(record.object);
   leader.removals.DropOne(record, Cause::kDamaged, replica.id);
 }
 

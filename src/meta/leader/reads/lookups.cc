@@ -225,11 +225,23 @@ class Answering {
       runs_.push_back({{home.position, home.place + 1}, OnlyMember(home.place), answer.on_ssd(), &answer});
   }
 
+  // A hint has no answer that would hold its sender back, and costs a message to each holder.
+  bool IsNews(const Object& object) {
+    const Instant now = leadership_.now();
+    std::optional<Instant>& until =
+        leader_.hints.Of({object.id, request_.intent()},
+                         [&](const auto&, const std::optional<Instant>& other) { return other <= now; });
+    if (until > now) return false;
+    until = now + leadership_.timing().resend;
+    return true;
+  }
+
   // Only a node knows whether it has the room, and the writes to make more.
   void PassOn(const Record& record, std::span<const Candidate> needed) {
     if (leadership_.shared_state().overwhelmed() || std::ranges::none_of(needed, &Candidate::on_ssd)) return;
     const bool asked = request_.intent() == wire::Lookup::PREFETCH;
     ++(asked ? counters_.hints_prefetch : counters_.hints_read_ahead);
+    if (!IsNews(record.object)) return;
     for (const Candidate& each : needed) {
       if (!each.on_ssd() || !each.node->connected) continue;
       leader_.sessions.TellVerdict(each.replica->slot, record.object.key, each.replica->id,

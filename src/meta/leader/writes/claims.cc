@@ -9,8 +9,8 @@ namespace kvtarn::meta {
 namespace {
 
 // Any more are told to wait, and learn the outcome when they ask again.
-constexpr size_t kMaxWaitersPerClaim = 4'096;
-constexpr size_t kMaxWaiters = 32'768;
+constexpr size_t kMaxQuotaWaiters = 32'768;
+constexpr size_t kKeysCalledInATurn = 256;
 constexpr int kMaxAvoidedNodes = 32;
 constexpr size_t kDeadTicketsRemembered = 256;
 // A writer in doubt asks again within a failover's time. Few shards are sent this many Removes in a second.
@@ -29,7 +29,11 @@ std::vector<NodeId> NodesAt(const Fleet& fleet, const google::protobuf::Repeated
 }  // namespace
 
 Claims::~Claims() {
-  for (const auto& [key, claim] : claims_) CountOnNodes(claim, -1);
+  for (const auto& [key, claim] : claims_) {
+    CountOnNodes(claim, -1);
+    leadership_.namespaces().Unpin(key.name_space);
+  }
+  for (const Key& key : vacated_) leadership_.namespaces().Unpin(key.name_space);
 }
 
 void Claims::Claim(const Address& from, const wire::Claim& request, uint64_t sender_host) {
@@ -65,7 +69,7 @@ void Claims::Claim(const Address& from, const wire::Claim& request, uint64_t sen
 void Claims::Decide(Writer writer, bool called_up) {
   const Key key = writer.wanted.key;
   const bool in_line = !quota_waiters_.empty() && quota_waiters_.erase({key, writer.attempt}) > 0;
-  const bool was_waiting = EraseWaiter({key, writer.attempt});
+  const bool was_waiting = waiters_.Take({key, writer.attempt}).has_value();
   Counters& counters = leadership_.counters();
   SharedState& shared_state = leadership_.shared_state();
   // Unless the shards are a power of two, a group is spread over them.
@@ -171,13 +175,13 @@ bool Claims::AnswerFromRebuild(const Writer& writer) {
 
 // A writer that has a claim waits for no other, so runs that overlap cannot wait for each other.
 bool Claims::AnswerFromClaims(Writer& writer, bool was_waiting) {
-  const Ticket* ahead = nullptr;
+  Key awaited;
   const MemberSet claimed = KeysWhere(writer.wanted, [&](const Key& key) {
-    const Ticket* ticket = Writing(key);
-    if (ticket != nullptr) ahead = ticket;
-    return ticket != nullptr;
+    const bool taken = Writing(key) != nullptr;
+    if (taken) awaited = key;
+    return taken;
   });
-  if (ahead == nullptr) {
+  if (claimed == 0) {
     if (!claims_.contains(writer.wanted.key)) return false;
     Refuse(writer, leadership_.counters().claims_refused_invalid);
     return true;
@@ -186,7 +190,7 @@ bool Claims::AnswerFromClaims(Writer& writer, bool was_waiting) {
   // Any other will split its run, and ask again.
   if (claimed != FirstMembers(writer.wanted.key_count())) return true;
   if (!was_waiting) leadership_.counters().claims_waited += writer.wanted.key_count();
-  AddWaiter(claims_.at(ahead->object.key), std::move(writer));
+  waiters_.Add(awaited, std::move(writer));
   return true;
 }
 
@@ -213,6 +217,7 @@ void Claims::PlaceAndGrant(const Writer& writer, Quota* quota) {
     const bool unclaimed = run_of_.emplace(member.KeyIn(key.name_space), key).second;
     KVTARN_CHECK(unclaimed);
   }
+  leadership_.namespaces().Pin(key.name_space);
   tenants_shares_.Take(tenant, keys);
   tokens_shares_.Take(writer.token, keys);
   if (quota != nullptr) {
@@ -229,7 +234,7 @@ void Claims::WaitForQuota(Quota& quota, Writer writer, bool in_line) {
   if (!in_line) leadership_.counters().claims_waited_for_quota += writer.wanted.key_count();
   const Key key = writer.wanted.key;
   const Attempt attempt{key, writer.attempt};
-  if (!in_line && (quota_waiters_.size() >= kMaxWaiters ||
+  if (!in_line && (quota_waiters_.size() >= kMaxQuotaWaiters ||
                    !leadership_.quotas().JoinLine(quota, {leadership_.shard(), key, writer.attempt})))
     return;
   if (!in_line) quota_waiter_lapses_.Set(leadership_.now() + leadership_.timing().claim_term, attempt);
@@ -238,9 +243,9 @@ void Claims::WaitForQuota(Quota& quota, Writer writer, bool in_line) {
 
 void Claims::CallUp(const Key& key, uint64_t attempt) {
   auto waiter = quota_waiters_.extract({key, attempt});
-  if (waiter && waiter.mapped().heard_at + leadership_.timing().claim_term > leadership_.now() &&
-      leadership_.Admits(Leadership::Priority::kNewPut))
-    Decide(std::move(waiter.mapped()), /*called_up=*/true);
+  // If its connection has gone, the namespace's name may have too, and then no quota would be charged.
+  if (waiter && !leadership_.namespaces().NameOf(key.name_space).empty())
+    Reconsider(std::move(waiter.mapped()), /*called_up=*/true);
 }
 
 void Claims::LogCutoff(const Key& key, Birth cutoff) {
@@ -266,22 +271,6 @@ bool Claims::PutOff(const Writer& writer) {
   if (!leadership_.fleet().AwaitsFirstHeartbeats() && !leadership_.fleet().AwaitsReconnection()) return false;
   Answer(writer, wire::ClaimAnswer::WAIT);
   return true;
-}
-
-void Claims::AddWaiter(LiveClaim& claim, Writer writer) {
-  if (claim.waiters.size() >= kMaxWaitersPerClaim || keys_awaited_ >= kMaxWaiters) return;
-  const Attempt attempt{writer.wanted.key, writer.attempt};
-  keys_awaited_ += writer.wanted.key_count();
-  waiting_behind_.emplace(attempt, claim.ticket.object.key);
-  claim.waiters.emplace(attempt, std::move(writer));
-}
-
-bool Claims::EraseWaiter(const Attempt& attempt) {
-  if (waiting_behind_.empty()) return false;
-  const auto behind = waiting_behind_.extract(attempt);
-  if (behind)
-    keys_awaited_ -= claims_.at(behind.mapped()).waiters.extract(attempt).mapped().wanted.key_count();
-  return !behind.empty();
 }
 
 void Claims::CountOnNodes(const LiveClaim& claim, int sign) {
@@ -322,11 +311,14 @@ Ticket Claims::Issue(const Writer& writer, GroupId group, const Placement::Layou
 }
 
 void Claims::Grant(LiveClaim& claim, const Caller& caller) {
-  claim.lapses_at = leadership_.now() + leadership_.timing().claim_term;
-  lapses_.Set(claim.lapses_at, claim.ticket.object.key);
+  const Instant lapses_at = leadership_.now() + leadership_.timing().claim_term;
+  if (std::exchange(claim.lapses_at, lapses_at) != lapses_at) lapses_.Set(lapses_at, claim.ticket.object.key);
   // At a renewal too, since the quota may be newer than the claim.
   Quota* quota = leadership_.namespaces().QuotaOf(claim.ticket.object.key.name_space);
   if (quota != nullptr) leadership_.ChargeTicket(*quota, claim.ticket.object);
+  // A ticket can be hundreds of times as long as a renewal, so a narrow token gets one at a time.
+  if (leadership_.shared_state().payer != 0 && claim.granted_in > leadership_.done_round()) return;
+  claim.granted_in = leadership_.next_round();
   wire::ClaimAnswer& answer = Answer(caller, wire::ClaimAnswer::GRANTED);
   ToWire(claim.ticket.object, answer.mutable_object());
   answer.set_under_quota(quota != nullptr);
@@ -366,7 +358,7 @@ void Claims::AskForShorterRuns(const Writer& writer) {
 void Claims::Abandon(const wire::Abandon& request) {
   const Key key = FromWire(request.key());
   quota_waiters_.erase({key, request.attempt()});
-  EraseWaiter({key, request.attempt()});
+  waiters_.Take({key, request.attempt()});
   const auto live = claims_.find(key);
   if (live != claims_.end() && live->second.attempt == request.attempt()) EndUnpublished(key);
 }
@@ -429,30 +421,43 @@ void Claims::End(const Key& key) {
   tenants_shares_.GiveBack(ended.mapped().tenant, object.key_count());
   tokens_shares_.GiveBack(ended.mapped().token, object.key_count());
   leadership_.quotas().TicketEnded(object.id);
-  std::vector<Writer> waiters;
-  for (auto& [attempt, writer] : ended.mapped().waiters) {
-    waiting_behind_.erase(attempt);
-    keys_awaited_ -= writer.wanted.key_count();
-    if (writer.heard_at + leadership_.timing().claim_term > leadership_.now())
-      waiters.push_back(std::move(writer));
+  // A waiter for the whole run awaits its last key.
+  for (uint32_t place = object.key_count(); place-- > 0;) {
+    if (!waiters_.Await(object.KeyAt(place))) continue;
+    vacated_.push_back(object.KeyAt(place));
+    leadership_.namespaces().Pin(object.key.name_space);
   }
-  // The waiter heard last is the likeliest to be alive, so it inherits.
-  std::ranges::stable_sort(waiters, std::greater(), &Writer::heard_at);
-  for (Writer& writer : waiters) Reconsider(std::move(writer));
+  leadership_.namespaces().Unpin(object.key.name_space);
+  CallWaiters();
 }
 
-// One that would only be told to wait again is told nothing.
-void Claims::Reconsider(Writer waiter) {
-  const Key key = waiter.wanted.key;
-  const uint32_t keys = waiter.wanted.key_count();
-  if (KeysWhere(waiter.wanted, [&](const Key& each) { return Writing(each) == nullptr; }) == 0) {
-    LiveClaim& heir = claims_.at(Writing(waiter.wanted.KeyAt(0))->object.key);
-    return AddWaiter(heir, std::move(waiter));
+// Once a key has an heir, its other waiters would only be told to wait again, and so are told nothing.
+void Claims::CallWaiters() {
+  while (!vacated_.empty() && keys_called_ < kKeysCalledInATurn) {
+    const Key vacant = vacated_.front();
+    vacated_.pop_front();
+    std::optional<Writer> waiter = Writing(vacant) == nullptr ? waiters_.TakeLatest(vacant) : std::nullopt;
+    if (!waiter) {
+      leadership_.namespaces().Unpin(vacant.name_space);
+      continue;
+    }
+    vacated_.push_back(vacant);
+    const Key key = waiter->wanted.key;
+    const uint32_t keys = waiter->wanted.key_count();
+    keys_called_ += keys;
+    Reconsider(std::move(*waiter), /*called_up=*/false);
+    if (!claims_.contains(key)) continue;
+    KVTARN_REACHED("claim_inherited");
+    leadership_.counters().claims_inherited += keys;
   }
-  Decide(std::move(waiter));
-  if (!claims_.contains(key)) return;
-  KVTARN_REACHED("claim_inherited");
-  leadership_.counters().claims_inherited += keys;
+}
+
+void Claims::Reconsider(Writer waiter, bool called_up) {
+  if (waiter.heard_at + leadership_.timing().claim_term <= leadership_.now()) return;
+  uint64_t& payer = leadership_.shared_state().payer;
+  const uint64_t earlier_payer = std::exchange(payer, waiter.token);
+  if (!called_up || leadership_.Admits(Leadership::Priority::kNewPut)) Decide(std::move(waiter), called_up);
+  payer = earlier_payer;
 }
 
 Instant Claims::Poll() {
@@ -473,6 +478,9 @@ Instant Claims::Poll() {
       quota_waiters_.erase(waiter);
     }
   }
+  CallWaiters();
+  keys_called_ = 0;
+  if (!vacated_.empty()) return leadership_.now();
   return std::min(lapses_.next(), quota_waiter_lapses_.next());
 }
 

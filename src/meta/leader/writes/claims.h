@@ -5,7 +5,6 @@
 // (R2).
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
@@ -16,6 +15,7 @@
 #include "meta/leader/removal/removals.h"
 #include "meta/leader/shares.h"
 #include "meta/leader/timers.h"
+#include "meta/leader/writes/waiters.h"
 
 namespace kvtarn::meta {
 
@@ -49,7 +49,8 @@ class Claims {
   // As Live, but by a key that a client is putting, which may be that of a run's member.
   const Ticket* Writing(const Key& key) const;
 
-  // These end the key's claim, if it has one, and answer its waiters as if they had just asked.
+  // These end the key's claim, if it has one, and answer its waiters as if they had just asked. A crowd of
+  // those takes several turns.
   void EndPublished(const Key& key);
   void EndUnpublished(const Key& key);
 
@@ -75,22 +76,6 @@ class Claims {
   Instant Poll();
 
  private:
-  struct Writer {
-    Caller caller;
-    uint64_t attempt;
-    Object wanted;      // Only its keys and its size.
-    uint32_t replicas;  // Whole copies, or zero for pieces.
-    GroupId group;
-    std::optional<NodeId> own_node;
-    std::vector<NodeId> avoid_nodes;
-    std::vector<NodeId> unreachable_nodes;
-    std::optional<Object> in_doubt;
-    Instant heard_at;
-    uint64_t token;  // Zero for the pool's own.
-  };
-
-  using Attempt = std::pair<Key, uint64_t>;
-
   struct LiveClaim {
     Ticket ticket;
     uint64_t attempt;
@@ -100,7 +85,7 @@ class Claims {
     // meanwhile.
     std::vector<std::string> spread_on;
     Instant lapses_at;
-    absl::btree_map<Attempt, Writer> waiters;
+    std::optional<Round> granted_in;  // The round that its latest answer waits for.
   };
 
   // The keys that a writer wants and readers can see.
@@ -124,9 +109,6 @@ class Claims {
   void WaitForQuota(Quota& quota, Writer writer, bool in_line);
   bool MayHaveBeenErased(const Key& key, const Object& ticket) const;
   bool PutOff(const Writer& writer);
-  void AddWaiter(LiveClaim& claim, Writer writer);
-  // Returns whether it was one.
-  bool EraseWaiter(const Attempt& attempt);
   std::optional<Placement::Layout> Place(const Writer& writer, GroupId group, Placement::Filter admits);
   Ticket Issue(const Writer& writer, GroupId group, const Placement::Layout& layout);
   // Whether the writer's replica would evict nothing there, or no more than its quota entitles it to.
@@ -142,21 +124,23 @@ class Claims {
   void AskForShorterRuns(const Writer& writer);
   void Revoke(const Ticket& ticket);
   void End(const Key& key);
-  void Reconsider(Writer waiter);
+  void CallWaiters();
+  void Reconsider(Writer waiter, bool called_up);
 
   Leadership& leadership_;
   Sessions& sessions_;
   Removals& removals_;
   Rebuild& rebuild_;
   absl::flat_hash_map<Key, LiveClaim> claims_;
-  absl::flat_hash_map<Key, Key> run_of_;              // For each member of those that are runs.
-  absl::flat_hash_map<Attempt, Key> waiting_behind_;  // For each of their waiters.
+  absl::flat_hash_map<Key, Key> run_of_;  // For each member of those that are runs.
+  Waiters waiters_;
+  std::deque<Key> vacated_;  // Keys whose claims have ended, and whose waiters have yet to hear.
+  size_t keys_called_ = 0;   // Of waiters, since the last Poll.
   // A writer can choose the shard of its keys. A tenant may have many tokens, and a token may make up
   // tenants, so a claim needs a place in both.
   Shares tenants_shares_{32'768, 1'024};
   Shares tokens_shares_ = tenants_shares_;
   bool closed_ = false;
-  size_t keys_awaited_ = 0;  // By the waiters of all the claims.
   Timers<Key> lapses_;
   absl::flat_hash_map<Attempt, Writer> quota_waiters_;  // Each has a place in its quota's line.
   Timers<Attempt> quota_waiter_lapses_;

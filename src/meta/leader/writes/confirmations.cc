@@ -79,11 +79,14 @@ void Confirmations::Held(const Key& key, ReplicaId replica) {
   awaited_.erase(found);
 }
 
-void Confirmations::NotHeld(const Key& key, ReplicaId replica) {
+bool Confirmations::NotHeld(const Key& key, ReplicaId replica) {
   const auto found = awaited_.find(key);
-  if (found == awaited_.end()) return;
+  if (found == awaited_.end()) return false;
   const auto& replicas = found->second.replicas;
-  if (std::ranges::find(replicas, replica, &Unconfirmed::replica) != replicas.end()) GiveUp(key);
+  if (std::ranges::find(replicas, replica, &Unconfirmed::replica) == replicas.end()) return false;
+  const bool had_writer = found->second.writer.has_value();
+  GiveUp(key);
+  return had_writer;
 }
 
 Instant Confirmations::Poll() {

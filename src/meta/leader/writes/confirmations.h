@@ -26,7 +26,8 @@ class Confirmations {
   bool Pursue(const Record& record);
 
   void Held(const Key& key, ReplicaId replica);
-  void NotHeld(const Key& key, ReplicaId replica);
+  // Returns whether a writer had just said that it was.
+  bool NotHeld(const Key& key, ReplicaId replica);
 
   bool IsAwaiting(const Key& key) const { return awaited_.contains(key); }
   bool HasWriters() const {
