@@ -20,4 +20,6 @@ Copies count by token too. A tenant that holds all 128 fetches of a level leaves
 A leader notes an object whose seal proved false, or whose checksum a complaint proved wrong. Nodes take its repairs as Puts. Dropping such an object was
 the other option, but another writer may have been told that it exists. The note is not logged, so after a failover the repairs that were pending may borrow once.
 
+A ticket's proof now covers `into_room` too, by which a node decides whether Puts may make it evict. `test_a_write_needs_the_very_ticket` forges it.
+
 **Cost.** On a full link, a copy that only another server's narrow reader has asked for gives way to this server's own restores, for up to 2 s.

@@ -240,18 +240,21 @@ def test_a_write_needs_the_very_ticket(pool):
     claim = f"claims {{ {key} attempt: 1 size_bytes: 8 }}"
     (answer,) = ask(pool.address, claim, **who)["claim_answers"]
     ticket = {"generation": 0, "data_pieces": 0} | answer["object"][0] | answer["targets"][0] | {"key": key}
+    ticket["into_room"] = "into_room" in ticket
     other_node = next(node.listen for node in pool.servers("node") if node.listen != ticket["node"])
 
     def write(**changes: object) -> str:
         return (
             "writes {{ flow: 1 object {{ {key} generation: {generation} id: {id} size_bytes: {size_bytes} "
             "wanted_replicas: {wanted_replicas} epoch: {epoch} data_pieces: {data_pieces} group: {group} }} "
-            'target {{ node: "{node}" replica: {replica} stamp: {stamp} proof: "{proof}" }} }}'
+            'target {{ node: "{node}" replica: {replica} stamp: {stamp} into_room: {into_room} '
+            'proof: "{proof}" }} }}'
         ).format(**ticket | changes)
 
     forgeries = [{"proof": ""}, {"proof": "x" * 32}, {"key": key_field("other", "ours")}, {"key": VICTIM}]
     forgeries += [{"generation": 1}, {"id": 1}, {"size_bytes": 7}, {"wanted_replicas": 3}, {"replica": 1}]
     forgeries += [{"epoch": 1 << 39}, {"data_pieces": 2}, {"group": 1}, {"stamp": 0}, {"stamp": 1}]
+    forgeries += [{"into_room": not ticket["into_room"]}]
     for changes in forgeries:
         assert outcome(ticket["node"], write(**changes), "NodeMessage", **who) == b"", changes
     for named in (ticket["node"], other_node):
