@@ -1,9 +1,20 @@
-# A full drive of an earlier release is withheld, though it was never away (open)
+# A full drive of an earlier release was withheld, though it was never away
 
-A drive of 7b3d991 opens whole at the upgrade. If its file system stays full until its node and the metadata servers have restarted, its objects then miss until `kvtarn release NODE`. None is lost.
+**Found by** a test of upgrades, and listed as open in 0.4.0.
 
-**Cause.** The mark which says that a drive has opened whole is a row of its catalogue, for which there is no room. Without it, the drive looks like one that was put back later.
+**How it showed.** A drive of 7b3d991 opened whole at the upgrade. If its file system stayed full until its node and the metadata servers had restarted, its objects then missed until
+`kvtarn release NODE`. Meanwhile they were not repaired, and could be evicted.
 
-**A possible fix.** Make the mark an empty file's name, as a renamed `clean`, and bind it to the catalogue, so that it does not vouch for an older copy. Not tried.
+**Cause.** The mark which says that a drive has opened whole is a row of its catalogue, for which there was no room. Without it, the drive looked like one that was put back later.
 
-**Test.** `tests/bugs/full_old_drive_withheld.py`. 7bf192d had a test of this case, `tests/upgrade/full_drive.py`, which was deleted with the upgrade suite.
+**Fix.** The node first sets the modification time of the drive's label to a digest of the replicas' ids. It still writes the row once there is room.
+
+| Way that lost | Why |
+|---|---|
+| An empty file | A full XFS cannot make one. |
+| Rename `clean` | A killed node left none, and it may be needed as the catalogue's log. |
+| A bit of the catalogue's mode | It would vouch for an older catalogue that is copied over the file. |
+
+**Cost.** One hash for each replica as a drive opens. The drive is still withheld if its file system keeps no nanoseconds, or power fails before it has written the time.
+
+**Test.** `tests/bugs/full_old_drive_withheld.py`.

@@ -63,6 +63,8 @@ struct DiskContents {
   // Its last user stopped in good order with nothing unchecked, and nobody has touched it since.
   bool closed_cleanly = false;
   std::string notebook = {};  // The last that was stored, or empty.
+  // It was given the final horizons, though it may have had no room for their entry.
+  bool opened_whole = false;
 };
 
 // Clients' reads take a replica off the disk in *stretches*, which begin at multiples of this.

@@ -41,7 +41,7 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents,
                       std::shared_ptr<const Standings> standings) {
   if (!contents.ok()) return Fail(contents.status());
   state_ = State::kRestoring;
-  if (contents->entries.empty()) MakeHorizonsFinal();
+  if (contents->entries.empty() || contents->opened_whole) MakeHorizonsFinal();
   found_notebook_ = std::move(contents->notebook);
   table_.OpenDrive(drive_, contents->capacity_bytes, kSectorBytes);
   restoring_ = {

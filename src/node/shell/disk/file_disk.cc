@@ -109,6 +109,8 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
                {"replicas", lost.size()}, {"folder", path});
     if (absl::Status erased = catalogue->Commit({.erased = lost}); !erased.ok()) return erased;
   }
+  whole_mark_ = WholeMark(folder_.label(), contents.entries);
+  contents.opened_whole = whole_mark_.IsSet();
   // Only a safeguard, and no reason to do without what a full disk holds.
   if (const absl::Status recorded = folder_.RecordUse(); !recorded.ok()) {
     KVTARN_LOG(kWarn, "the SSD's folder may not say what its format is, or which node uses it",
@@ -133,6 +135,7 @@ void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
   Enqueue([this, entry = std::move(entry), payload = std::move(payload),
            done = OnActor(std::move(done))](const Buffers& buffers) {
     const uint64_t failed_flushes = committer_->failed_flushes();
+    if (entry.replica == kSpareHorizonsEntry && entry.horizons == Horizons::Final()) whole_mark_.Set();
     absl::Status written = entry.object.is_run() ? RecordFormat() : absl::OkStatus();
     if (written.ok() && !HoldsHorizons(entry.replica))
       written = WritePayload(*segments_, buffers.for_writes, entry, payload);

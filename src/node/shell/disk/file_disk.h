@@ -7,6 +7,7 @@
 #include "node/shell/disk/committer.h"
 #include "node/shell/disk/folder.h"
 #include "node/shell/disk/streaming.h"
+#include "node/shell/disk/whole_mark.h"
 #include "node/ssd/disk.h"
 
 namespace kvtarn::node {
@@ -69,6 +70,7 @@ class FileDisk final : public Disk {
   std::unique_ptr<Segments> segments_;
   std::unique_ptr<Committer> committer_;
   bool vouched_for_ = false;
+  WholeMark whole_mark_;
 
   std::mutex mutex_;
   std::condition_variable_any enqueued_;

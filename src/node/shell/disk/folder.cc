@@ -259,6 +259,8 @@ absl::StatusOr<bool> Folder::TakeCleanMark() const {
   return mark == expected;
 }
 
+std::filesystem::path Folder::label() const { return path_ / kLabelFile; }
+
 absl::Status Folder::Sync() const {
   return fsync(lock_.get()) == 0 ? absl::OkStatus() : FileError("sync", path_);
 }

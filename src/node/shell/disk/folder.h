@@ -44,6 +44,7 @@ class Folder {
   absl::StatusOr<bool> TakeCleanMark() const;
   // Makes the creation and removal of files durable.
   absl::Status Sync() const;
+  std::filesystem::path label() const;
 
  private:
   Folder(std::filesystem::path path, net::Fd lock, PoolId pool)
