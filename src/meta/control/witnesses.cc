@@ -9,6 +9,7 @@ namespace {
 
 // Of each kind of evidence. Whatever finds no room is shown again.
 constexpr size_t kMostMissing = 16;
+constexpr Instant kGivenUp = Instant::min();
 // A version that is further ahead was never issued, and believing it would use up the eras' numbers.
 constexpr uint64_t kMostLostEras = 1 << 16;
 // Every node is sent the facts whenever they change, and they can be hundreds of kilobytes.
@@ -78,7 +79,7 @@ void Witnesses::Hear(Instant now, const Address& from, const wire::Heartbeat& he
 
 void Witnesses::AskForFacts(Instant now, const Address& from, const wire::Notebook& notebook) {
   if (missing_records_.contains(FactsVersionOf(notebook)) || missing_records_.size() >= kMostMissing) return;
-  absl::erase_if(awaited_until_, [&](const auto& entry) { return entry.second <= now; });
+  absl::erase_if(awaited_until_, [&](const auto& entry) { return entry.second == kGivenUp; });
   awaited_until_[FactsVersionOf(notebook)] = now + timing_.node_absent;
   Answer(from, notebook).set_wanted(true);
 }
@@ -116,15 +117,25 @@ void Witnesses::Hear(const wire::Notebook& notebook) {
 
 bool Witnesses::Admits(Instant now, const wire::Inventory& page) {
   if (page.replicas().empty() || KVTARN_MUTANT("inventory_taken_unchecked")) return true;
-  if (now < listened_by_ || newest_missing() != 0 || AwaitsFacts(now) || past_eras_.asking()) return false;
+  if (now < listened_by_ || newest_missing() != 0 || AwaitsFacts() || past_eras_.asking()) return false;
   // A ticket can reach a node before the record that it was issued under does.
   return std::ranges::all_of(page.replicas(), [&](const wire::Inventory::Replica& offered) {
     return Check(offered.object().epoch()) && Check(offered.object().generation());
   });
 }
 
-bool Witnesses::AwaitsFacts(Instant now) const {
-  return std::ranges::any_of(awaited_until_, [&](const auto& entry) { return now < entry.second; });
+// A node that is slow to send its facts has shown their version all the same.
+void Witnesses::Poll(Instant now, Archive& archive) {
+  for (auto& [facts_version, until] : awaited_until_) {
+    if (until == kGivenUp || now < until) continue;
+    until = kGivenUp;
+    if (!KVTARN_MUTANT("slow_witness_forgotten")) Check(facts_version);
+  }
+  past_eras_.Poll(now, archive);
+}
+
+bool Witnesses::AwaitsFacts() const {
+  return std::ranges::any_of(awaited_until_, [&](const auto& entry) { return entry.second != kGivenUp; });
 }
 
 void Witnesses::ForgetSilentNodes(Instant now) {
@@ -135,7 +146,7 @@ void Witnesses::ForgetSilentNodes(Instant now) {
 
 bool Witnesses::AllHeard(Instant now) const {
   const auto is_recent = [&](const auto& entry) { return now - entry.second < timing_.node_absent; };
-  return !AwaitsFacts(now) && !past_eras_.asking() && std::ranges::all_of(heard_at_, is_recent);
+  return !AwaitsFacts() && !past_eras_.asking() && std::ranges::all_of(heard_at_, is_recent);
 }
 
 void Witnesses::FollowRecord(const PoolRecord& previous) {

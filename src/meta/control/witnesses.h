@@ -39,7 +39,7 @@ class Witnesses {
   bool AllHeard(Instant now) const;
 
   // Call it in every turn.
-  void Poll(Instant now, Archive& archive) { past_eras_.Poll(now, archive); }
+  void Poll(Instant now, Archive& archive);
   // After each change of the record.
   void FollowRecord(const PoolRecord& previous);
   // The greatest version that is unaccounted for, or zero.
@@ -56,7 +56,7 @@ class Witnesses {
   uint64_t VersionOf(const wire::Notebook& notebook) const;
   uint64_t FactsVersionOf(const wire::Notebook& notebook) const;
   bool LacksFacts(uint64_t facts_version) const;
-  bool AwaitsFacts(Instant now) const;
+  bool AwaitsFacts() const;
   void AskForFacts(Instant now, const Address& from, const wire::Notebook& notebook);
   void BringUpToDate(Instant now, const Address& from, const wire::Notebook& notebook);
   wire::NotebookAnswer& Answer(const Address& to, const wire::Notebook& notebook);
@@ -67,7 +67,7 @@ class Witnesses {
   absl::btree_set<uint64_t> missing_versions_;
   PastEras past_eras_{record_};
   // These three are by the version of a notebook's facts.
-  absl::btree_map<uint64_t, Instant> awaited_until_;
+  absl::btree_map<uint64_t, Instant> awaited_until_;  // The least instant, once that has passed.
   absl::btree_map<uint64_t, PoolRecord> missing_records_;
   absl::btree_set<uint64_t> unreadable_;
   wire::Notebook current_;                         // Kept for its facts, which are costly to encode.

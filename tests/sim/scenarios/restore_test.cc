@@ -30,6 +30,24 @@ class Restore : public Scenario {
     if (recover) world().etcd.Overwrite(meta::Recovered(backup.record, world().scheduler.random().Next()));
     Restart(Metas());
   }
+  void RetireLastServer() {
+    world().Retire(world().metas.back(), world().metas.front(), /*dead=*/false);
+    EXPECT_TRUE(world().Await(30s, [&] { return !world().metas.back().up(); }));
+    RunFor(1s);
+  }
+  // Two servers run from the backup, through that history, until they have found the restore.
+  bool AllIsGivenBackOf(const std::function<void()>& lost_history) {
+    BootForHolds({});
+    for (MetaHost& server : world().metas) server.may_fail = true;
+    RetireLastServer();
+    const EtcdCluster::Backup before = world().etcd.BackUp();
+    lost_history();
+    RunFor(2s);
+    world().etcd.Restore(before);
+    RunFor(5s);
+    EXPECT_TRUE(record().holding);
+    return record().AllGivenBack();
+  }
   bool IsNode(const Process& process) {
     return std::ranges::any_of(world().nodes, [&](const Process& node) { return &node == &process; });
   }
@@ -262,6 +280,25 @@ TEST_F(Restore, ACutOffServerStaysInDebtAndItsRemoveCountsAfterTheRelease) {
   EXPECT_EQ(Get(item), StopReason::kMiss);
 }
 
+TEST_F(Restore, ServersThatRanThroughoutGiveAllBack) {
+  EXPECT_TRUE(AllIsGivenBackOf([&] { EXPECT_TRUE(world().ConfirmsRemove(client(), Saved())); }));
+}
+
+TEST_F(Restore, AServerThatHasForgottenARemoveDoesNotPay) {
+  EXPECT_FALSE(AllIsGivenBackOf([&] {
+    meta::simulated_memory_bounds.written_bytes = 0;
+    EXPECT_TRUE(world().ConfirmsRemove(client(), Saved()));
+  }));
+}
+
+TEST_F(Restore, NobodyPaysForAServerThatCameAndWent) {
+  EXPECT_FALSE(AllIsGivenBackOf([&] {
+    world().metas.back().Start();
+    RunFor(3s);
+    RetireLastServer();
+  }));
+}
+
 TEST_F(Restore, ANotebookFromAForgottenEraIsHeldOnce) {
   BootForHolds({.metas = 1});
   meta::simulated_memory_bounds = {.eras = 4, .eras_per_volume = 2};
@@ -302,6 +339,29 @@ TEST_F(Restore, ANodeThatWasOnlyAwayForLongCausesNoHold) {
   RunFor(3s);
   EXPECT_FALSE(record().holding);
   EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Restore, AWitnessThatIsSlowToSendItsFactsStillBeginsAHold) {
+  BootForHolds({.metas = 1});
+  const Item item = Saved();
+  RunFor(3s);
+  const EtcdCluster::Backup before = world().etcd.BackUp();
+  const Processes holders = HoldersOf(item);
+  for (Process* holder : holders) static_cast<NodeHost*>(holder)->Terminate();
+  RunFor(1s);
+  ASSERT_TRUE(Cleared(item));
+  RunFor(2s);
+  // Each witness is heard until it is asked for its facts.
+  world().network.filter = [asked = std::make_shared<std::set<const Process*>>()](const Packet& packet) {
+    if (std::ranges::any_of(packet.message->notebook_answers(), &wire::NotebookAnswer::wanted))
+      asked->insert(&packet.to);
+    return !asked->contains(&packet.from);
+  };
+  PutBack(before, /*recover=*/false);
+  for (Process* holder : holders) holder->Start();
+  RunFor(5s);
+  EXPECT_TRUE(record().holding);
+  EXPECT_NE(Get(item), StopReason::kNone);
 }
 
 TEST_F(Restore, TheLossOfOneVersionIsHeld) {
