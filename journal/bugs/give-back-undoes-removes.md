@@ -25,4 +25,5 @@ Each row also had a cause of its own. Its test is `tests/bugs/NAME.py`.
 - Stamps were kept for only 256 eras (`GiveBackTest.AStampIsKeptForAsLongAsItsEra`).
 - Once both were forgotten, a lost era could outrank one from after the restore (`GiveBackTest.ACallAfterTheRestoreOutranksLostOnesWhenAllAreForgotten`).
 - The simulator found that a lost Put ranked lowest, and was freed, if its era was the last to have been forgotten.
+- It also found that a node whose lost version had been forgotten kept its sessions, so its objects stayed unlisted (seed 2073 of `--restored`). Such a node now attaches anew.
 - A server could forget a write that had no mark yet. It now refuses further writes instead.

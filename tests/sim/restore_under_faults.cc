@@ -70,7 +70,9 @@ RunResult RunRestoreUnderFaults(uint64_t seed, const RunOptions& options) {
   dice.excuses = nullptr;
   dice.Trace("every check applies again");
 
+  // Its recoveries begin eras with no hold, and no server to save them. No real one does that.
   Nemesis second(world);
+  second.NeverRecover();
   workload.Start();
   second.Start();
   world.RunFor(second.length());

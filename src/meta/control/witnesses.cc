@@ -89,7 +89,7 @@ void Witnesses::BringUpToDate(Instant now, const Address& from, const wire::Note
   const bool needs_facts = FactsVersionOf(notebook) != record_.facts_changed_in;
   if (needs_facts && facts_paced_until_ > now + timing_.node_heartbeat) return;
   wire::NotebookAnswer& answer = Answer(from, notebook);
-  answer.set_was_lost(!record_.Contains(VersionOf(notebook)));
+  answer.set_was_lost(!record_.SurelyContains(VersionOf(notebook)));
   answer.mutable_next()->set_version(record_.version);
   answer.mutable_next()->set_facts_version(record_.facts_changed_in);
   answer.mutable_next()->set_stamp(record_.stamp);
