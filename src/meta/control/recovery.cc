@@ -72,7 +72,7 @@ absl::StatusOr<std::optional<PoolRecord>> RecoverPool(const EtcdAccess& etcd, Se
     if (current->empty() && !notebook) return std::nullopt;
     // The swap that seemed to fail has landed.
     if (!recovered.empty() && *current == recovered) return ParseRecord(recovered);
-    const auto record = current->empty() ? notebook : ParseRecord(*current);
+    auto record = current->empty() ? notebook : ParseRecord(*current);
     if (!record) return WhyNotARecord(*current);
     if (notebook && notebook->id != record->id) {
       return absl::FailedPreconditionError(
@@ -94,6 +94,7 @@ absl::StatusOr<std::optional<PoolRecord>> RecoverPool(const EtcdAccess& etcd, Se
       }
       if (Now() < unanswered_by) continue;
     }
+    if (current->empty()) record->newest_lost = record->version;
     PoolRecord next = Recovered(*record, FreshSeed());
     // The challenge began the first era after the restore.
     if (!challenge.empty() && !record->eras.by_rank().empty())

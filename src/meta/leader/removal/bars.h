@@ -26,9 +26,11 @@ class Bars {
 
   // Up to where an earlier version forgot the shard's Removes, if it noted that.
   Birth horizon() const { return leadership_.index().bar_state()->horizon; }
-  // Whether the shard is being rebuilt, and this version has saved nothing of it yet.
+  // Whether the shard is being rebuilt, and this version has saved nothing of it yet. After a restore,
+  // etcd may only have lost what was saved.
   bool in_first_rebuild() const {
-    return leadership_.rebuilding() && leadership_.index().bar_state()->format_unsaved;
+    return leadership_.rebuilding() && leadership_.index().bar_state()->format_unsaved &&
+           !leadership_.shared_state().log.HasLostEras();
   }
   // Whether a Remove has taken that key of the object.
   bool Covers(const Object& object, const Key& key) const;
