@@ -125,6 +125,11 @@ void Quotas::Add(Quota& quota, const Holdings& holdings) {
   Changed(quota);
 }
 
+void Quotas::RecountCleared(Quota& quota, uint64_t old_bytes, uint64_t new_bytes) {
+  quota.account.cleared_bytes += new_bytes - old_bytes;
+  Changed(quota);
+}
+
 void Quotas::Subtract(Quota& quota, const Holdings& holdings) {
   KVTARN_CHECK(quota.account.held.stored_bytes >= holdings.stored_bytes);
   quota.account.held -= holdings;
@@ -341,6 +346,7 @@ void Quotas::Report(Instant now, Outbox& outbox) {
     entry.set_quota(quota.id);
     entry.set_kept_bytes(quota.account.kept_bytes());
     entry.set_passing_bytes(quota.account.passing_bytes());
+    entry.set_wished_bytes(wished_.Of(quota.id));
     entry.set_claims_wait(!quota.line.empty());
     entry.set_coldest_idle_us((now - coldest) / 1us);
   };

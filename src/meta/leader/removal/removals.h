@@ -21,6 +21,7 @@
 
 #include <deque>
 
+#include "meta/leader/removal/free_windows.h"
 #include "meta/leader/removal/stand_ins.h"
 #include "meta/leader/timers.h"
 
@@ -62,7 +63,7 @@ class Removals {
 
   // Has a replica that the index does not list on that node freed, as soon as that is safe.
   void Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
-               Instant leased_until = kLongAgo);
+               Instant leased_until = kLongAgo, bool made_way = false);
   // The node need no longer free the replica.
   void Excuse(ReplicaId replica, const std::string& node);
   // For an entry of the node's `frees_due`, when its heartbeat has come.
@@ -88,16 +89,18 @@ class Removals {
   bool CostsNothing(const Record& record, absl::FunctionRef<bool(const Replica&)> goes) const;
   // The index must still have the record.
   void NoteDepartures(const Record& record, MemberSet keys, Cause cause);
-  void Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed);
+  void Dispose(const Record& record, const Replica& replica, Cause cause, bool proposed, bool object_stays);
   // Logs the tombstone, keeping the nodes on which the replica is condemned already.
   void Bury(ReplicaId replica, Tombstone tombstone);
   Instant FreeAt(const Tombstone& tombstone) const;
   bool CanWaitForHeartbeat(Slot slot) const;
   std::optional<Slot> SlotOf(const std::string& node) const;
-  // Says FREE if it can, and sets the next reminder.
-  void Remind(ReplicaId replica);
+  // Says FREE if it can, and sets the next reminder. One that `makes_room` needs no place in the node's
+  // window: writers wait for it, and the nodes' proposals set its pace.
+  void Remind(ReplicaId replica, bool makes_room = false);
   // The same for one node. Returns the timers that are to hold the reminder, or null if it needs none.
-  Timers<ReplicaId>* Remind(ReplicaId replica, const Tombstone& tombstone, const std::string& name);
+  Timers<ReplicaId>* Remind(ReplicaId replica, const Tombstone& tombstone, const std::string& name,
+                            bool makes_room);
   void EraseFreed();
 
   Leadership& leadership_;
@@ -108,6 +111,8 @@ class Removals {
   Timers<ReplicaId> lagging_;     // Their first FREE waits for a heartbeat.
   Timers<ReplicaId> stranded_;    // Their nodes have been given up.
   Timers<ReplicaId> restarting_;  // Their nodes are being waited for.
+  Timers<ReplicaId> in_line_;     // They wait for room in a window.
+  FreeWindows windows_;
   // Tombstones whose nodes have confirmed. Erasing one is not worth a round, so it waits to share another's.
   absl::btree_set<ReplicaId> freed_;
   std::deque<Departure> departures_;
