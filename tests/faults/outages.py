@@ -209,7 +209,19 @@ class Outages:
 
     def nodes_out_of_reach(self, begin: float, end: float) -> set[str]:
         """Of clients. Such a node need not be absent, so this explains a failed read and nothing else."""
-        return self.nodes_out(begin, end) | self.nodes_hit({"split"}, begin - RETURN_S, end)
+        split = self.nodes_hit({"split"}, begin - RETURN_S, end)
+        return self.nodes_out(begin, end) | split | self._still_starting(begin, end)
+
+    def _still_starting(self, begin: float, end: float) -> set[str]:
+        """A node that starts while its only drive lags cannot say what it holds until that is over."""
+        return {
+            node
+            for node in self._nodes
+            for lag in self._faults[node]
+            if lag.kind == "lag" and begin <= lag.end + RETURN_S
+            for stop in self._faults[node]
+            if stop.kind in LOSES_MEMORY and lag.begin <= stop.end <= min(lag.end, end)
+        }
 
     def nodes_hit(self, kinds: set[str], begin: float, end: float) -> set[str]:
         return {
