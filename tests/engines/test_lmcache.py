@@ -233,6 +233,19 @@ def test_a_server_shares_only_a_model_that_it_sees_to_be_causal(
         assert [adapter.store(keys, objects(1))] == adapter.lookup(keys) == [is_shared]
 
 
+@pytest.mark.parametrize("kind", ["longrope", "dynamic", "yarn"])
+@pytest.mark.parametrize("seal", ["", SEAL])
+def test_rope_that_may_follow_the_batch_is_shared_only_behind_the_guard(shared_pool, tmp_path, kind, seal):
+    config = {"architectures": ["LlamaForCausalLM"], "text_config": {"rope_scaling": {"type": kind}}}
+    (tmp_path / "config.json").write_text(json.dumps(config))
+    _server, given = MPServerConfig(), kvtarn_adapter(shared_pool)
+    given["adapter_params"]["trust_engine"] = True
+    keys = [ObjectKey(chunk_hash=bytes(32), model_name=f"{tmp_path}{seal}", kv_rank=0)]
+    adapter = Adapter(given)
+    with contextlib.closing(adapter.l2):
+        assert [adapter.store(keys, objects(1))] == adapter.lookup(keys) == [bool(seal) or kind == "yarn"]
+
+
 @pytest.mark.parametrize(
     ("seal", "settings", "is_shared"),
     [

@@ -363,6 +363,16 @@ def test_dynamic_rope_is_refused_where_it_would_change_with_the_batch(extra, mon
     backend(host_pool(device_pool()), extra, gemma | {"context_length": 4096})
 
 
+def test_dynamic_rope_is_refused_in_a_model_of_transformers(extra, monkeypatch):
+    monkeypatch.setenv("SGLANG_ALLOW_OVERWRITE_LONGER_CONTEXT_LEN", "1")
+    llama = overriding(rope_parameters={"rope_type": "dynamic", "factor": 2.0, "rope_theta": 10000})
+    host = host_pool(device_pool())
+    with pytest.raises(ValueError, match="kvtarn.*Add --context-length 4096"):
+        backend(host, extra, llama | {"model_impl": "transformers", "context_length": 8192})
+    backend(host, extra, llama | {"model_impl": "transformers", "context_length": 4096})
+    backend(host, extra, llama | {"context_length": 8192})
+
+
 def test_attention_both_ways_within_an_image_is_accepted(extra):
     backend(host_pool(device_pool()), extra, overriding(use_bidirectional_attention="vision"))
 

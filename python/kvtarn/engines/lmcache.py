@@ -27,7 +27,7 @@ from lmcache.v1.distributed.storage_manager import StorageManager
 from lmcache.v1.multiprocess.config import MPServerConfig
 
 from kvtarn import Call, Completions, group_keys
-from kvtarn.engines import _identity
+from kvtarn.engines import _identity, _rope
 from kvtarn.engines._cache import Cache, Settings, Transfer
 from kvtarn.engines._callers import held_by_callers
 from kvtarn.engines._metrics import Exported
@@ -228,8 +228,9 @@ class KvtarnConnector:
                     f"the engine that runs {model} does not use GuardedLMCacheConnector, so its settings and "
                     "weights cannot be seen, and its state is not shared. See docs/lmcache.md"
                 )
+            is_guarded = bool(seal) and "sglang" not in self._settings.engine.lower()
             is_vouched_for = any(fnmatchcase(f"model.{model}", one) for one in self._settings.harmless)
-            if not is_vouched_for and (reason := _doubt_about(model, self._settings.engine)):
+            if not is_vouched_for and (reason := _doubt_about(model, is_guarded=is_guarded)):
                 return LookupError(
                     f"{model} {reason}, so its state is not shared. If its state depends only on the tokens "
                     f'before it, add "model.{model}" to "harmless"'
@@ -284,7 +285,7 @@ def _settings_of_lmcache() -> dict[str, Any]:
 
 
 @functools.lru_cache
-def _doubt_about(model: str, engine: str) -> str | None:
+def _doubt_about(model: str, *, is_guarded: bool) -> str | None:
     """From the model's configuration, where the engine left it: in its folder, or in Hugging Face's cache."""
     try:
         file = Path(model, "config.json")
@@ -296,8 +297,8 @@ def _doubt_about(model: str, engine: str) -> str | None:
         return "has no config.json that LMCache's server can read"
     if not generates or re.search(_NOT_CAUSAL, json.dumps(config)):
         return "is not plainly a causal model that generates text"
-    if "sglang" in engine.lower() and re.search(r'"(longrope|su)"', json.dumps(config)):
-        return "has LongRoPE, which SGLang scales by the longest sequence in each batch"
+    if not is_guarded and (kinds := dict(_rope.scalings(config))):
+        return f"has {min(kinds)}, which its engine may scale by the longest sequence in each batch"
     return None
 
 

@@ -4,15 +4,16 @@ A backend is given SGLang's hashes of pages, and never sees a request. So a serv
 request could fail to name its state is refused as a whole.
 """
 
-from collections.abc import Iterator, Mapping
-from typing import Any, NoReturn
+from typing import NoReturn
 
 from sglang.srt.arg_groups.model_override_base import model_config_of
+from sglang.srt.configs.model_config import ModelImpl
 from sglang.srt.model_executor.model_runner_components.weight_updater import WeightUpdater
 from sglang.srt.model_executor.weight_checker import WeightChecker
+from sglang.srt.model_loader.utils import get_resolved_model_impl
 from sglang.srt.runtime_context import get_context
 
-from kvtarn.engines import _weights
+from kvtarn.engines import _rope, _weights
 
 # SGLang need not change `weight_version` in any of these.
 for _method in (
@@ -59,25 +60,14 @@ def check_server() -> None:
     within_images = text.get("use_bidirectional_attention") == "vision" and text.get("is_causal") is not False
     if (model.has_noncausal_attention and not within_images) or server["dllm_algorithm"] is not None:
         _refuse("has attention that is not causal")
-    for length in _lengths_that_change_rope(text):
-        if model.context_len > length:
-            _refuse(
-                f"scales RoPE by the longest sequence in each batch, once that passes {length} tokens. "
-                f"Add --context-length {length}"
-            )
 
+    def follows_batch(kind: _rope.Kind) -> bool:
+        if kind == "LongRoPE" or text["model_type"].startswith("gemma3"):
+            return True
+        return get_resolved_model_impl(model) is not ModelImpl.SGLANG
 
-def _lengths_that_change_rope(config: Mapping[str, Any]) -> Iterator[int]:
-    """Every model has LongRoPE so in SGLang, and Gemma 3 has dynamic scaling so too."""
-    parameters = config.get("rope_parameters") or config.get("rope_scaling") or {}
-    # A model may have parameters for each kind of layer.
-    for rope in (parameters, *(inner for inner in parameters.values() if isinstance(inner, Mapping))):
-        kind = rope.get("rope_type", rope.get("type"))
-        if kind in ("longrope", "su"):
-            limits = [place.get("original_max_position_embeddings") for place in (rope, config)]
-            yield min(filter(None, limits), default=0)
-        elif kind == "dynamic" and config["model_type"].startswith("gemma3"):
-            yield config["max_position_embeddings"]
+    if reason := _rope.refusal(text, follows_batch, "--context-length", model.context_len):
+        _refuse(reason)
 
 
 def _refuse(what: str) -> NoReturn:

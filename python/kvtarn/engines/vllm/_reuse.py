@@ -11,6 +11,7 @@ from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
 from typing import Any, NoReturn
 
+import vllm
 from vllm.config import ModelConfig, VllmConfig
 from vllm.model_executor.layers.attention import Attention, MLAAttention
 from vllm.model_executor.layers.mamba.abstract import MambaBase
@@ -20,7 +21,7 @@ from vllm.platforms import current_platform
 from vllm.utils.import_utils import resolve_obj_by_qualname
 from vllm.v1.request import Request
 
-from kvtarn.engines import _weights
+from kvtarn.engines import _rope, _weights
 from kvtarn.engines._vllm_media import is_named_by_contents
 
 # By exact name. The other subclasses of Attention change what a token attends to.
@@ -80,6 +81,21 @@ def check_model(config: VllmConfig, harmless: Sequence[str]) -> None:
     extension = "parallel_config.worker_extension_cls"
     if config.parallel_config.worker_extension_cls and not _is_among(extension, harmless):
         _refuse(f'has a worker extension. If that never changes the weights, add "{extension}" to "harmless"')
+    _check_rope(model)
+
+
+def _check_rope(model: ModelConfig) -> None:
+    """vLLM's own models fix their frequencies as they are built. After 0.32 it fixes LongRoPE's in those of
+    Transformers too, but it cannot be known to do so in a model's own code."""
+
+    def follows_batch(kind: _rope.Kind) -> bool:
+        has_own_code = model.trust_remote_code and hasattr(model.hf_config, "auto_map")
+        is_fixed = kind == "LongRoPE" and not (vllm.__version__.startswith("0.32.") or has_own_code)
+        return model._model_info.architecture.startswith("Transformers") and not is_fixed
+
+    text = model.hf_text_config.to_dict()
+    if reason := _rope.refusal(text, follows_batch, "--max-model-len", model.max_model_len):
+        _refuse(reason)
 
 
 def _is_plain(model: ModelConfig) -> bool:

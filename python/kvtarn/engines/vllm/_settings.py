@@ -1,13 +1,14 @@
 """Start-up: the connector's settings, the settings of vLLM that it refuses, and its namespace."""
 
+import copy
 import dataclasses
 from typing import Any
 
 import vllm
 from vllm import envs
-from vllm.config import VllmConfig
+from vllm.config import ModelConfig, VllmConfig
 
-from kvtarn.engines import _identity
+from kvtarn.engines import _identity, _rope
 from kvtarn.engines._cache import Settings
 from kvtarn.engines._parts import Group, Keeps, Layout
 from kvtarn.engines.vllm._layout import refuse
@@ -105,6 +106,7 @@ def _check_executor(config: VllmConfig) -> None:
 def settings_of(config: VllmConfig) -> dict[str, Any]:
     """All of them, harmless or not."""
     everything = {field.name: getattr(config, field.name) for field in dataclasses.fields(config)} | {
+        "model_config": _as_built(config.model_config),
         "version": vllm.__version__,
         "env": _identity.environment("VLLM_", "PYTHONHASHSEED"),
         # The rest of its section is harmless. In 0.32 the CPU's own RoPE kernel gets latent attention wrong.
@@ -113,6 +115,17 @@ def settings_of(config: VllmConfig) -> dict[str, Any]:
     if config.load_config.load_format == "dummy":
         everything["weights_seed"] = [config.model_config.seed, config.parallel_config.world_size]
     return everything
+
+
+def _as_built(model: ModelConfig) -> ModelConfig:
+    """With --max-model-len -1, vLLM builds the model for its full length, which picks LongRoPE's factors, and
+    only then lowers the setting to what fits."""
+    built = model.get_and_verify_max_len(-1) if model.original_max_model_len == -1 else model.max_model_len
+    # Under one length alone, the pool may still hold state that has either set of factors.
+    if built != model.max_model_len or "LongRoPE" in dict(_rope.scalings(model.hf_text_config.to_dict())):
+        model = copy.copy(model)
+        vars(model)["max_model_len"] = f"{model.max_model_len}, built for {built}"
+    return model
 
 
 def namespace(settings: VllmSettings, config: VllmConfig, layout: Layout, shares: list[Share]) -> str:
