@@ -178,6 +178,28 @@ def test_a_prefill_from_before_new_weights_is_not_saved_as_theirs(start, shared_
             assert answer.cached_tokens == hit
 
 
+@pytest.mark.skipif(IS_OLD, reason="vLLM 0.32 cannot combine these, and is refused")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an open bug")
+def test_a_repeated_hand_off_leaves_no_wrong_state_in_the_pool(model, start, shared_pool):
+    """The first try frees the prefill server's blocks, so a gateway's retry finds other prompts' there."""
+    lease = {"kv_connector_extra_config": {"kv_lease_duration": 600}}  # vLLM declines a retry after that.
+    with running(
+        start("prefill", combined(nixl("kv_producer") | lease, ours(shared_pool))),
+        start("decode", combined(nixl("kv_consumer") | lease, ours(shared_pool))),
+    ) as (prefill, decode):
+        prompt, asked = new_prompt(4 * CHUNK - 9, "repeated"), {"do_remote_decode": True}
+        reply = prefill.post("/v1/completions", prompt=prompt, max_tokens=1, kv_transfer_params=asked).json()
+        decode.ask(prompt, max_tokens=1, kv_transfer_params=reply["kv_transfer_params"])
+        decode.forget()
+        for other in range(5):
+            prefill.ask(new_prompt(4 * CHUNK, f"takes the blocks {other}"))
+        retried = decode.ask(prompt, max_tokens=20, kv_transfer_params=reply["kv_transfer_params"])
+        decode.ask(new_prompt(CHUNK + 1, "is saved after the answer"))
+        next_turn = prompt + retried.tokens
+        for server in (prefill, decode):
+            stress.check(model, next_turn, server.ask(next_turn))
+
+
 def test_the_failure_policy_that_counts_is_the_schedulers(start, shared_pool):
     inner = ours(shared_pool) | {"kv_load_failure_policy": "recompute"}
     with start("server", combined(inner, policy="fail")) as server:
