@@ -396,6 +396,24 @@ def test_diffusion_and_a_backend_that_is_attached_again_are_refused(extra, chang
         attach(host_pool(device_pool()), extra)
 
 
+def test_weights_copied_from_a_peer_are_refused_unless_they_are_vouched_for(extra):
+    configure()
+    get_context().override("the scheduler", load_format="remote_instance")
+    with pytest.raises(ValueError, match="kvtarn.*copies its weights from a peer"):
+        attach(host_pool(device_pool()), extra)
+    extra["kvtarn"]["harmless"] = ["copied_weights"]
+    attach(host_pool(device_pool()), extra)
+
+
+def test_gpus_with_different_formats_of_fp8_share_nothing(extra, monkeypatch):
+    host = host_pool(device_pool(dtype=torch.float8_e4m3fn))
+    assert backend(host, extra).batch_set_v1(["key"], slots([0])) == [True]
+    assert attach(host, extra).exists("key")
+    monkeypatch.setattr(torch.version, "hip", "7.0")
+    monkeypatch.setattr("sglang.kernels.ops.quantization.fp8_kernel.fp8_dtype", torch.float8_e4m3fnuz)
+    assert not attach(host, extra).exists("key")
+
+
 def test_a_version_that_is_not_known_is_refused():
     code = "import sglang; sglang.__version__ = '1.1.0'; import kvtarn.engines.sglang"
     ended = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True)

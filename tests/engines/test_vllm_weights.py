@@ -1,6 +1,7 @@
 """Adapters and new weights, which are named by their contents. Answers are compared with those of a server
 that has no connector."""
 
+import dataclasses
 import itertools
 import shutil
 from collections.abc import Iterator, Sequence
@@ -10,9 +11,11 @@ import async_on_cpu
 import pytest
 import tiny_models
 from harness import Pool
+from kvtarn.engines.vllm import _remote
 from stepped_engine import SteppedEngine
 from test_vllm_reuse import settings, three
 from vllm.lora.request import LoRARequest
+from vllm.model_executor import model_loader
 from vllm.platforms.cpu import CpuPlatform
 from vllm_server import AS_ON_A_GPU, CHUNK, Answer, Server, new_prompt, plug_in
 
@@ -174,3 +177,38 @@ def test_nor_does_a_step_that_waits_for_a_grammar(
         restored = engine.finish(engine.add(prompt, lora_request=adapter))
         assert (computed.cached_tokens, restored.cached_tokens) == (CHUNK, 3 * CHUNK)
         assert restored.token == computed.token
+
+
+def test_a_change_is_noticed_after_a_version_that_could_not_be_hashed(
+    tmp_path: Path, shared_pool: Pool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The worker has a process of its own, so the scheduler learns only from its reports."""
+    old, new = (tiny_models.save(tiny_models.build("llama", seed), tmp_path / str(seed)) for seed in (0, 1))
+    monkeypatch.setenv("VLLM_RELOAD_MODE", "layerwise")
+    monkeypatch.setattr(_remote, "checksums", lambda _worker: 1 / 0)
+    with SteppedEngine(old, settings(shared_pool), 1, distributed_executor_backend="mp") as engine:
+        with pytest.raises(RuntimeError, match="division by zero"):
+            engine.core.set_weight_version("unhashed")
+        engine.ask(prompt := new_prompt(3 * CHUNK + 9, "unhashed"))
+        assert engine.ask(prompt).cached_tokens == 3 * CHUNK
+        engine.core.collective_rpc("reload_weights", kwargs={"weights_path": str(new)})
+        answer = engine.ask(prompt)
+        engine.forget()
+        assert (answer.token, answer.cached_tokens) == (engine.ask(prompt).token, 0)
+
+
+def test_weights_copied_from_a_peer_are_named_by_their_contents(
+    tmp_path: Path, shared_pool: Pool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The real copy needs GPUs, so a folder stands for the peer's memory."""
+    monkeypatch.setitem(
+        model_loader._LOAD_FORMAT_TO_MODEL_LOADER,
+        "modelexpress",
+        lambda config: model_loader.DefaultModelLoader(dataclasses.replace(config, load_format="auto")),
+    )
+    prompt, hits = new_prompt(3 * CHUNK + 9, "copied"), []
+    for seed in (0, 1, 1):
+        peer = tiny_models.save(tiny_models.build("llama", seed), tmp_path / "peer")
+        with SteppedEngine(peer, settings(shared_pool), 1, load_format="modelexpress") as engine:
+            hits.append(engine.ask(prompt).cached_tokens)
+    assert hits == [0, 0, 3 * CHUNK]

@@ -41,6 +41,7 @@ from kvtarn.engines._callers import held_by_callers
 from kvtarn.engines._ledger import Ledger
 from kvtarn.engines.vllm import _combined
 from kvtarn.engines.vllm._adapters import confine_adapters
+from kvtarn.engines.vllm._checksums import copied_weights
 from kvtarn.engines.vllm._first_steps import watch_first_steps
 from kvtarn.engines.vllm._reuse import (
     check_layers,
@@ -278,7 +279,7 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         if self._recurrent_groups:  # The pool may still hold wrong states under the seal that lacked this.
             settings["recurrent_states"] = "only at the ends of steps"
         harmless = _identity.harmless("kvtarn.engines.vllm", [*_HARMLESS, *self._harmless])
-        return _identity.facts_of(settings | self._adapter_facts, harmless)
+        return _identity.facts_of(settings | self._adapter_facts | copied_weights(config), harmless)
 
     def bind_connector_metadata(self, connector_metadata: Any) -> None:
         super().bind_connector_metadata(connector_metadata)

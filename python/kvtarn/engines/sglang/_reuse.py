@@ -4,6 +4,7 @@ A backend is given SGLang's hashes of pages, and never sees a request. So a serv
 request could fail to name its state is refused as a whole.
 """
 
+from collections.abc import Sequence
 from typing import NoReturn
 
 from sglang.srt.arg_groups.model_override_base import model_config_of
@@ -28,7 +29,7 @@ for _method in (
 _weights.watch(WeightChecker, "_reset_tensors")
 
 
-def check_server() -> None:
+def check_server(harmless: Sequence[str]) -> None:
     context = get_context()
     server, model = context.resolved_server_args_dict(), model_config_of(context.server_args)
     text = model.hf_text_config.to_dict()
@@ -39,6 +40,11 @@ def check_server() -> None:
         _refuse("was started without this backend, and its weights may have changed since")
     if server["enable_memory_saver"] and not server["enable_weights_cpu_backup"]:
         _refuse("may discard its weights. Add --enable-weights-cpu-backup")
+    if server["load_format"] == "remote_instance" and "copied_weights" not in harmless:
+        _refuse(
+            "copies its weights from a peer, which may have replaced those that the revision names. If "
+            'its peers never do, add "copied_weights" to "harmless"'
+        )
     if server["lora_paths"]:
         _refuse(
             "has --lora-paths, whose adapters SGLang names by their paths and not by their contents. Load "

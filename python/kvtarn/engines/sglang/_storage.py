@@ -9,6 +9,7 @@ from typing import Any, NoReturn
 
 import sglang
 import torch
+from sglang.kernels.ops.quantization import fp8_kernel
 from sglang.srt.mem_cache.hicache_storage import (
     HiCacheStorage,
     HiCacheStorageConfig,
@@ -57,9 +58,9 @@ class KvtarnStorage(HiCacheStorage):
             raise ValueError('kvtarn: add "interface_v1": 1 to --hicache-storage-backend-extra-config')
         if storage_config.unified_suffixes or storage_config.unified_pool_plans:
             raise ValueError("kvtarn: the unified key scheme is not supported")
-        check_server()
         self._config = storage_config
         self._settings = SGLangSettings.parse(extra.get("kvtarn", {}))
+        check_server(self._settings.harmless)
         self._names = PageNames(has_prefixes=_passes_prefixes())
         self._pages: dict[str, Pages] = {}
         self._cache: Cache | None = None
@@ -214,6 +215,8 @@ class KvtarnStorage(HiCacheStorage):
             "pages": self._pages[PoolName.KV].description,
             "hicache_storage_pass_prefix_keys": self._names.has_prefixes,
         }
+        if torch.version.hip:  # AMD's GPUs have two formats of FP8 under one flag. The host sees only bytes.
+            settings["hardware"] = ["ROCm", fp8_kernel.fp8_dtype]
         if server["load_format"] == "dummy":
             settings["weights_seed"] = [server["random_seed"], config.tp_size]
         path = server["model_path"]

@@ -5,11 +5,24 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
+from vllm.config import VllmConfig
 from vllm.model_executor.layers.linear import LinearBase
 from vllm.model_executor.model_loader.weight_checksum import compute_tensor_digests
 from vllm.platforms import current_platform
+from vllm.v1.worker.worker_base import WorkerBase
+
+from kvtarn.engines._callers import held_by_callers
 
 _ROWS_AT_ONCE = 256
+# The load formats that take the weights from the memory of another process.
+_FROM_A_PEER = ("model_share", "modelexpress", "ipc_cache")
+
+
+def copied_weights(config: VllmConfig) -> dict[str, Any]:
+    """A starting worker's facts. Its peer may no longer have had the weights that the revision names."""
+    if config.load_config.load_format not in _FROM_A_PEER:
+        return {}
+    return {"copied_weights": sorted(checksums(held_by_callers(WorkerBase)[0]).items())}
 
 
 def checksums(worker: Any) -> dict[str, str]:

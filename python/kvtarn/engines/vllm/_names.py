@@ -182,8 +182,9 @@ class Namer:
                 self.ledger.name_adapter(number, _digest("adapter", *digests), is_first_read=is_first)
 
     def _name_model(self, version: str) -> None:
+        # If this raises, the workers go on reporting changes under the old number.
+        checksums = [sorted(one.items()) for one in self._workers.take_weights(self._model_number + 1)]
         self._model_number, self._changes = self._model_number + 1, 0
-        checksums = [sorted(one.items()) for one in self._workers.take_weights(self._model_number)]
         self.ledger.replace_model(name := _digest("model", version, checksums))
         log.warning("kvtarn: the weights of version %r have the name %s", version, name.hex())
 

@@ -24,6 +24,7 @@ from kvtarn.engines._paged import BlockGroup, Chunk, Mark, Ring
 from kvtarn.engines._parts import Group, Keeps, chunk_tokens
 from kvtarn.engines._steps import Steps
 from kvtarn.engines.vllm._adapters import LoadedAdapters, confine_adapters
+from kvtarn.engines.vllm._checksums import copied_weights
 from kvtarn.engines.vllm._layout import refuse
 from kvtarn.engines.vllm._plan import Plan, PlannedSave, Prefill, Report, Share
 from kvtarn.engines.vllm._reuse import check_layers, watch_weights
@@ -55,6 +56,7 @@ class Worker:
         check_layers(modules[name] for group in groups for name in group.specs)
         watch_weights(config)
         facts = {"hardware": hardware(), "env": _identity.environment("VLLM_")} | confine_adapters(config)
+        facts |= copied_weights(config)
         self._shards: list[Shards] = []
         self._groups: list[BlockGroup | None] = []
         slot_bytes = 0
