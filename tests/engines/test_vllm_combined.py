@@ -157,7 +157,9 @@ def test_beside_nixl_between_prefill_and_decode(model, start, shared_pool, tmp_p
         stress.crowd(model, [decode], "nixl", hand_off)
         assert decode.metric("num_preemptions_total") > 0
         assert prefill.metric("kvtarn_loads_total", "miss") > 0
-        assert [server.metric("kvtarn_lookups_total", "bypassed") for server in (prefill, decode)] == [0, 0]
+        assert prefill.metric("kvtarn_lookups_total", "bypassed") == 0
+        assert decode.metric("kvtarn_lookups_total", "bypassed") == decode.metric("kvtarn_lookups_total") > 0
+        assert decode.metric("kvtarn_saved_objects_total") == 0
 
 
 @pytest.mark.skipif(IS_OLD, reason="vLLM 0.32 cannot combine these, and is refused")
@@ -179,7 +181,6 @@ def test_a_prefill_from_before_new_weights_is_not_saved_as_theirs(start, shared_
 
 
 @pytest.mark.skipif(IS_OLD, reason="vLLM 0.32 cannot combine these, and is refused")
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an open bug")
 def test_a_repeated_hand_off_leaves_no_wrong_state_in_the_pool(model, start, shared_pool):
     """The first try frees the prefill server's blocks, so a gateway's retry finds other prompts' there."""
     lease = {"kv_connector_extra_config": {"kv_lease_duration": 600}}  # vLLM declines a retry after that.

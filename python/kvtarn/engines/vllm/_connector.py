@@ -88,8 +88,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         recurrent = (group.block_tokens for group in self._groups if group.keeps is Keeps.STATE)
         check_recurrent_blocks(recurrent, layout.hash_tokens)
         self._cache = Cache(self._settings, namespace(self._settings, self._vllm_config, layout, shares))
-        is_trained = self._vllm_config.weight_transfer_config is not None
-        self._namer = Namer(layout, shares, self._settings.harmless, self._remote, is_trained=is_trained)
+        self._namer = Namer(layout, shares, self._settings.harmless, self._remote)
         self._namer.watch(core)
         watch_first_steps(core.scheduler, self._namer.ledger, self._hear_of_weights)
         # Once, at the first request. Until its start has ended, vLLM cannot hash a prompt.

@@ -81,11 +81,8 @@ class Namer:
         shares: list[Share],
         harmless: Sequence[str],
         workers: RemoteWorkers,
-        *,
-        is_trained: bool,
     ) -> None:
         self.layout, self._harmless, self._workers = layout, harmless, workers
-        self._is_trained = is_trained  # It has weight transfer, so its peers may get new weights first.
         groups = range(len(layout.groups))
         self.tags = [sorted({tag for share in shares for tag in share.tags[group]}) for group in groups]
         self.prefix_group = (layout.keeping(Keeps.ALL) or [0])[0]
@@ -140,8 +137,9 @@ class Namer:
         weights = self.ledger.enter(request.request_id, adapter.lora_int_id if adapter else None)
         salts = [one.salt for one in weights if one.salt]
         names = None
-        if (salts or self._is_trained) and takes_remote_state(request):
-            # Nothing says which weights the other server had. No request that saves may find that state.
+        if takes_remote_state(request):
+            # Nothing says which weights the other server had, nor that an earlier try has not freed those
+            # blocks. No request that saves may find that state.
             salts.append("from another server")
         elif all(one.name is not None for one in weights) and self._may_share(request):
             names = Names(self, request, weights)
