@@ -137,7 +137,10 @@ std::vector<std::string> Problems(const Survey& survey) {
     problems.push_back(absl::StrCat(
         "etcd may have lost writes, so what was stored before then is held, and misses: ",
         Count(survey.held_objects, "object"),
-        ". Repeat any recent Remove, Clear or change of a quota, and then run `kvtarn release`."));
+        survey.all_given_back
+            ? ". Every metadata server has given back all that was lost, so run `kvtarn release`."
+            : ". Not all is known to have been given back. Repeat each Remove, Clear or change of a quota "
+              "since the backup, and then run `kvtarn release`."));
   }
   note(survey.attaching_shards, "shard", "still learning what a node holds. Reads and Puts go on meanwhile.");
   note(survey.short_shards, "shard", "short of an in-sync copy.");
@@ -157,7 +160,7 @@ std::vector<std::string> Problems(const Survey& survey) {
   name(Naming(survey.nodes, unanswering), "heard by the metadata servers, but not answering this machine.");
   name(Naming(survey.nodes, IsStuck),
        "heard, but cannot move payload, so replicas there may be unreadable. Check that the network passes "
-       "large packets both ways, and that no system call such as splice is forbidden.");
+       "large packets both ways, and that no system call such as splice fails.");
   std::ranges::move(UnreachableRacks(survey), std::back_inserter(problems));
   name(Naming(
            survey.nodes,
@@ -172,6 +175,9 @@ std::vector<std::string> Problems(const Survey& survey) {
   const auto attaching = [&](const auto& n) {
     return IsAttaching(n) || survey.just_returned.contains(n.name());
   };
+  name(Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_drives_deleted() > 0; }),
+       "an SSD's files have been deleted, and will end with the process. Drain the node, and then restart "
+       "it.");
   name(Naming(survey.nodes, attaching), "not yet attached to every shard.");
   note(survey.under_replicated, "object", "short of a replica.");
   note(survey.rack_exposed.value_or(0), "object",

@@ -14,14 +14,6 @@ namespace kvtarn {
 // Unique among all the connections of an endpoint.
 enum class FlowId : uint64_t {};
 
-// Whose work it is. Both are zero for the pool's own token, and for this process.
-struct Party {
-  auto operator<=>(const Party&) const = default;
-
-  uint64_t tenant = 0;
-  uint64_t token = 0;
-};
-
 class LinkSchedule {
  public:
   struct Demand {
@@ -43,6 +35,7 @@ class LinkSchedule {
   struct Decisions {
     std::vector<Grant> grants;
     std::vector<FlowId> turned_away;  // These have been removed.
+    std::vector<FlowId> to_ping;      // The sender passes over their peers until NotePassage.
   };
 
   virtual ~LinkSchedule() = default;
@@ -67,6 +60,10 @@ class LinkSchedule {
   // Whether a ping sent now would measure an idle round trip, and one is wanted. Asking counts as sending it.
   virtual bool TakePing(Instant now) = 0;
   virtual void NoteRoundTrip(Instant now, Duration took) = 0;
+  // A ping from that time has been answered. So whatever had left before it is in no queue of this link.
+  virtual void NotePassage(FlowId flow, Instant pinged_at) = 0;
+  // Whether it has lately waited long for that.
+  virtual bool IsSwamped(Instant now) const = 0;
 
   virtual InboundLink link() const = 0;
   // A rate by which others may call this link slow. Zero until it is well measured under the present load.

@@ -9,6 +9,7 @@ namespace {
 
 // Of each kind of evidence. Whatever finds no room is shown again.
 constexpr size_t kMostMissing = 16;
+constexpr Instant kGivenUp = Instant::min();
 // A version that is further ahead was never issued, and believing it would use up the eras' numbers.
 constexpr uint64_t kMostLostEras = 1 << 16;
 // Every node is sent the facts whenever they change, and they can be hundreds of kilobytes.
@@ -21,6 +22,8 @@ bool IsCredible(uint64_t version, const PoolRecord& record) {
   return false;
 }
 
+bool CallsCountAsLost(const PoolRecord& record) { return record.holding && record.debts.restore == 0; }
+
 }  // namespace
 
 bool Witnesses::Check(uint64_t version) {
@@ -28,6 +31,12 @@ bool Witnesses::Check(uint64_t version) {
   if (missing_versions_.size() < kMostMissing && IsCredible(version, record_))
     missing_versions_.insert(version);
   return false;
+}
+
+bool Witnesses::CheckLatest(uint64_t version, uint64_t stamp) {
+  if (!record_.eras.IsForgotten(version)) return Check(version);
+  return CallsCountAsLost(record_) || KVTARN_MUTANT("forgotten_era_trusted") ||
+         past_eras_.Vouches(version, stamp);
 }
 
 uint64_t Witnesses::VersionOf(const wire::Notebook& notebook) const {
@@ -57,7 +66,7 @@ void Witnesses::Hear(Instant now, const Address& from, const wire::Heartbeat& he
     if (!trusted && LacksFacts(FactsVersionOf(notebook))) {
       AskForFacts(now, from, notebook);
       asked = true;
-    } else if (trusted || Check(VersionOf(notebook))) {
+    } else if (trusted || CheckLatest(VersionOf(notebook), notebook.stamp())) {
       const bool is_own = &notebook == &heartbeat.notebooks(0);
       is_own ? BringUpToDate(now, from, notebook) : void(Answer(from, notebook));
     }
@@ -70,7 +79,7 @@ void Witnesses::Hear(Instant now, const Address& from, const wire::Heartbeat& he
 
 void Witnesses::AskForFacts(Instant now, const Address& from, const wire::Notebook& notebook) {
   if (missing_records_.contains(FactsVersionOf(notebook)) || missing_records_.size() >= kMostMissing) return;
-  absl::erase_if(awaited_until_, [&](const auto& entry) { return entry.second <= now; });
+  absl::erase_if(awaited_until_, [&](const auto& entry) { return entry.second == kGivenUp; });
   awaited_until_[FactsVersionOf(notebook)] = now + timing_.node_absent;
   Answer(from, notebook).set_wanted(true);
 }
@@ -80,7 +89,7 @@ void Witnesses::BringUpToDate(Instant now, const Address& from, const wire::Note
   const bool needs_facts = FactsVersionOf(notebook) != record_.facts_changed_in;
   if (needs_facts && facts_paced_until_ > now + timing_.node_heartbeat) return;
   wire::NotebookAnswer& answer = Answer(from, notebook);
-  answer.set_was_lost(!record_.Contains(VersionOf(notebook)));
+  answer.set_was_lost(!record_.SurelyContains(VersionOf(notebook)));
   answer.mutable_next()->set_version(record_.version);
   answer.mutable_next()->set_facts_version(record_.facts_changed_in);
   answer.mutable_next()->set_stamp(record_.stamp);
@@ -108,15 +117,25 @@ void Witnesses::Hear(const wire::Notebook& notebook) {
 
 bool Witnesses::Admits(Instant now, const wire::Inventory& page) {
   if (page.replicas().empty() || KVTARN_MUTANT("inventory_taken_unchecked")) return true;
-  if (now < listened_by_ || newest_missing() != 0 || AwaitsFacts(now)) return false;
+  if (now < listened_by_ || newest_missing() != 0 || AwaitsFacts() || past_eras_.asking()) return false;
   // A ticket can reach a node before the record that it was issued under does.
   return std::ranges::all_of(page.replicas(), [&](const wire::Inventory::Replica& offered) {
     return Check(offered.object().epoch()) && Check(offered.object().generation());
   });
 }
 
-bool Witnesses::AwaitsFacts(Instant now) const {
-  return std::ranges::any_of(awaited_until_, [&](const auto& entry) { return now < entry.second; });
+// A node that is slow to send its facts has shown their version all the same.
+void Witnesses::Poll(Instant now, Archive& archive) {
+  for (auto& [facts_version, until] : awaited_until_) {
+    if (until == kGivenUp || now < until) continue;
+    until = kGivenUp;
+    if (!KVTARN_MUTANT("slow_witness_forgotten")) Check(facts_version);
+  }
+  past_eras_.Poll(now, archive);
+}
+
+bool Witnesses::AwaitsFacts() const {
+  return std::ranges::any_of(awaited_until_, [&](const auto& entry) { return entry.second != kGivenUp; });
 }
 
 void Witnesses::ForgetSilentNodes(Instant now) {
@@ -127,10 +146,12 @@ void Witnesses::ForgetSilentNodes(Instant now) {
 
 bool Witnesses::AllHeard(Instant now) const {
   const auto is_recent = [&](const auto& entry) { return now - entry.second < timing_.node_absent; };
-  return !AwaitsFacts(now) && std::ranges::all_of(heard_at_, is_recent);
+  return !AwaitsFacts() && !past_eras_.asking() && std::ranges::all_of(heard_at_, is_recent);
 }
 
-void Witnesses::FollowRecord() {
+void Witnesses::FollowRecord(const PoolRecord& previous) {
+  if (CallsCountAsLost(record_)) past_eras_.ForgetDoubts();
+  CheckLatest(previous.version, previous.stamp);
   const auto has_facts = [&](const auto& entry) { return HasFactsOf(record_, entry.first); };
   absl::erase_if(awaited_until_, has_facts);
   absl::erase_if(missing_records_, has_facts);
@@ -138,7 +159,7 @@ void Witnesses::FollowRecord() {
 }
 
 uint64_t Witnesses::newest_missing() const {
-  uint64_t newest = missing_versions_.empty() ? 0 : *missing_versions_.rbegin();
+  uint64_t newest = missing_versions_.empty() ? past_eras_.doubted() : *missing_versions_.rbegin();
   for (const auto& [facts_version, lost] : missing_records_) newest = std::max(newest, lost.version);
   return newest;
 }
@@ -146,6 +167,7 @@ uint64_t Witnesses::newest_missing() const {
 void Witnesses::Plan(PoolRecord& next) const {
   for (const auto& [facts_version, lost] : missing_records_) GiveBack(lost, next);
   for (const uint64_t version : missing_versions_) NoteLoss(version, next);
+  if (past_eras_.doubted() != 0) HoldBefore(Eras::BaseOf(next.version), next);
 }
 
 }  // namespace kvtarn::meta
