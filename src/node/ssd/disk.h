@@ -63,6 +63,8 @@ struct DiskContents {
   // Its last user stopped in good order with nothing unchecked, and nobody has touched it since.
   bool closed_cleanly = false;
   std::string notebook = {};  // The last that was stored, or empty.
+  // It was given the final horizons, though it may have had no room for their entry.
+  bool opened_whole = false;
 };
 
 // Clients' reads take a replica off the disk in *stretches*, which begin at multiples of this.
@@ -99,6 +101,8 @@ class Disk {
   virtual void Open(PoolId pool, Opened opened) = 0;
   // Grows while Open is getting on, which with millions of entries takes longer than any other call may.
   virtual uint64_t progress() const { return 0; }
+  // Once open: whether a write has found its files deleted. It still works, but will not outlive the process.
+  virtual bool deleted() const { return false; }
 
   // Makes the payload durable, and only then its entry. After a failure the entry may exist all the same.
   virtual void Store(CatalogueEntry entry, ConstPieces payload, Done done) = 0;

@@ -8,6 +8,9 @@ namespace {
 
 // A range leaves the window when it has taken so many times as long as a full window does.
 constexpr int kHorizonsToLapse = 4;
+// A link is swamped while pings take this long, and for a while after.
+constexpr Duration kSwampedRoundTrip = 100ms;
+constexpr Duration kSwampLasts = 2s;
 // A job that has been kept waiting for this long may have a range whatever else fills the window. Most bursts
 // of restores have passed by then.
 constexpr Duration kLongestGivingWay = 2s;
@@ -24,6 +27,11 @@ int64_t Fine(uint64_t bytes) {
   return static_cast<int64_t>(bytes) * (kHorizonsToLapse * kFetchersSlack / kSendersSlack);
 }
 
+// The processes of a server go by due times alone, and not by shares. So hearsay gets no head start there.
+Instant DueAmongNeighbours(const Line::Work& work) {
+  return work.job.hearsay ? std::max(work.rank.first, work.since) : work.rank.first;
+}
+
 }  // namespace
 
 Channel::Channel(Direction direction, const LinkSettings& settings)
@@ -37,9 +45,11 @@ Channel::Flow* Channel::Find(FlowId id) {
   return found == flows_.end() ? nullptr : &found->second;
 }
 
-// A narrow token's word is not taken: what it writes is a Put, and what it reads a restore.
+// A narrow token's word is not taken: what it writes is a Put, and what it reads a restore. This process's
+// own is, whomever it works for.
 Channel::Priority Channel::PriorityOf(const LinkSchedule::Demand& demand) const {
-  const bool restore = demand.party == Party{} ? demand.job.kind == wire::Job::RESTORE : !inbound();
+  const bool restore =
+      demand.party == demand.job.sponsor ? demand.job.kind == wire::Job::RESTORE : !inbound();
   return restore ? kRestores : kBackground;
 }
 
@@ -122,18 +132,49 @@ Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
   Instant again_at = GrantAll(now, sizes, decisions);
   again_at = std::min(again_at, TurnAwayLate(now, decisions));
   if (full()) again_at = std::min(again_at, lapse());
+  again_at = std::min(again_at, AskForPassage(now, decisions));
   const Gauge::Pressure pressure = full() ? Gauge::Pressure::kBackground : Gauge::Pressure::kNone;
   gauge_.SetPressed(now, lines_[kRestores].waits() ? Gauge::Pressure::kRestores : pressure);
   return std::min(again_at, TellNeighbours(now, sizes));
 }
 
+// A sender cannot see the queue in its switch port. If its ranges are late because they wait there, each that
+// lapsed would let another in, until the heartbeats behind them were seconds late.
+bool Channel::MayLapse(const Flow& flow, Instant granted_at) const {
+  return inbound() || !flow.demand.crosses_link || granted_at < passed_until_ ||
+         KVTARN_MUTANT("queued_ranges_lapse");
+}
+
+// Every token is asked, so that none depends on another's answer.
+Instant Channel::AskForPassage(Instant now, LinkSchedule::Decisions& decisions) {
+  if (!full() || !(held_[kRestores] || held_[kBackground])) return asking_since_ = kNever;
+  if (asking_since_ <= now - kSwampedRoundTrip) swamped_until_ = now + kSwampLasts;
+  if (now < ask_again_at_ && asking_since_ != kNever) return ask_again_at_;
+  const size_t earlier = decisions.to_ping.size();
+  for (Line& line : lines_) line.PickToPing(decisions.to_ping);
+  if (decisions.to_ping.size() == earlier) return kNever;
+  asking_since_ = std::min(asking_since_, now);
+  return ask_again_at_ = now + kPingInterval;
+}
+
+void Channel::NotePassage(FlowId id, Instant pinged_at) {
+  if (Flow* flow = Find(id)) LineOf(*flow).NotePong(*flow);
+  passed_until_ = std::max(passed_until_, pinged_at);
+  if (pinged_at >= asking_since_) asking_since_ = kNever;
+}
+
 Instant Channel::Lapse(Instant now, Priority priority, const Sizes& sizes) {
   const Duration patience = kHorizonsToLapse * sizes.horizon[priority];
+  held_[priority] = false;
   for (std::deque<Granted>& granted = granted_[priority]; !granted.empty(); granted.pop_front()) {
     const Granted& oldest = granted.front();
     Flow* flow = Find(oldest.flow);
     if (flow == nullptr || flow->progress.through >= oldest.until) continue;
     if (now < oldest.at + patience) return oldest.at + patience;
+    if (!MayLapse(*flow, oldest.at)) {
+      held_[priority] = true;
+      break;
+    }
     Progress progress = flow->progress;
     progress.lapsed = std::clamp(oldest.until, progress.lapsed, progress.granted);
     lines_[priority].Update(*flow, progress, Fine(flow->progress.counted() - progress.counted()));
@@ -194,7 +235,7 @@ Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
 bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
   const Priority priority = PriorityOf(flow.demand);
   const LinkUse& others = neighbours_.use();
-  if (others.first_due[priority] < flow.strand->work->rank.first) return false;
+  if (others.first_due[priority] < DueAmongNeighbours(*flow.strand->work)) return false;
   uint64_t counted = lines_[priority].counted() + others.counted_bytes[priority];
   if (priority == kBackground) {
     if (others.first_due[kRestores] != kNever) return false;
@@ -236,7 +277,7 @@ Instant Channel::TellNeighbours(Instant now, const Sizes& sizes) {
     // A sender's count is out of date unless its bytes wait, and then its due time says enough.
     if (inbound()) use.counted_bytes[priority] = lines_[priority].counted();
     if (const Flow* first = lines_[priority].First(sizes.peer[priority]))
-      use.first_due[priority] = first->strand->work->rank.first;
+      use.first_due[priority] = DueAmongNeighbours(*first->strand->work);
   }
   return neighbours_.Tell(now, use, 2 * sizes.range);
 }

@@ -30,6 +30,24 @@ class Restore : public Scenario {
     if (recover) world().etcd.Overwrite(meta::Recovered(backup.record, world().scheduler.random().Next()));
     Restart(Metas());
   }
+  void RetireLastServer() {
+    world().Retire(world().metas.back(), world().metas.front(), /*dead=*/false);
+    EXPECT_TRUE(world().Await(30s, [&] { return !world().metas.back().up(); }));
+    RunFor(1s);
+  }
+  // Two servers run from the backup, through that history, until they have found the restore.
+  bool AllIsGivenBackOf(const std::function<void()>& lost_history) {
+    BootForHolds({});
+    for (MetaHost& server : world().metas) server.may_fail = true;
+    RetireLastServer();
+    const EtcdCluster::Backup before = world().etcd.BackUp();
+    lost_history();
+    RunFor(2s);
+    world().etcd.Restore(before);
+    RunFor(5s);
+    EXPECT_TRUE(record().holding);
+    return record().AllGivenBack();
+  }
   bool IsNode(const Process& process) {
     return std::ranges::any_of(world().nodes, [&](const Process& node) { return &node == &process; });
   }
@@ -234,6 +252,116 @@ TEST_F(Restore, AServerThatWasPausedBeginsAnEraWithItsFirstSwap) {
     world().etcd.intercept = nullptr;
     EXPECT_GT(meta::Eras::BaseOf(proposed.value_or(0)), era);
   }
+}
+
+TEST_F(Restore, ACutOffServerStaysInDebtAndItsRemoveCountsAfterTheRelease) {
+  BootForHolds({});
+  for (MetaHost& server : world().metas) server.may_fail = true;
+  const Item item = Saved();
+  RunFor(3s);
+  const EtcdCluster::Backup before = world().etcd.BackUp();
+  for (Process* holder : HoldersOf(item)) static_cast<NodeHost*>(holder)->Terminate();
+  RunFor(1s);
+  ASSERT_TRUE(world().ConfirmsRemove(client(), item));
+  RunFor(1s);
+  MetaHost& late = leader();
+  late.Pause();
+  world().etcd.Restore(before);
+  RunFor(5s);
+  for (MetaHost& server : world().metas) server.Start();
+  RunFor(2 * kTiming.grace);
+  EXPECT_FALSE(record().debts.debtors.empty() || world().TakeSurvey().all_given_back);
+  ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
+  RunFor(1s);
+  late.Resume();
+  RunFor(5s);
+  world().Heal();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+}
+
+TEST_F(Restore, ServersThatRanThroughoutGiveAllBack) {
+  EXPECT_TRUE(AllIsGivenBackOf([&] { EXPECT_TRUE(world().ConfirmsRemove(client(), Saved())); }));
+}
+
+TEST_F(Restore, AServerThatHasForgottenARemoveDoesNotPay) {
+  EXPECT_FALSE(AllIsGivenBackOf([&] {
+    meta::simulated_memory_bounds.written_bytes = 0;
+    EXPECT_TRUE(world().ConfirmsRemove(client(), Saved()));
+  }));
+}
+
+TEST_F(Restore, NobodyPaysForAServerThatCameAndWent) {
+  EXPECT_FALSE(AllIsGivenBackOf([&] {
+    world().metas.back().Start();
+    RunFor(3s);
+    RetireLastServer();
+  }));
+}
+
+TEST_F(Restore, ANotebookFromAForgottenEraIsHeldOnce) {
+  BootForHolds({.metas = 1});
+  meta::simulated_memory_bounds = {.eras = 4, .eras_per_volume = 2};
+  const Item item = Saved();
+  RunFor(3s);
+  const EtcdCluster::Backup before = world().etcd.BackUp();
+  for (Process* holder : HoldersOf(item)) static_cast<NodeHost*>(holder)->Terminate();
+  RunFor(1s);
+  ASSERT_TRUE(world().ConfirmsRemove(client(), item));
+  RunFor(2s);
+  for (NodeHost& node : world().nodes) {
+    if (node.running()) node.Terminate();
+  }
+  RunFor(1s);
+  PutBack(before, /*recover=*/false);
+  RunFor(2s);
+  RunAhead();
+  world().Heal();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+  ASSERT_TRUE(world().ConfirmsRemove(client(), item));
+  ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
+  RunFor(3s);
+  EXPECT_FALSE(record().holding);
+}
+
+TEST_F(Restore, ANodeThatWasOnlyAwayForLongCausesNoHold) {
+  BootForHolds({.metas = 1});
+  meta::simulated_memory_bounds = {.eras = 4, .eras_per_volume = 2};
+  const Item item = Saved();
+  RunFor(3s);
+  const uint64_t last_seen = record().version;
+  world().nodes.front().Pause();
+  RunAhead();
+  ASSERT_TRUE(record().eras.IsForgotten(last_seen));
+  world().Heal();
+  ASSERT_TRUE(AwaitReady());
+  RunFor(3s);
+  EXPECT_FALSE(record().holding);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+TEST_F(Restore, AWitnessThatIsSlowToSendItsFactsStillBeginsAHold) {
+  BootForHolds({.metas = 1});
+  const Item item = Saved();
+  RunFor(3s);
+  const EtcdCluster::Backup before = world().etcd.BackUp();
+  const Processes holders = HoldersOf(item);
+  for (Process* holder : holders) static_cast<NodeHost*>(holder)->Terminate();
+  RunFor(1s);
+  ASSERT_TRUE(Cleared(item));
+  RunFor(2s);
+  // Each witness is heard until it is asked for its facts.
+  world().network.filter = [asked = std::make_shared<std::set<const Process*>>()](const Packet& packet) {
+    if (std::ranges::any_of(packet.message->notebook_answers(), &wire::NotebookAnswer::wanted))
+      asked->insert(&packet.to);
+    return !asked->contains(&packet.from);
+  };
+  PutBack(before, /*recover=*/false);
+  for (Process* holder : holders) holder->Start();
+  RunFor(5s);
+  EXPECT_TRUE(record().holding);
+  EXPECT_NE(Get(item), StopReason::kNone);
 }
 
 TEST_F(Restore, TheLossOfOneVersionIsHeld) {

@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kMaxNodes = 100'000;
 // How long the status goes on listing a node that is gone.
 constexpr Duration kRemembered = 1h;
+// The drains of so many nodes outlast that. The pool's record has room for these, even with the longest
+// names.
+constexpr size_t kMostDormantDrains = 256;
 
 bool IsLabel(std::string_view text) { return text.size() <= Fleet::kMaxNameBytes && IsPrintable(text); }
 
@@ -69,7 +72,9 @@ std::optional<NodeId> Fleet::FindAt(const std::string& address) const {
 NodeId Fleet::Expect(const std::string& name) {
   const std::optional<NodeId> known = Find(name);
   if (!known) return Add(name);
-  if (Node& node = (*this)[*known]; std::exchange(node.gone_by_hearsay, false)) {
+  // The last leader kept its session, so it may have heard the node while this server did not.
+  if (Node& node = (*this)[*known]; node.presence == Node::Presence::kGone) {
+    node.gone_by_hearsay = false;
     node.presence = Node::Presence::kAbsent;
     node.silence = timing_.node_absent;
   }
@@ -83,7 +88,8 @@ NodeId Fleet::Add(const std::string& name) {
   }
   const NodeId id = vacant_.back();
   vacant_.pop_back();
-  (*this)[id] = {.name = name, .silence = timing_.node_absent};
+  (*this)[id] = {
+      .name = name, .silence = timing_.node_absent, .time_to_attach = timing_.node_absent + timing_.grace};
   by_name_[name] = id;
   ApplyOrder((*this)[id]);
   return id;
@@ -117,6 +123,8 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   if (incarnation != node.incarnation) {
     node.former_incarnation = std::exchange(node.incarnation, incarnation);
     node.emptied = false;
+    if (node.starts++ == 0)
+      node.time_to_attach = std::max(node.time_to_attach, node.back_within - node.silence);
   }
   if (arrived) {
     ++version_;
@@ -132,7 +140,6 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   SetRack(node, heartbeat.rack());
   node.back_within = BoundedRestart(heartbeat.back_within_us());
   node.said_it_restarts = node.restarting();
-  node.replace_now = false;
   // A heartbeat may have waited in a queue since before the node died. Only its map shows that it is later.
   if (const auto order = orders_.find(node.name);
       order != orders_.end() && order->second.kind == NodeOrder::Kind::kRetire &&
@@ -158,6 +165,16 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   most_room_bytes_ = std::max(most_room_bytes_, LargestThatFits(node.stats));
   // A node that has just started counts nothing. It has read its drives by the time that it is attached.
   const bool attached = heartbeat.map_version() != 0 && node.unattached_shards == 0;
+  if (attached || KVTARN_MUTANT("any_heartbeat_is_service")) {
+    node.time_to_attach = timing_.node_absent + timing_.grace;
+    node.starts = 0;
+    node.overdue = false;
+  }
+  if (arrived || node.stats.payload_stuck() == 0) {
+    node.stuck_for = {};
+    node.stuck = false;
+  }
+  node.replace_now &= node.stuck;
   node.emptied = heartbeat.draining() && (attached || node.emptied) && node.stats.replicas() == 0;
   node.has_failed_drive = node.stats.ssd_failed() > 0 || (node.has_failed_drive && !attached);
   node.link_bytes_per_s = LinkRateOf(node.stats);
@@ -325,23 +342,30 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
 
   size_t expected = 0;
   double roomy_less_full = 0;
+  double awaited_room = 0;
   capacity_bytes_ = 0;
   most_room_bytes_ = 0;
   for (const Node& node : nodes_) {
     expected += node.presence != Node::Presence::kGone;
     if (node.present()) most_room_bytes_ = std::max(most_room_bytes_, LargestThatFits(node.stats));
+    const bool may_return = node.presence != Node::Presence::kGone && !node.draining && !node.retired;
+    if (!node.takes_replicas() && may_return && !node.full()) awaited_room += node.capacity_bytes();
     if (!node.takes_replicas()) continue;
     roomy_less_full += node.full() ? -node.capacity_bytes() : node.capacity_bytes();
     capacity_bytes_ += node.capacity_bytes();
   }
   most_have_room_ = roomy_less_full > 0;
-  half_have_room_ = roomy_less_full >= 0;
+  half_have_room_ = roomy_less_full + awaited_room >= 0;
   const auto may_bring_more = [&](const Node& node) {
     if (node.present())
       return node.unattached_shards > 0 || listened_ < node.arrived_after + timing_.node_absent;
-    return !node.name.empty() && node.incarnation == Incarnation{} && !node.retired && !node.draining;
+    // One that has been heard may have left before its inventory.
+    const bool absent = node.presence == Node::Presence::kAbsent;
+    return !node.name.empty() && (node.incarnation == Incarnation{} || absent) && !node.retired &&
+           !node.draining;
   };
-  may_be_starting_ = listened_ < timing_.longest_restart && std::ranges::any_of(nodes_, may_bring_more);
+  may_be_starting_ =
+      listened_ < timing_.longest_restart && (may_lack_nodes_ || std::ranges::any_of(nodes_, may_bring_more));
   FindUsualLink();
   IndexHosts();
   // A server that hears under half the nodes is more likely cut off, or early after a power cut, than right.
@@ -375,13 +399,36 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
       Forget(NodeId{i});
     }
   }
+  std::vector<std::pair<uint64_t, std::string>> dormant;
   for (const auto& [name, order] : orders_) {
+    if (order.kind == NodeOrder::Kind::kDrain && !Find(name)) {
+      dormant.emplace_back(order.given_in, name);
+      continue;
+    }
     // A node must be known before it can be forgotten, which is what ends its order.
     if (!Find(name) && KnowsWhoIsAbsent()) Recall(name, "");
     if (const std::optional<NodeId> id = Find(name)) ApplyOrder((*this)[*id]);
   }
+  if (dormant.size() > kMostDormantDrains && KnowsWhoIsAbsent()) LapseOrder(std::ranges::min(dormant).second);
   WeighRestarts(gone);
+  WeighService(elapsed, doubtful);
   return gone;
+}
+
+// A node that is heard may still serve nothing. A trial takes two nodes and this server, so its failure is
+// held against a node only if it lasts, and if most of the others pass theirs.
+void Fleet::WeighService(Duration elapsed, bool doubtful) {
+  const auto fails_trials = [](const Node& node) { return node.present() && node.stats.payload_stuck() > 0; };
+  const bool most_pass = 2 * std::ranges::count_if(nodes_, fails_trials) < int64_t{heard_};
+  for (Node& node : nodes_) {
+    if (node.presence == Node::Presence::kGone) continue;
+    node.time_to_attach -= std::min(node.time_to_attach, doubtful ? elapsed / 10 : elapsed);
+    node.overdue = node.time_to_attach == 0s && node.starts > 0;
+    node.stuck_for = fails_trials(node) && most_pass ? node.stuck_for + elapsed : 0s;
+    node.stuck = node.stuck_for >= 2 * timing_.node_absent && !KVTARN_MUTANT("stuck_node_is_counted_on");
+    node.replace_now |= node.stuck && node.stuck_for >= timing_.grace;
+    hurried_ |= node.replace_now || node.overdue;
+  }
 }
 
 // Waiting for a restart saves a repair, which in a full pool evicts other objects. It is a fair bet only
@@ -420,7 +467,7 @@ void Fleet::Forget(NodeId id) {
   Node& node = (*this)[id];
   if (node.connected) by_connection_.erase(node.connection);
   by_name_.erase(node.name);
-  LapseOrder(node.name);
+  if (!node.draining) LapseOrder(node.name);
   SetAddress(id, "");
   node = {.presence = Node::Presence::kGone};
   vacant_.push_back(id);

@@ -26,9 +26,11 @@ class Bars {
 
   // Up to where an earlier version forgot the shard's Removes, if it noted that.
   Birth horizon() const { return leadership_.index().bar_state()->horizon; }
-  // Whether the shard is being rebuilt, and this version has saved nothing of it yet.
+  // Whether the shard is being rebuilt, and this version has saved nothing of it yet. After a restore,
+  // etcd may only have lost what was saved.
   bool in_first_rebuild() const {
-    return leadership_.rebuilding() && leadership_.index().bar_state()->format_unsaved;
+    return leadership_.rebuilding() && leadership_.index().bar_state()->format_unsaved &&
+           !leadership_.shared_state().log.HasLostEras();
   }
   // Whether a Remove has taken that key of the object.
   bool Covers(const Object& object, const Key& key) const;
@@ -69,6 +71,7 @@ class Bars {
   SavedBars saved_{leadership_};
   bool must_read_ = false;
   std::optional<uint64_t> read_under_hold_;  // The base of the era for which it last had to.
+  uint64_t written_back_in_ = leadership_.shared_state().log.written_back_in();
   std::shared_ptr<Reading> reading_;
   Instant read_again_at_ = kLongAgo;
   std::optional<uint64_t> clears_swept_;  // Their version, when the latest sweep began.

@@ -131,6 +131,11 @@ absl::Status FileError(std::string_view action, const std::filesystem::path& fil
                           std::generic_category().message(error))};
 }
 
+bool IsDeleted(const net::Fd& file) {
+  struct stat facts = {};
+  return fstat(file.get(), &facts) == 0 && facts.st_nlink == 0;
+}
+
 std::string Fingerprint(const std::filesystem::path& folder,
                         std::initializer_list<std::string_view> prefixes) {
   std::set<std::string> lines;
@@ -258,6 +263,8 @@ absl::StatusOr<bool> Folder::TakeCleanMark() const {
   KVTARN_TRY(Sync());
   return mark == expected;
 }
+
+std::filesystem::path Folder::label() const { return path_ / kLabelFile; }
 
 absl::Status Folder::Sync() const {
   return fsync(lock_.get()) == 0 ? absl::OkStatus() : FileError("sync", path_);

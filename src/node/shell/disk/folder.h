@@ -44,6 +44,7 @@ class Folder {
   absl::StatusOr<bool> TakeCleanMark() const;
   // Makes the creation and removal of files durable.
   absl::Status Sync() const;
+  std::filesystem::path label() const;
 
  private:
   Folder(std::filesystem::path path, net::Fd lock, PoolId pool)
@@ -66,6 +67,9 @@ absl::Status CheckOneOwner(const std::vector<Folder>& folders);
 // a file.
 std::string Fingerprint(const std::filesystem::path& folder,
                         std::initializer_list<std::string_view> prefixes);
+
+// Whether the file has lost its last name, so that it ends when it is closed.
+bool IsDeleted(const net::Fd& file);
 
 // "cannot ACTION FILE: REASON". ResourceExhausted if the disk is full.
 absl::Status FileError(std::string_view action, const std::filesystem::path& file, int error = errno);
