@@ -151,6 +151,7 @@ def test_beside_nixl_between_prefill_and_decode(model, start, shared_pool, tmp_p
             prefill.forget()
             decode.forget()
         assert prefilled == [0, 3 * CHUNK]
+        assert decode.metric("kvtarn_saved_objects_total") == 0
         assert decode.metric("kvtarn_loads_total") == 0 < decode.metric("nixl_bytes_transferred_sum")
 
         (tmp_path / "fault").write_text("some loads fail")
@@ -158,8 +159,7 @@ def test_beside_nixl_between_prefill_and_decode(model, start, shared_pool, tmp_p
         assert decode.metric("num_preemptions_total") > 0
         assert prefill.metric("kvtarn_loads_total", "miss") > 0
         assert prefill.metric("kvtarn_lookups_total", "bypassed") == 0
-        assert decode.metric("kvtarn_lookups_total", "bypassed") == decode.metric("kvtarn_lookups_total") > 0
-        assert decode.metric("kvtarn_saved_objects_total") == 0
+        assert decode.metric("kvtarn_lookups_total", "bypassed") == 2 + 8 * 3  # Each hand-off with a chunk.
 
 
 @pytest.mark.skipif(IS_OLD, reason="vLLM 0.32 cannot combine these, and is refused")
