@@ -363,6 +363,16 @@ def test_dynamic_rope_is_refused_where_it_would_change_with_the_batch(extra, mon
     backend(host_pool(device_pool()), extra, gemma | {"context_length": 4096})
 
 
+def test_dynamic_rope_is_refused_in_a_model_of_transformers(extra, monkeypatch):
+    monkeypatch.setenv("SGLANG_ALLOW_OVERWRITE_LONGER_CONTEXT_LEN", "1")
+    llama = overriding(rope_parameters={"rope_type": "dynamic", "factor": 2.0, "rope_theta": 10000})
+    host = host_pool(device_pool())
+    with pytest.raises(ValueError, match="kvtarn.*Add --context-length 4096"):
+        backend(host, extra, llama | {"model_impl": "transformers", "context_length": 8192})
+    backend(host, extra, llama | {"model_impl": "transformers", "context_length": 4096})
+    backend(host, extra, llama | {"context_length": 8192})
+
+
 def test_attention_both_ways_within_an_image_is_accepted(extra):
     backend(host_pool(device_pool()), extra, overriding(use_bidirectional_attention="vision"))
 
@@ -384,6 +394,24 @@ def test_diffusion_and_a_backend_that_is_attached_again_are_refused(extra, chang
         get_context().override("the scheduler", **change)
     with pytest.raises(ValueError, match=f"kvtarn.*{reason}"):
         attach(host_pool(device_pool()), extra)
+
+
+def test_weights_copied_from_a_peer_are_refused_unless_they_are_vouched_for(extra):
+    configure()
+    get_context().override("the scheduler", load_format="remote_instance")
+    with pytest.raises(ValueError, match="kvtarn.*copies its weights from a peer"):
+        attach(host_pool(device_pool()), extra)
+    extra["kvtarn"]["harmless"] = ["copied_weights"]
+    attach(host_pool(device_pool()), extra)
+
+
+def test_gpus_with_different_formats_of_fp8_share_nothing(extra, monkeypatch):
+    host = host_pool(device_pool(dtype=torch.float8_e4m3fn))
+    assert backend(host, extra).batch_set_v1(["key"], slots([0])) == [True]
+    assert attach(host, extra).exists("key")
+    monkeypatch.setattr(torch.version, "hip", "7.0")
+    monkeypatch.setattr("sglang.kernels.ops.quantization.fp8_kernel.fp8_dtype", torch.float8_e4m3fnuz)
+    assert not attach(host, extra).exists("key")
 
 
 def test_a_version_that_is_not_known_is_refused():
