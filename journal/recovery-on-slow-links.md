@@ -74,6 +74,9 @@ heartbeat that its leader has. Heartbeats follow pages on one connection, so a p
 | None lapses without a ping; fewer reminders | The queue stayed between 0.4 and 1.9 s | |
 | Trials keep their distance | Not given up | 15 made, none failed, no absence |
 
+With all that, the node was still given up in one run of two. A reader that hears nothing for 1.5 s dials again, with a SYN every 250 ms, and the answers kept the link full.
+So a dial that follows an unanswered one makes a single attempt. With the link stopped for 3 s on purpose, every reader then hung up, and the queue emptied within about 8 s.
+
 Our wrong guess was that the repair's own bytes were all of the load. A trial that took over 350 ms was followed by another, of 128 KiB, and trials go before repairs.
 
 - *A limit on all unacknowledged bytes* needs a slow start after every idle moment, which a fast link would pay for.
@@ -98,7 +101,7 @@ Pages should shrink with the window. Shards take turns, so a rebuild still ends 
 
 **Snapshots below about 10 Mbit/s.** A part is still 70 KB, and four may be on their way. If they take over 300 ms, their receiver is called silent. Parts should shrink with the link.
 
-**Dials.** A reader that hears nothing for 1.5 s dials again, with a SYN every 250 ms. Once a queue is longer than that, the answers to 160 such readers keep 1 Mbit/s full by themselves. They should back off.
+**Dials** still have a fixed pace, of about one packet a second for each caller. Several times more callers would fill 1 Mbit/s again.
 
 **Small reads.** A read that fits a new connection's first burst leaves the machine at once, so no range is late and no ping is asked for.
 

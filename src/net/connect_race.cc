@@ -52,6 +52,7 @@ void ConnectRace::BeginAttempt() {
   const asio::ip::tcp::endpoint& endpoint = endpoints_[begun_++ % endpoints_.size()];
   next_attempt_ = Now() + kAttemptInterval;
   SetAlarm(kAttemptInterval);
+  if (!repeats_ && begun_ > endpoints_.size()) return;
   Fd socket(::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
   PreferCubic(socket);
   // A writer judges its progress by what the kernel takes, so the kernel must not take seconds' worth.

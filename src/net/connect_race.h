@@ -14,6 +14,8 @@ namespace kvtarn::net {
 class ConnectRace {
  public:
   explicit ConnectRace(Endpoints endpoints) : endpoints_(std::move(endpoints)) {}
+  // It takes as long, but leaves every repeat to the kernel.
+  void TryEachAddressOnce() { repeats_ = false; }
 
   // The winner; or a closed Fd if every address has refused, or two seconds have passed; or else nothing,
   // and then the caller waits for `events` to be readable, and calls again.
@@ -31,6 +33,7 @@ class ConnectRace {
   const Fd alarm_ = MakeAlarm(events_);
   std::vector<Fd> attempts_;  // Those that have not failed.
   size_t begun_ = 0;
+  bool repeats_ = true;
   Instant next_attempt_{};
 
   static Fd MakeEvents();

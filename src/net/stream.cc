@@ -66,6 +66,7 @@ Task<bool> Stream::Connect(std::string address) {
   if (!parsed.ok()) co_return false;
   const auto endpoints = co_await Resolve(watch_.get_executor().context(), *parsed, aborted_);
   SetRace(std::make_unique<ConnectRace>(endpoints));
+  if (sparing_) race_->TryEachAddressOnce();
   std::optional<Fd> winner;
   // The race may begin an attempt, which would undo a Wake. So `aborted_` is read after it.
   for (bool ready = true; ready && !(winner = race_->Advance()) && !aborted_;) {

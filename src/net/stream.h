@@ -34,6 +34,8 @@ class Stream {
 
   // Unlike the rest, this gives up by itself: after two seconds, not counting the name server's time.
   Task<bool> Connect(std::string address);
+  // Before that, for a peer whose link may be swamped: it then makes only one attempt at each address.
+  void ConnectSparingly() { sparing_ = true; }
   // Before anything else is sent. The arguments and errors are TlsSession's. After InvalidArgument the peer
   // may still be told, in the clear, what is wrong.
   Task<absl::Status> StartTls(TlsContext context, std::string host);
@@ -83,6 +85,7 @@ class Stream {
   std::mutex adoption_mutex_;  // Orders Abort against a change of socket.
   Fd socket_;
   std::unique_ptr<ConnectRace> race_;  // While it connects.
+  bool sparing_ = false;
   std::unique_ptr<TlsSession> tls_;
   asio::posix::basic_stream_descriptor<asio::io_context::executor_type> watch_;  // Borrows the socket.
   std::atomic<bool> aborted_ = false;

@@ -80,11 +80,13 @@ void SocketCarrier::Dial(ConnectionId connection, const Address& node) {
   channel->id = connection;
   channel->stream = std::make_shared<net::Stream>(loops_.side());
   channel->taken = true;
+  if (unanswered_.contains(node)) channel->stream->ConnectSparingly();
   // Posted, because Spawn might begin it on the spot, under the lock.
   asio::post(loops_.side(), [this, channel, node] { net::Spawn(loops_.side(), Connect(channel, node)); });
 }
 
 net::Task<void> SocketCarrier::Connect(ChannelPtr channel, Address node) {
+  const Instant began_at = Now();
   const absl::Status dialled = co_await net::Dial(*channel->stream, node, identity_);
   if (net::IsRefusal(dialled)) KVTARN_LOG(kError, "turned away", {"reason", std::string(dialled.message())});
   channel->stream->MoveTo(loops_.side());  // Or each packet would still wake this thread.
@@ -92,11 +94,20 @@ net::Task<void> SocketCarrier::Connect(ChannelPtr channel, Address node) {
   const bool same_host = open && net::PeerIsThisHost(channel->stream->socket());
 
   const Turn turn(*this);
+  NoteDial(node, /*answered=*/open || Now() - began_at < 1s);
   channel->open = open;
   if (net::IsRefusal(dialled)) channel->why_ended = wire::FORBIDDEN;
   if (!open) channel->ended = true;
   if (!channel->ended) endpoint_.Connected(Now(), channel->id, same_host);
   Release(*channel);
+}
+
+// If a node is silent because its link is swamped, its answers to many callers' attempts would keep it so.
+void SocketCarrier::NoteDial(const Address& node, bool answered) {
+  if (answered) return void(unanswered_.erase(node));
+  const Instant now = Now();
+  absl::erase_if(unanswered_, [&](const auto& each) { return now - each.second > 1min; });
+  unanswered_[node] = now;
 }
 
 void SocketCarrier::FollowTokens(const std::vector<std::string>& tokens) {

@@ -83,6 +83,7 @@ class SocketCarrier final : private Carrier {
   void WakeBy(Instant time);
   void HoldBackIfInDebt(Channel& channel);
   void Plan(const ChannelPtr& channel, Chores& chores);
+  void NoteDial(const Address& node, bool answered);
   void NoteChanged(Channel& channel);
   void ReturnSent(Channel& channel);
   void Release(Channel& channel);
@@ -101,6 +102,7 @@ class SocketCarrier final : private Carrier {
   absl::flat_hash_map<ConnectionId, Instant> stalled_since_;  // Of visitors.
   std::vector<ChannelPtr> changed_;                           // The end of the turn sees to these.
   std::vector<Event> reports_;
+  absl::flat_hash_map<Address, Instant> unanswered_;  // When a dial of each node last ended in silence.
   RequestBudgets budgets_;
   size_t visitors_ = 0;
   Instant alarm_at_ = kNever;
