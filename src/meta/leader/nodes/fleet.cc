@@ -12,6 +12,9 @@ namespace {
 constexpr size_t kMaxNodes = 100'000;
 // How long the status goes on listing a node that is gone.
 constexpr Duration kRemembered = 1h;
+// The drains of so many nodes outlast that. The pool's record has room for these, even with the longest
+// names.
+constexpr size_t kMostDormantDrains = 256;
 
 bool IsLabel(std::string_view text) { return text.size() <= Fleet::kMaxNameBytes && IsPrintable(text); }
 
@@ -69,7 +72,9 @@ std::optional<NodeId> Fleet::FindAt(const std::string& address) const {
 NodeId Fleet::Expect(const std::string& name) {
   const std::optional<NodeId> known = Find(name);
   if (!known) return Add(name);
-  if (Node& node = (*this)[*known]; std::exchange(node.gone_by_hearsay, false)) {
+  // The last leader kept its session, so it may have heard the node while this server did not.
+  if (Node& node = (*this)[*known]; node.presence == Node::Presence::kGone) {
+    node.gone_by_hearsay = false;
     node.presence = Node::Presence::kAbsent;
     node.silence = timing_.node_absent;
   }
@@ -337,23 +342,30 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
 
   size_t expected = 0;
   double roomy_less_full = 0;
+  double awaited_room = 0;
   capacity_bytes_ = 0;
   most_room_bytes_ = 0;
   for (const Node& node : nodes_) {
     expected += node.presence != Node::Presence::kGone;
     if (node.present()) most_room_bytes_ = std::max(most_room_bytes_, LargestThatFits(node.stats));
+    const bool may_return = node.presence != Node::Presence::kGone && !node.draining && !node.retired;
+    if (!node.takes_replicas() && may_return && !node.full()) awaited_room += node.capacity_bytes();
     if (!node.takes_replicas()) continue;
     roomy_less_full += node.full() ? -node.capacity_bytes() : node.capacity_bytes();
     capacity_bytes_ += node.capacity_bytes();
   }
   most_have_room_ = roomy_less_full > 0;
-  half_have_room_ = roomy_less_full >= 0;
+  half_have_room_ = roomy_less_full + awaited_room >= 0;
   const auto may_bring_more = [&](const Node& node) {
     if (node.present())
       return node.unattached_shards > 0 || listened_ < node.arrived_after + timing_.node_absent;
-    return !node.name.empty() && node.incarnation == Incarnation{} && !node.retired && !node.draining;
+    // One that has been heard may have left before its inventory.
+    const bool absent = node.presence == Node::Presence::kAbsent;
+    return !node.name.empty() && (node.incarnation == Incarnation{} || absent) && !node.retired &&
+           !node.draining;
   };
-  may_be_starting_ = listened_ < timing_.longest_restart && std::ranges::any_of(nodes_, may_bring_more);
+  may_be_starting_ =
+      listened_ < timing_.longest_restart && (may_lack_nodes_ || std::ranges::any_of(nodes_, may_bring_more));
   FindUsualLink();
   IndexHosts();
   // A server that hears under half the nodes is more likely cut off, or early after a power cut, than right.
@@ -387,11 +399,17 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
       Forget(NodeId{i});
     }
   }
+  std::vector<std::pair<uint64_t, std::string>> dormant;
   for (const auto& [name, order] : orders_) {
+    if (order.kind == NodeOrder::Kind::kDrain && !Find(name)) {
+      dormant.emplace_back(order.given_in, name);
+      continue;
+    }
     // A node must be known before it can be forgotten, which is what ends its order.
     if (!Find(name) && KnowsWhoIsAbsent()) Recall(name, "");
     if (const std::optional<NodeId> id = Find(name)) ApplyOrder((*this)[*id]);
   }
+  if (dormant.size() > kMostDormantDrains && KnowsWhoIsAbsent()) LapseOrder(std::ranges::min(dormant).second);
   WeighRestarts(gone);
   WeighService(elapsed, doubtful);
   return gone;
@@ -449,7 +467,7 @@ void Fleet::Forget(NodeId id) {
   Node& node = (*this)[id];
   if (node.connected) by_connection_.erase(node.connection);
   by_name_.erase(node.name);
-  LapseOrder(node.name);
+  if (!node.draining) LapseOrder(node.name);
   SetAddress(id, "");
   node = {.presence = Node::Presence::kGone};
   vacant_.push_back(id);
