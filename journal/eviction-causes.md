@@ -15,6 +15,18 @@ These options were weighed, and only the last of each table was built.
 | A loan without limit, as for repairs. | Puts fill what the copies leave, the next crowd pushes that out on loan, and no Put ever meets the budget. |
 | **A loan up to the memory's size, and then only free memory.** | Copies answer for the bytes by which they have grown, so one small Put beside a crowd does not answer for it all. |
 
+| Once that loan [is spent](bugs/spent-loan-fails-crowd.md) | |
+|---|---|
+| Copies evict what the budget refuses. | That is the first bug again. |
+| Keep half of the memory free from then on. | The next small Put would evict all of that. |
+| **Keep free what the second half of the loan has emptied.** | Nothing leaves memory for it that the loan has not paid for. |
+
+| For what [a promotion pushes out](bugs/prefetch-after-put-evicts.md) beside Puts | |
+|---|---|
+| Promote only while the budget is ample. | A busy node's never is, so what is hot would stay on SSD for good. |
+| Share the copies' loan. | One prefetch would take the room of the next crowd. |
+| **A loan of their own, of the same size.** | Promotions then get half of the allowance, in the long run. |
+
 | For one slow drive of several | |
 |---|---|
 | A window and a pace for each drive. | A demotion's drive is chosen only when the leader's order comes, after the window has been charged. |

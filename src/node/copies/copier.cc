@@ -49,6 +49,7 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
                          ? ssd_.Reserve(now, id, *source)
                          : reservation_queue_.Begin(now, id, source->object, Urgency::kBackground, {});
   if (!reservation) return nullptr;
+  if (source->tier == wire::SSD) ssd_.PromotionArrives(*source);
   Replica& counterpart = reservation->replica();
   source->counterpart = id;
   counterpart.counterpart = source->id;

@@ -1,5 +1,6 @@
 #include "node/ssd/ssd_tier.h"
 
+#include "base/fan_out_room.h"
 #include "base/probe.h"
 #include "wire/room.h"
 
@@ -127,6 +128,12 @@ void SsdTier::FindBorrower(Replica& replica, Instant now) {
     return LendsToCopies() && (copies_lack_bytes_ > 0 || (last_arrival_ == Arrival::kFanOut &&
                                                           Affordable(replica, now) != Admission::kAdmitted));
   };
+  // With no inflow, demotions are made only while the budget is ample, and its bucket pays.
+  const auto for_promotions = [&] {
+    if (promotions_lack_bytes_ > 0 && inflow_.flowing()) return true;
+    return (promotions_lack_bytes_ > 0 || (last_arrival_ == Arrival::kPromotion && LendsToPromotions())) &&
+           Affordable(replica, now) != Admission::kAdmitted;
+  };
   const uint64_t bytes = table_.memory().Footprint(replica.object.piece_bytes());
   if (for_repairs()) {
     replica.on_loan_for = Arrival::kRepair;
@@ -134,11 +141,40 @@ void SsdTier::FindBorrower(Replica& replica, Instant now) {
   } else if (for_copies()) {
     replica.on_loan_for = Arrival::kFanOut;
     copies_lack_bytes_ -= std::min(copies_lack_bytes_, bytes);
+  } else if (for_promotions()) {
+    replica.on_loan_for = Arrival::kPromotion;
+    promotions_lack_bytes_ -= std::min(promotions_lack_bytes_, bytes);
   }
 }
 
+void SsdTier::PromotionArrives(const Replica& source) {
+  last_arrival_ = Arrival::kPromotion;
+  promotions_lack_bytes_ += table_.memory().Footprint(source.object.piece_bytes());
+}
+
+bool SsdTier::LendsToPromotions() const {
+  return promotions_loan_bytes_ + promotions_lack_bytes_ < table_.memory().capacity_bytes();
+}
+
+// The loan has emptied that memory, so Puts that may not fill it lose no more than if no copy had come.
+uint64_t SsdTier::KeptForCopies() const {
+  const uint64_t capacity = table_.memory().capacity_bytes();
+  const uint64_t covered = capacity - FanOutRoom(capacity) + copies_bytes_;
+  if (copies_loan_bytes_ <= covered) return 0;
+  uint64_t room = 0;  // No drive is to evict for it.
+  for (const Drive& drive : drives_) {
+    if (drive.HasItsSpace())
+      room += RoomOn(drive.id) - std::min(RoomOn(drive.id), table_.CapacityOf(drive.id) / kFreeShare);
+  }
+  return std::min(copies_loan_bytes_ - covered, room);
+}
+
+uint64_t SsdTier::HeadroomBytes() const {
+  return DemotionHeadroom(table_.memory().capacity_bytes()) + KeptForCopies();
+}
+
 void SsdTier::NoteCopies(uint64_t bytes, uint64_t waiting_bytes) {
-  if (KVTARN_MUTANT("copies_count_as_puts")) return;
+  if (KVTARN_MUTANT("copies_count_as_puts")) bytes = 0;
   const ExtentAllocator& memory = table_.memory();
   const uint64_t before = std::exchange(copies_bytes_, bytes);
   if (bytes > before) {
@@ -146,8 +182,10 @@ void SsdTier::NoteCopies(uint64_t bytes, uint64_t waiting_bytes) {
     copies_lack_bytes_ += bytes - before;
   }
   // What lands in empty memory displaces nothing.
-  const uint64_t wanted = waiting_bytes + DemotionHeadroom(memory.capacity_bytes());
-  copies_lack_bytes_ = std::min({copies_lack_bytes_, bytes, wanted - std::min(wanted, memory.free_bytes())});
+  const uint64_t wanted = waiting_bytes + HeadroomBytes();
+  const uint64_t lack = wanted - std::min(wanted, memory.free_bytes());
+  copies_lack_bytes_ = std::min({copies_lack_bytes_, bytes, lack});
+  promotions_lack_bytes_ = std::min(promotions_lack_bytes_, lack);
 }
 
 SsdTier::Admission SsdTier::Admit(Replica& replica, Instant now) {
@@ -195,11 +233,11 @@ uint64_t SsdTier::RoomForDemotions() const {
 // With no inflow, what a promotion takes may not come back. So the rest of the headroom is kept for Puts.
 uint64_t SsdTier::RoomForPromotions() const {
   const auto has_room = [&](const Drive& drive) { return drive.store.takes_writes() && !IsFull(drive.id); };
-  if (inflow_.flowing()) return UINT64_MAX;
   const ExtentAllocator& memory = table_.memory();
   // No demotion could make way for it, or give back what it took of the headroom.
-  if (full_and_idle())
-    return memory.free_bytes() - std::min(memory.free_bytes(), DemotionHeadroom(memory.capacity_bytes()));
+  if (full_and_idle() || !LendsToPromotions() || (inflow_.flowing() && behind()))
+    return memory.free_bytes() - std::min(memory.free_bytes(), HeadroomBytes());
+  if (inflow_.flowing()) return UINT64_MAX;
   // One that had to wait for its space would have it made by any means, should the budget run short
   // meanwhile.
   if (admits_all_ && std::ranges::any_of(drives_, has_room))
@@ -241,6 +279,7 @@ std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const R
   drive.budget = Budget(drive.id, now);
   IsOnLoan(source) ? drive.budget->Borrow(bytes, now) : drive.budget->Spend(bytes, now, tenant);
   if (source.on_loan_for == Arrival::kFanOut) copies_loan_bytes_ += bytes;
+  if (source.on_loan_for == Arrival::kPromotion) promotions_loan_bytes_ += bytes;
   bytes_written_ += bytes;
   memory_evictor_.Demoting(source);
   return reservation;
@@ -285,7 +324,7 @@ void SsdTier::Published(Replica& replica, Instant now) {
 
   // What lands in empty memory pushes nothing toward the drives.
   const ExtentAllocator& memory = table_.memory();
-  if (source == nullptr && memory.free_bytes() < 2 * DemotionHeadroom(memory.capacity_bytes()))
+  if (source == nullptr && memory.free_bytes() < HeadroomBytes() + DemotionHeadroom(memory.capacity_bytes()))
     inflow_.Arrived(memory.Footprint(replica.object.piece_bytes()), now);
   // A Put already counts as used when its publish began.
   memory_evictor_.Published(replica, replica.last_used != Instant() ? replica.last_used : now);
@@ -298,8 +337,10 @@ void SsdTier::Kept(Replica& replica, Instant now) {
   // Unless it has been demoted, another has to make way in its place.
   const Arrival borrower = std::exchange(replica.on_loan_for, Arrival::kNone);
   if (borrower != Arrival::kNone && table_.Find(replica.counterpart) == nullptr) {
-    (borrower == Arrival::kRepair ? repaired_bytes_ : copies_lack_bytes_) +=
-        table_.memory().Footprint(replica.object.piece_bytes());
+    const uint64_t bytes = table_.memory().Footprint(replica.object.piece_bytes());
+    if (borrower == Arrival::kRepair) repaired_bytes_ += bytes;
+    if (borrower == Arrival::kFanOut) copies_lack_bytes_ += bytes;
+    if (borrower == Arrival::kPromotion) promotions_lack_bytes_ += bytes;
   }
   Replica* spare = table_.Find(replica.counterpart);
   if (replica.tier == wire::MEMORY && !replica.damaged && spare != nullptr &&
@@ -308,8 +349,10 @@ void SsdTier::Kept(Replica& replica, Instant now) {
 }
 
 void SsdTier::GiveUp(Replica& spare, Instant now) {
-  // Keeping the spare saves writing it again, and costs its space. Only scarce writes make that worth it.
-  if (!Budget(spare.drive, now).IsAmple(now) || behind()) return;
+  // Keeping the spare saves writing it again, and costs its space. Only scarce writes make that worth it,
+  // and not if the drive would evict for that space.
+  if ((!Budget(spare.drive, now).IsAmple(now) || behind()) && !(IsFull(spare.drive) && inflow_.flowing()))
+    return;
   evictor(spare.drive).Shun(spare);
   if (!IsFull(spare.drive)) return;
   evictor(spare.drive).Offer(spare);
@@ -372,10 +415,12 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool write
   if (writers_wait) inflow_.Press(now);
   inflow_.Poll(now);
   admits_all_ = AdmitsAll(now);
-  if (copies_loan_bytes_ > 0) {
+  if (copies_loan_bytes_ + promotions_loan_bytes_ > 0) {
     uint64_t owed = 0;
     for (const Drive& drive : drives_) owed += Budget(drive.id, now).LoanBytes(now);
-    copies_loan_bytes_ = std::min(copies_loan_bytes_, owed);
+    // The copies' part is paid back first, since it keeps memory empty.
+    promotions_loan_bytes_ = std::min(promotions_loan_bytes_, owed);
+    copies_loan_bytes_ = std::min(copies_loan_bytes_, owed - promotions_loan_bytes_);
   }
   Instant next = kNever;
   for (Drive& drive : drives_) {

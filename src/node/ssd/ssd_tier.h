@@ -62,6 +62,8 @@ class SsdTier {
   std::unique_ptr<Reservation> Reserve(Instant now, ReplicaId id, const Replica& source);
   // How much may be on its way to the disk at once. It stays pinned even if the disk hangs.
   uint64_t DemotionWindow() const;
+  // How much of the memory demotions are to keep free.
+  uint64_t HeadroomBytes() const;
   // How much of the memory's headroom need not be restored yet (promoter.h).
   uint64_t borrowed_bytes() const { return promoter_.borrowed_bytes(); }
   // How much may be demoted before a writer needs its space. Unless new replicas are coming in, that is only
@@ -79,6 +81,7 @@ class SsdTier {
     last_repair_.reset();
     last_arrival_ = Arrival::kPut;
   }
+  void PromotionArrives(const Replica& source);
   // Fan-out copies now take or await `bytes` of the memory, for which `waiting_bytes` of any kind wait.
   void NoteCopies(uint64_t bytes, uint64_t waiting_bytes);
   // Whether what another fan-out copy pushed out of memory would be written on loan. Without a limit, Puts
@@ -135,6 +138,10 @@ class SsdTier {
   bool IsFull(DriveId drive) const;
   // One that neither fits nor can borrow its space would be paid for by evictions.
   bool MayPromote(const Replica& replica) const;
+  // As LendsToCopies, of a loan of their own.
+  bool LendsToPromotions() const;
+  // The free memory that fan-out copies need, beside what is left of their loan, to have all of their room.
+  uint64_t KeptForCopies() const;
   // How much of the memory promotions may take just now.
   uint64_t RoomForPromotions() const;
   // Whether no replica would be turned away for want of budget, or of the disk's time.
@@ -144,7 +151,7 @@ class SsdTier {
   bool Ailing() const;
   // Whether it keeps an operation waiting far longer than another drive does. That shows long before it lags.
   bool Trails(const Drive& drive) const;
-  // Puts a replica that is to leave memory on loan, if a repair or a fan-out copy answers for it.
+  // Puts a replica that is to leave memory on loan, if anything but a Put answers for it.
   void FindBorrower(Replica& replica, Instant now);
   // The drive to which the object would be demoted just now, if any would take it.
   std::optional<DriveId> DriveFor(const Object& object) const;
@@ -172,6 +179,9 @@ class SsdTier {
   uint64_t copies_bytes_ = 0;       // As last noted.
   uint64_t copies_lack_bytes_ = 0;  // The part of those for which something has yet to be displaced.
   uint64_t copies_loan_bytes_ = 0;  // Their part of the drives' loans.
+  // The same two for promotions.
+  uint64_t promotions_lack_bytes_ = 0;
+  uint64_t promotions_loan_bytes_ = 0;
   uint64_t bytes_written_ = 0;
   uint64_t demotions_skipped_ = 0;
 };
