@@ -32,7 +32,7 @@ void AddTokenFlags(Command& command, std::string& token, std::string* token_file
   //
   // The two flags are one setting, so the first source that gives either wins.
   const auto take = [&token](const std::string& text) {
-    if (text.empty()) return absl::OkStatus();
+    if (text.empty()) return absl::InvalidArgumentError("it is empty; for no token, leave it out");
     KVTARN_TRY(CheckTokens(text));
     if (token.empty()) token = text;
     return absl::OkStatus();

@@ -1,9 +1,11 @@
 #include "launch/local_pool.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
+#include <array>
 #include <csignal>
 #include <filesystem>
 #include <set>
@@ -20,6 +22,7 @@
 #include "launch/survey.h"
 #include "net/ask.h"
 #include "net/clock.h"
+#include "net/tls.h"
 
 namespace kvtarn::launch {
 namespace {
@@ -39,6 +42,7 @@ constexpr Duration kCalmIfUneven = 2s;
 constexpr Duration kStopPatience = 10s;
 // Any program may take a port between its being chosen and its server's start. A new pool then chooses again.
 constexpr int kPortChoices = 4;
+constexpr std::array kTlsFiles = {net::kAuthorityFile, net::kCertificateFile, net::kKeyFile};
 
 // a, b, ... z, aa, ab, ...
 std::string Letters(int index) {
@@ -70,16 +74,45 @@ absl::Status Enrol(PoolFile& pool, Role role, int count) {
   return absl::OkStatus();
 }
 
+// Fails if a new pool would have to replace or delete a secret that is in its folder.
+absl::Status CheckNoOtherSecrets(const PoolFile& pool) {
+  const std::string token = ReadFile(pool.token_file()).value_or("");
+  if (fs::exists(pool.token_file()) &&
+      absl::StripAsciiWhitespace(token) != absl::StripAsciiWhitespace(pool.spec.token)) {
+    return absl::InvalidArgumentError(
+        pool.token_file() +
+        " is in the way of a new pool; give it as --token-file, move it, or choose another folder");
+  }
+  for (const char* file : kTlsFiles) {
+    if (!NeedsCertificates(pool.spec) || !fs::exists(pool.tls_dir() + file)) continue;
+    return absl::InvalidArgumentError(
+        absl::StrCat(pool.tls_dir(), file,
+                     " is in the way of a new pool's certificates; move it, or choose another folder"));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<PoolFile> NewPool(const std::string& dir, const PoolSpec& spec) {
   PoolFile pool = {.dir = fs::canonical(dir), .spec = spec, .has_token = !spec.token.empty()};
   KVTARN_TRY(Enrol(pool, Role::kEtcd, kEtcdMembers));
   KVTARN_TRY(Enrol(pool, Role::kMeta, spec.meta));
   KVTARN_TRY(Enrol(pool, Role::kNode, spec.nodes));
-  fs::remove(pool.token_file());
-  if (!spec.token.empty()) KVTARN_TRY(ReplaceFile(pool.token_file(), spec.token, 0600));
+  KVTARN_TRY(CheckNoOtherSecrets(pool));
+  pool.wrote_token = pool.has_token && !fs::exists(pool.token_file());
+  KVTARN_TRY(SavePoolFile(pool));  // First, since it says whose the secrets are.
+  if (pool.wrote_token) KVTARN_TRY(ReplaceFile(pool.token_file(), spec.token, 0600));
+  std::error_code ignored;  // The operator's file may be read-only.
+  fs::permissions(pool.token_file(), fs::perms::group_all | fs::perms::others_all, fs::perm_options::remove,
+                  ignored);
   if (NeedsCertificates(spec)) KVTARN_TRY(MakeCertificates(pool.tls_dir(), spec.certified_ips));
-  KVTARN_TRY(SavePoolFile(pool));
   return pool;
+}
+
+// Those that `up` made for a pool that was never ready.
+void RemoveSecrets(const PoolFile& pool) {
+  if (pool.wrote_token) fs::remove(pool.token_file());
+  if (std::ranges::all_of(pool.processes, &std::string::empty, &Process::tls_dir)) return;
+  for (const char* file : kTlsFiles) fs::remove(pool.tls_dir() + file);
 }
 
 // For a pool that was never ready. Its nodes' drives hold no object, but may be labelled as that pool's.
@@ -99,6 +132,7 @@ absl::StatusOr<PoolFile> OldOrNewPool(const std::string& dir, const PoolSpec& sp
     if (!old.ok() || old->was_ever_ready) return old;
     for (const Process& leftover : old->processes) Stop({leftover.id}, 0s);
     WipeNodes(*old);
+    RemoveSecrets(*old);
   } else if (fs::exists(dir + "/etcd-a")) {
     return absl::InvalidArgumentError(dir +
                                       " holds a pool's disks but no pool.json; empty it or choose another");

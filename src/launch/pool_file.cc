@@ -49,6 +49,7 @@ void FromJson(const Json& json, PoolFile& pool) {
   // Release 0.2.0 did not say, but gave etcd certificates only for a token or for TLS. In doubt, it had one.
   const auto certified = [](const Process& process) { return !process.tls_dir.empty(); };
   pool.has_token = spec.value("token", std::ranges::any_of(pool.processes, certified));
+  pool.wrote_token = spec.value("wrote_token", false);
 }
 
 Json ToJson(const PoolFile& pool) {
@@ -68,7 +69,8 @@ Json ToJson(const PoolFile& pool) {
                       {"tls", pool.spec.tls},
                       {"meta_flags", pool.spec.meta_flags},
                       {"node_flags", pool.spec.node_flags},
-                      {"token", pool.has_token}};
+                      {"token", pool.has_token},
+                      {"wrote_token", pool.wrote_token}};
   return json;
 }
 

@@ -46,6 +46,7 @@ struct Process {
 struct PoolFile {
   std::string dir;  // Absolute.
   PoolSpec spec;
+  bool wrote_token = false;  // DIR/token is not the operator's own file.
   std::vector<Process> processes;
   // Until then it holds nothing, and the next `up` makes it anew: perhaps a setting was wrong.
   bool was_ever_ready = false;  // Or may have been: its servers were started, and that was not undone.
