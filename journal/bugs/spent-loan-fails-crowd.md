@@ -12,3 +12,4 @@ A node that has no room at all makes way for a copy whatever is owed.
 **Cost.** Until the loan is paid back, up to half of the memory holds only copies. Puts then meet the budget as if no crowd had come.
 
 **Test.** `tests/bugs/spent_loan_fails_crowd.py`, which counts bytes, not time. Without the fix, a node fetched 36 MiB for a late crowd, and 9 for an early one.
+`BesideRoom.PutsThatTakeTurnsWithCrowdsStillMeetTheBudget` expected the loan to grow to its limit, which was this bug. It now expects it to stop growing.
