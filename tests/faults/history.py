@@ -32,6 +32,7 @@ _DROP = re.compile(
     + r" .*?(?:node=(?P<node>\S+) )?reason=(?P<reason>\w+)(?: tier=(?P<tier>\w+))?"
 )
 _BEHIND = re.compile(r'time=(?P<time>\S+) .*msg="SSD cannot keep up with the Puts')
+_REBUILD = re.compile(r'time=(?P<time>\S+) .*msg="every copy of a shard was lost')
 _CRASH = re.compile(r"check failed|Sanitizer|runtime error:|terminate called", re.IGNORECASE)
 
 
@@ -186,6 +187,7 @@ class History:
     crashes: list[str] = field(default_factory=list)
     nodes_with_ssd: set[str] = field(default_factory=set)
     ssds_behind_at: list[float] = field(default_factory=list)  # When a node said so.
+    rebuilds_at: list[float] = field(default_factory=list)  # When a metadata server said that it began one.
     machines: dict[str, bool] = field(default_factory=dict)  # If there were several: whether each finished.
     skew: float = 0  # How far their clocks may still differ, once corrected.
     acts: list[Act] = field(default_factory=list)
@@ -247,6 +249,8 @@ def _read_log(path: Path, history: History, corrected: Callable[[float], float])
             history.stores.append(Store(**fields(store) | layout))
         elif behind := _BEHIND.match(line):
             history.ssds_behind_at.append(fields(behind)["time"])
+        elif rebuild := _REBUILD.match(line):
+            history.rebuilds_at.append(fields(rebuild)["time"])
         elif 'msg="SSD is open"' in line:
             history.nodes_with_ssd.add(path.stem)
         elif _CRASH.search(line):

@@ -16,6 +16,7 @@ class Key:
     clears: list[Call]
     drops: list[Drop]
     stores: list[Store]
+    later_drops: list[Drop]  # Of a run's replicas, after this key had left it. They are logged under others.
     puts: dict[int, tuple[Call, str]] = field(default_factory=dict)
     hits: list[tuple[Call, int | str | bool]] = field(default_factory=list)
     misses: list[tuple[Call, str | None]] = field(default_factory=list)
@@ -52,11 +53,29 @@ class Key:
         """The nodes that had given up a replica of that object by then."""
         return {d.node for d in self.drops if d.node and d.object == store.object and d.time <= time}
 
+    def placed_on(self, store: Store, skew: float) -> set[str]:
+        """The nodes that held that object when it was called stored, or had given it up by then."""
+        time = store.time + skew
+        later = {d.node for d in self.later_drops if d.object == store.object and d.time <= time}
+        return {node for node in store.nodes | self.left(store, time) | later if node}
+
+
+def _after_leaving(own: list[Drop], by_object: dict[str, list[Drop]]) -> list[Drop]:
+    return [
+        drop
+        for end in own
+        if not end.node
+        for drop in by_object[end.object]
+        if drop.node and drop.digest != end.digest and drop.time >= end.time
+    ]
+
 
 def keys_of(history: History) -> dict[tuple[str, str], Key]:
     """By namespace and name."""
     drops, stores, clears, keys = defaultdict(list), defaultdict(list), defaultdict(list), {}
+    by_object = defaultdict(list)
     for drop in history.drops:
+        by_object[drop.object].append(drop)
         drops[drop.digest].append(drop)
     for store in history.stores:
         stores[store.digest].append(store)
@@ -73,6 +92,7 @@ def keys_of(history: History) -> dict[tuple[str, str], Key]:
                     clears[call.namespace],
                     drops[logged_as],
                     stores[logged_as],
+                    _after_leaving(drops[logged_as], by_object),
                 )
             _file(call, i, keys[call.namespace, name])
     return keys

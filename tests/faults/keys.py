@@ -87,7 +87,7 @@ class KeyCheck:
     def _layouts(self) -> Iterator[Violation]:
         """ "Stored" needs enough nodes, in enough racks, though some may have failed during the Put."""
         for store in self._key.stores:
-            nodes = store.nodes - {""} | self._key.left(store, store.time + self._skew)
+            nodes = self._key.placed_on(store, self._skew)
             wanted = self._key.copies or store.pieces + 1
             racks = min(wanted, 2) if self._key.copies else wanted
             cut_up = self._key.copies and store.pieces > 1
@@ -278,8 +278,8 @@ class KeyCheck:
             return "out of time under several faults"
         if self._outages.slowed(begin, end):
             return "slow links"
-        if self._outages.nodes_hit({"lag"}, begin, end):
-            return "lagging drives"
+        if len(set(map(rack_of, out | self._outages.lagging(begin, end)))) > 1:
+            return "racks out or lagging"
         if any(e.begin <= end and begin <= e.end for e in self._key.removes + self._key.clears):
             return "removed or cleared meanwhile"
         return None

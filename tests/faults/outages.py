@@ -14,6 +14,7 @@ ABSENT_S = 1.5  # A node that is silent this long is absent,
 GRACE_S = 12  # and after this much more its replicas count as lost.
 SUSPECT_S = 0.25  # A metadata server that stalls this long may be failed over.
 REPLACED_S = 3  # A shard is rebuilt once its only copy has been silent this long.
+REJOIN_S = 3  # A metadata server is a backup again this long after its fault ends.
 FROZEN_S = 1  # A node that stalls this long may seem absent.
 NOTICED_S = 30  # What a restarted node has lost is known by then, even behind other faults.
 BEHIND_S = 10  # An SSD that a busy machine has held up takes everything again within this.
@@ -76,7 +77,7 @@ def _lone_leaders_replaced(faults: list[Fault]) -> Iterator[Span]:
     silent = {name: _merged([(f.begin, f.end) for f in silences if name in f.targets]) for name in _METAS}
     for last in _METAS:
         both = _common(*(silent[other] for other in _METAS - {last}))
-        alone = [(a + SUSPECT_S, b + RETURN_S) for a, b in both if b - a > SUSPECT_S]
+        alone = [(a + SUSPECT_S, b + REJOIN_S) for a, b in both if b - a > SUSPECT_S]
         for begin, end in silent[last]:
             if overlaps(alone, begin, begin) and end - begin >= REPLACED_S:
                 yield begin + REPLACED_S, end
@@ -100,6 +101,7 @@ class Outages:
         self.are_all_allowed = history.is_all_allowed
         self._ssds_behind = [(time, time + BEHIND_S) for time in history.ssds_behind_at]
         self._holds = [(fault.begin, fault.end) for fault in history.faults if fault.kind == "hold"]
+        self._with_ssd = history.nodes_with_ssd
         self._labellings = history.labellings
         self._whole_at = sorted(history.whole_at)
         self._nodes = [name for name in self._faults if name.startswith("store")]
@@ -128,7 +130,11 @@ class Outages:
             for span in _lingering(no_copy)
             if any(overlaps([span], f.begin, f.end + RETURN_S) for f in restarts)
         ]
-        self._rebuilds += _lingering(list(_lone_leaders_replaced(lasting)))
+        self._rebuilds += [
+            (first, last)
+            for first, last in _lingering(list(_lone_leaders_replaced(lasting)))
+            if any(first - REPLACED_S <= time <= last for time in history.rebuilds_at)
+        ]
 
     def _at_once(self, role: str, count: int) -> list[Span]:
         """When that many servers of the role were out together."""
@@ -166,7 +172,7 @@ class Outages:
                 for name, faults in self._faults.items()
                 for f in faults
                 if (name in writers or name.startswith(("store", "meta")))
-                and f.kind not in ("rot", "torn")
+                and f.kind not in ("rot", "torn", "fill")
                 and f.begin <= end
                 and begin <= f.end
             }
@@ -217,6 +223,10 @@ class Outages:
             for node in self._nodes
             if any(f.kind in kinds and f.begin <= end and begin <= f.end for f in self._faults[node])
         }
+
+    def lagging(self, begin: float, end: float) -> set[str]:
+        """The nodes that have a drive, and whose drive lagged."""
+        return self.nodes_hit({"lag"}, begin, end) & self._with_ssd
 
     def last_began(self, kind: str, node: str, time: float) -> float:
         """When the node's run of such faults began, of which the last was at or before that time."""

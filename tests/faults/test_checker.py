@@ -618,10 +618,52 @@ def test_exists_needs_another_put():
     assert story.broken() == {"exists"}
 
 
-@pytest.mark.parametrize(("kind", "refusal"), [("lag", set()), ("fill", {"refused"})])
-def test_an_ailing_drive_explains_no_eviction_even_of_what_nobody_reads(kind: str, refusal: set[str]) -> None:
+@pytest.mark.parametrize("kind", ["lag", "fill"])
+def test_an_ailing_drive_explains_no_eviction_even_of_what_nobody_reads(kind: str) -> None:
     assert Story().fault(kind, 1, 9, "store-a").evict(2).broken(full=False) == {"saved"}
-    assert Story().fault(kind, 1, 9, "store-a").put(2, 2, "refused").broken(full=False) == refusal
+
+
+@pytest.mark.parametrize(
+    ("faults", "took", "broken"),
+    [
+        ({"lag": "a1"}, 4.99, {"refused"}),
+        ({"lag": "a1 a2"}, 4.99, {"refused"}),
+        ({"lag": "a1 driveless"}, 4.99, {"refused"}),
+        ({"lag": "a1", "kill": "a2"}, 0.1, {"refused"}),
+        ({"fill": "a1 b1"}, 0.1, {"refused"}),
+        ({"fill": "a1", "kill": "b1"}, 4.99, {"refused"}),
+        ({"lag": "a1 b1"}, 0.1, set()),
+        ({"lag": "a1", "kill": "b1"}, 0.1, set()),
+    ],
+)
+def test_drives_explain_a_refusal_only_if_two_racks_lag_or_are_out(
+    faults: dict[str, str], took: float, broken: set[str]
+) -> None:
+    story = Story().put(2, 2, "refused", took=took)
+    story.history.nodes_with_ssd = {"store-a1", "store-a2", "store-b1"}
+    for kind, nodes in faults.items():
+        story.fault(kind, 1, 9, *(f"store-{node}" for node in nodes.split()))
+    assert story.broken(full=False) == broken
+
+
+@pytest.mark.parametrize(
+    ("nodes", "of", "left_at", "dropped_at", "broken"),
+    [
+        ("a b c", "1", 0.03, 0.05, set()),
+        ("a b", "1", 0.03, 0.05, {"stored"}),
+        ("a1 a2 b", "1", 0.03, 0.05, {"stored"}),
+        ("a b c", "2", 0.03, 0.05, {"stored"}),
+        ("a b c", "1", 0.03, 0.2, {"stored"}),
+        ("a b c", "1", 0.06, 0.05, {"stored"}),
+    ],
+)
+def test_a_run_that_is_removed_before_it_is_confirmed_has_its_replicas_logged_under_its_last_key(
+    nodes: str, of: str, left_at: float, dropped_at: float, broken: set[str]
+) -> None:
+    story, last = Story().call("remove", 0.02, True).drop(left_at, "removed", None), digest("usual", "last")
+    story.history.stores = [Store(0.09, key, "1", 2, frozenset({""})) for key in (digest("usual", "k"), last)]
+    story.history.drops += [Drop(dropped_at, last, f"store-{node}", "removed", of) for node in nodes.split()]
+    assert story.broken() == broken
 
 
 def test_a_pool_with_room_may_not_evict():
@@ -666,11 +708,22 @@ def test_a_pool_with_room_may_refuse_a_put_only_in_an_outage(targets, broken):
 
 
 @pytest.mark.parametrize(
-    ("third_cut", "broken"),
-    [((5.5, 11), set()), ((1, 11), {"refused"}), ((5.5, 8), {"refused"}), ((10, 14), {"refused"})],
+    ("third_cut", "logged_at", "broken"),
+    [
+        ((5.5, 11), [8.5], set()),
+        ((5.5, 11), [], {"refused"}),
+        ((5.5, 11), [0, 40], {"refused"}),
+        ((1, 11), [8.5], {"refused"}),
+        ((5.5, 8), [8.5], {"refused"}),
+        ((8.9, 14), [11.9], {"refused"}),
+        ((10, 14), [13], {"refused"}),
+    ],
 )
-def test_cuts_explain_a_rebuild_only_if_the_last_server_led_alone_and_stayed_silent(third_cut, broken):
+def test_cuts_explain_a_rebuild_only_if_the_last_server_led_alone_and_stayed_silent(
+    third_cut, logged_at, broken
+):
     story = Story().fault("cut", 1, 5, *METAS[:2]).fault("cut", *third_cut, METAS[2])
+    story.history.rebuilds_at = logged_at
     assert story.put(20, 2, "refused").broken(full=False) == broken
 
 
