@@ -131,3 +131,7 @@ If you read only three, read the first of each of the first three tables.
 - [What was set aside after 0.4.0](set-aside.md)
 - [1,808 nodes on nineteen machines](sixteen-racks.md)
 - [Naming a link that has slowed](swamped-links.md)
+- [Recording what was given back to a restored etcd](debts-after-a-restore.md)
+- [When a memory image is loaded, and when it is deleted](keeping-refused-memory.md)
+- [Which ways for an old object to return are true limits](limits-on-removed-objects.md)
+- [Tokens take turns at a metadata server](turns-for-tokens.md)

@@ -326,3 +326,53 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Two fine-tunes had the same hashes on a CPU](weight_version_reused.md)
 - [A lone request preempted itself for ever](window_saves_preempt_for_ever.md)
 - [A run's member with a wrong checksum could not be put again](wrong-member-checksum-stays.md)
+- [Rows of a flat array were still stored as altered copies](array-rows-still-copied.md)
+- [Repairs and drains evicted while a node was about to return](awaited-room-not-counted.md)
+- [One Clear made sound nodes absent](clear-floods-heartbeats.md)
+- [A quota evicted for objects that had been cleared](cleared-space-evicts.md)
+- [A first SSD, or more memory, cost a node its small replicas](coarser-granule-drops-memory.md)
+- [Servers that copied a peer's weights, before and after its update, shared a namespace](copied_weights_share_a_name.md)
+- [A crash of the metadata servers forgot a reserved yes](crash-forgets-leave.md)
+- [A node that died in every start was never repaired](crash-loop-never-repaired.md)
+- [A node whose SSD folder had been deleted was allowed to restart](deleted-folder-passes-gate.md)
+- [A new session in the middle of a demotion freed both replicas](demotion-outruns-verdict.md)
+- [A drain ended when its node had been away for an hour](drain-lapses.md)
+- [A connection's end overtakes its own frames](end-overtakes-frames.md)
+- [etcd's password was logged](etcd-password-logged.md)
+- [A failed `kvtarn up` cost the nodes their memory](failed-up-drops-memory.md)
+- [A drive whose writes failed took its readable replicas with it](failed-writes-drop-replicas.md)
+- [After a version that could not be hashed, new weights went unnoticed](failed_hash_hides_later_weights.md)
+- [A length that was fitted to memory hid LongRoPE's factors](fitted_length_hides_rope.md)
+- [A full drive could erase nothing](full-drive-cannot-erase.md)
+- [A recovery of etcd by the guide brought removed keys back](give-back-undoes-removes.md)
+- [Kept objects were evicted when a metadata server restarted](handover-drops-wishes.md)
+- [A server that had been cut off dropped nodes that only it had given up](healed-server-drops-nodes.md)
+- [Two holes that are still open](holes-left-open.md)
+- [The kernel filled in the memory that a node had lent to its records](huge-pages-undo-loans.md)
+- [A drive that did not answer kept its node from starting](hung-drive-blocks-start.md)
+- [`kvtarn up` erased a local pool that was serving](hung-up-pool-erased.md)
+- [The room for a memory image was counted wrongly](image-room-miscounted.md)
+- [A publish that ran to its deadline made no wish](keep-for-skipped.md)
+- [A late copy of `keep(keys, 0)` took back a later wish](late-keep-cancels-wish.md)
+- [New rack labels evicted objects from an idle pool](new-labels-evict.md)
+- [Quotas that summed to 90% cost a tenant a tenth of its objects](nine-tenths-still-evicts.md)
+- [Repair stopped on nodes that had run out of records](no-records-no-repair.md)
+- [The pool does a tenant's work with its own rights](pool-works-for-a-tenant.md)
+- [A prefetch after one Put evicted a fifth of the pool](prefetch-after-put-evicts.md)
+- [The pool's own payload got sound nodes given up](readers-get-node-given-up.md)
+- [`kvtarn recover` stopped a running pool of 0.3.0 for good](recover-stops-older-pool.md)
+- [A node deleted kept memory that it could not use just now](refused-memory-deleted.md)
+- [A gateway's retry of a NIXL hand-off put wrong state in the pool](repeated_hand_off_is_saved.md)
+- [After a restore of etcd, a withheld drive of 0.2.0 opened whole](restore-repeats-first-rebuild.md)
+- [SGLang's namespace did not say which format of FP8 a page had](sglang_mixes_fp8_formats.md)
+- [A drive that was only slow was given up](slow-drive-given-up.md)
+- [A server forgot a loss that a slow node had shown it](slow-witness-forgotten.md)
+- [Small requests cause unbounded work or memory](small-requests-large-costs.md)
+- [A metadata server behind a slow link never got its copies](snapshots-never-end.md)
+- [Crowds were slow once fan-out copies had spent their loan](spent-loan-fails-crowd.md)
+- [A node that could not send payload took Puts, and was not repaired](splice-denied.md)
+- [A TLS connection used one key for any number of bytes](tls-keys-never-updated.md)
+- [Token and TLS files were misread, or not followed](token-files.md)
+- [State was saved with the RoPE of the longest prompt in its step](transformers_rope_follows_batch.md)
+- [The first `up` destroyed the operator's token and key](up-deletes-own-secrets.md)
+- [`kvtarn up` could not use the disk of an etcd member that had just rejoined](up-fails-on-rejoined-disk.md)
