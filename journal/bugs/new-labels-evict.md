@@ -6,8 +6,9 @@
 
 **Cause.** A move to another rack counted as a repair, which may evict in a full pool.
 
-**Fix.** It goes only to a node with room, as the guide says, unless its piece is on a node that drains.
+**Fix.** It evicts on a node only as much as Puts have since the labels last changed.
+A first fix let it evict nothing. The simulator showed that a busy, full pool then keeps exposed objects for ever.
 
-**Cost.** In a pool that stays full, an exposed object stays exposed until it is evicted or room is added. `status` says so.
+**Cost.** In a full, idle pool, an object stays exposed until Puts come or room is added. `status` says so.
 
 **Test.** `tests/bugs/new_labels_evict.py`.

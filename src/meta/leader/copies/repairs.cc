@@ -295,8 +295,9 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   const auto may_return = [&](const Replica& each) { return !sessions_.NodeOf(each.slot).fails_to_start(); };
   const bool precaution = moving == nullptr && CountPieces(*record, may_return) >= object.wanted_replicas;
   if (const Node& first = shared_state.fleet[*target]; !HasRoom(first, object)) {
-    // An object that is only being spread has lost nothing either.
-    const bool may_evict = MayEvictOn(first, object, precaution || (spreading && !drain));
+    // An object that is only being spread has lost nothing, so it evicts only where Puts do.
+    const bool can_wait = spreading && !drain && first.overflow_bytes < object.piece_bytes();
+    const bool may_evict = MayEvictOn(first, object, precaution || can_wait);
     // Only a piece that is lost, and would otherwise wait, gains by going into a shared rack.
     const std::optional<NodeId> roomy =
         ChooseTarget(*record, spreading ? nullptr : moving,

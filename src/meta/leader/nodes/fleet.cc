@@ -211,6 +211,10 @@ void Fleet::FindUsualLink() {
 
 void Fleet::SetRack(Node& node, const std::string& rack) {
   if (node.rack_id != 0 && node.rack == rack) return;
+  // Earlier Puts do not answer for the moves that a new label calls for.
+  if (node.rack_id != 0) {
+    for (Node& each : nodes_) each.overflow_bytes = 0;
+  }
   node.rack = rack;
   const std::string identity = rack.empty() ? "node " + node.name : "rack " + rack;
   node.rack_id = PayloadSum({std::as_bytes(std::span(identity))}).low | 1;
