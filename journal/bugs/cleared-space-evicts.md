@@ -6,7 +6,7 @@
 
 **Cause.** Cleared records counted as kept until the sweeper reached them.
 
-**Fix.** They count as passing, so a Put may wait for them, and nothing is evicted.
+**Fix.** They count as passing, so a Put may wait for them, and nothing is evicted. The first version asked the log on every subtraction, and so crashed as a server was destroyed; seed 1520 showed that.
 
 **Test.** `tests/bugs/cleared_space_evicts.py`.
 

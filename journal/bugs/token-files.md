@@ -6,7 +6,7 @@
 
 **Cause.** A failed read counted as an empty file, and commands read theirs once. Lines were judged by their looks alone. TLS files were compared by mtime. An old pool.json was taken to mean no token when in doubt.
 
-**Fix.** Every reading that leaves old tokens in force logs an error. Refusing everybody was the other option, but the manual promises that a missing file changes nothing, and one wrong mode would stop a fleet. Commands follow their file. A doubtful line counts if it is in force already or is quoted, and a short one beside a generated token is doubtful. TLS files are compared by inode and ctime. An old pool in doubt does not start until it is told.
+**Fix.** Every reading that leaves old tokens in force logs an error. Refusing everybody was the other option, but the manual promises that a missing file changes nothing, and one wrong mode would stop a fleet. Commands follow their file. A doubtful line counts if it is in force already or is [marked](marks-of-passphrases.md), and a short word beside a generated token is doubtful. TLS files are compared by inode and ctime. An old pool in doubt does not start until it is told.
 
 **Test.** `tests/bugs/unreadable_token_file.py`, `command_keeps_old_token.py`, `passphrase_cannot_be_replaced.py` and `tls_same_mtime.py`; `tests/cluster/test_token_files.py`.
 

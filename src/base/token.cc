@@ -23,6 +23,7 @@ namespace kvtarn {
 namespace {
 
 constexpr size_t kSecretBytes = 32;
+constexpr char kPassphraseMark[] = "# passphrase";
 constexpr char kTokenPrefix[] = "kvt1";
 constexpr std::array<std::string_view, 4> kLevelNames = {"monitor", "read", "write", ""};
 
@@ -55,8 +56,8 @@ bool LooksLikeText(const std::string& line) {
          line.starts_with(';') || line.ends_with(':') || (line.starts_with('[') && line.ends_with(']'));
 }
 
-bool IsQuoted(const std::string& line) {
-  return line.size() > 2 && line.starts_with('"') && line.ends_with('"');
+bool LooksLikeTitle(const std::string& line) {
+  return line.size() < kSecretBytes && std::ranges::none_of(line, absl::ascii_isdigit);
 }
 
 bool WasGenerated(const std::string& line) {
@@ -121,32 +122,29 @@ absl::StatusOr<std::vector<std::string>> ParseTokens(std::string_view text,
     return absl::InvalidArgumentError("it is in UTF-16; save it as UTF-8");
   std::vector<std::string> tokens;
   int number = 0;
-  std::vector<int> numbers;
+  bool after_mark = false;
+  std::vector<std::pair<int, std::string>> unvouched;
   const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
   for (const std::string& raw : lines) {
     // On any line, since files with a byte order mark may have been joined.
     const std::string line(absl::StripAsciiWhitespace(absl::StripPrefix(raw, "\xef\xbb\xbf")));
     ++number;
+    const bool marked = std::exchange(after_mark, line == kPassphraseMark);
     if (line.empty() || line.starts_with('#')) continue;
     if (absl::StrContains(line, " #") || absl::StrContains(line, "\t#")) {
       return absl::InvalidArgumentError(
           absl::StrCat("line ", number, " has a comment after its token; put it on a line of its own"));
     }
+    if (!marked && std::ranges::count(in_force, line) == 0) unvouched.emplace_back(number, line);
     tokens.push_back(line);
-    numbers.push_back(number);
   }
-  const size_t least_bytes = std::ranges::any_of(tokens, WasGenerated) ? kSecretBytes : 0;
-  for (size_t i = 0; tokens.size() > 1 && i < tokens.size(); ++i) {
-    std::string& line = tokens[i];
-    if (std::ranges::count(in_force, line) > 0 ||
-        (line.size() >= least_bytes && !LooksLikeText(line) && !IsQuoted(line)))
-      continue;
-    if (!IsQuoted(line)) {
+  const bool has_generated = std::ranges::any_of(tokens, WasGenerated);
+  for (const auto& [place, line] : unvouched) {
+    if (tokens.size() > 1 && (LooksLikeText(line) || (has_generated && LooksLikeTitle(line)))) {
       return absl::InvalidArgumentError(absl::StrCat(
-          "line ", numbers[i],
-          " does not look like a token; begin a comment with #, and put a passphrase in double quotes"));
+          "line ", place, " does not look like a token; begin a comment with #, and put the line '",
+          kPassphraseMark, "' above a passphrase"));
     }
-    line = line.substr(1, line.size() - 2);
   }
   return tokens;
 }

@@ -42,8 +42,8 @@ struct Credential {
 
 // The tokens in a file or a setting, one a line. Blank lines and lines that begin with "#" are skipped. Any
 // line that a server takes opens the pool, so one that looks like another kind of comment or a title is an
-// error, unless it is alone, in double quotes or `in_force` already. The error names the line, and never
-// quotes it.
+// error, unless it is alone, under the line "# passphrase" or `in_force` already. The error names the line,
+// and never quotes it.
 absl::StatusOr<std::vector<std::string>> ParseTokens(std::string_view text,
                                                      std::span<const std::string> in_force = {});
 

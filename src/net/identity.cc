@@ -86,6 +86,9 @@ TokenList FollowTokens(const std::shared_ptr<Followed<TokenList>>& last, const I
     const absl::StatusOr<std::string> text = ReadFile(path);
     const absl::StatusOr<TokenList> now =
         text.ok() ? ParseTokens(*text, before.value_or(given)) : text.status();
+    if (const absl::Status afresh = now.ok() ? ParseTokens(*text).status() : absl::OkStatus(); !afresh.ok())
+      KVTARN_LOG(kError, "no process would start on the token file", {"file", path},
+                 {"error", std::string(afresh.message())});
     if (now.ok() && !now->empty()) return std::optional(*now);
     if (!before && given.empty() && (now.ok() || !text.ok())) return before;  // No token stays in force.
     KVTARN_LOG(kError, "ignoring the token file", {"file", path},

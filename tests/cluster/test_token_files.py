@@ -70,8 +70,8 @@ def test_a_title_beside_a_generated_token_is_refused(tmp_path: Path) -> None:
     assert "line 1 does not look" in said
 
 
-def test_a_quoted_passphrase_counts_beside_a_token(make_pool: Callable[..., Pool], tmp_path: Path) -> None:
-    (tmp_path / "token").write_text(f'"a long pass phrase"\n{TOKEN}\n')
+def test_a_marked_passphrase_counts_beside_a_token(make_pool: Callable[..., Pool], tmp_path: Path) -> None:
+    (tmp_path / "token").write_text(f"# passphrase\na long pass phrase\n{TOKEN}\n")
     pool = make_pool(meta=1, nodes=1, token_file=tmp_path / "token")
     assert opens(pool, "a long pass phrase") and opens(pool, TOKEN)
 

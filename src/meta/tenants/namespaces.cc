@@ -189,6 +189,7 @@ void Namespaces::FollowQuotas(const PoolRecord& record, Incarnation self) {
     ForEachMatch(quota.pattern, [&](Namespace& name_space) {
       if (name_space.quota != &quota) return;
       name_space.quota = nullptr;
+      name_space.cleared.clear();
       name_space.cleared_bytes = 0;
     });
   };
@@ -207,9 +208,11 @@ void Namespaces::FollowQuotas(const PoolRecord& record, Incarnation self) {
 void Namespaces::CountCleared(Namespace& name_space) {
   if (name_space.quota == nullptr) return;
   uint64_t bytes = 0;
+  name_space.cleared.clear();
   for (const auto& [generation, holdings] : name_space.held) {
-    if (generation <= name_space.charged_through && IsCleared(name_space.id, generation))
-      bytes += holdings.stored_bytes;
+    if (generation > name_space.charged_through || !IsCleared(name_space.id, generation)) continue;
+    name_space.cleared.push_back(generation);
+    bytes += holdings.stored_bytes;
   }
   if (bytes != name_space.cleared_bytes)
     quotas_.RecountCleared(*name_space.quota, std::exchange(name_space.cleared_bytes, bytes), bytes);
@@ -288,7 +291,11 @@ void Namespaces::Subtract(NamespaceId id, Generation generation, const Holdings&
   if (name_space.quota != nullptr && generation <= name_space.charged_through)
     quotas_.Subtract(*name_space.quota, holdings);
   if (found->second.objects == 0) held.erase(found);
-  if (name_space.cleared_bytes > 0) CountCleared(name_space);
+  // This does not ask the log, which is gone by the time that a stopping server's leaders are.
+  if (std::ranges::count(name_space.cleared, generation) > 0) {
+    name_space.cleared_bytes -= holdings.stored_bytes;
+    quotas_.RecountCleared(*name_space.quota, holdings.stored_bytes, 0);
+  }
   if (!held.empty()) return;
   if (name_space.tenant != nullptr) --name_space.tenant->with_objects;
   nameless_.erase(id);

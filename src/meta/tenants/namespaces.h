@@ -124,8 +124,9 @@ class Namespaces {
     Quota* quota = nullptr;
     Generation charged_through{};                                  // The quota counts no later generation.
     absl::InlinedVector<std::pair<Generation, Holdings>, 1> held;  // None is empty.
-    Generations by_prefix;       // The greatest of all the cleared prefixes of its name.
-    uint64_t cleared_bytes = 0;  // Its part of Account::cleared_bytes.
+    Generations by_prefix;                       // The greatest of all the cleared prefixes of its name.
+    uint64_t cleared_bytes = 0;                  // Its part of Account::cleared_bytes.
+    absl::InlinedVector<Generation, 1> cleared;  // The generations that make that up.
     Activity activity;
     uint32_t pins = 0;  // Its connections and claims.
     bool listed_idle = false;

@@ -32,7 +32,7 @@ bool Wishes::Keep(const Object& object, Duration term, uint64_t tenant) {
   const Quota* quota = leadership_.namespaces().QuotaOf(object.key.name_space);
   const Wish wish{until, quota != nullptr ? quota->id : tenant, object.stored_bytes(),
                   leadership_.shared_state().random.Next() | 1};
-  if ((quota != nullptr && space_.Of(wish.payer) + wish.bytes > RoomUnder(*quota)) ||
+  if ((quota != nullptr && !FitsUnder(*quota, wish.bytes)) ||
       !space_.TryAdd(wish, ShareOf(leadership_.fleet().capacity_bytes() * kPartOfPool))) {
     KVTARN_REACHED("wish_declined");
     ++leadership_.counters().hints_keep_declined;
@@ -81,8 +81,11 @@ uint64_t Wishes::ShareOf(double bytes) const {
   return static_cast<uint64_t>(std::min(bytes, 0x1p62) * state.shards_led / state.shard_count);
 }
 
-uint64_t Wishes::RoomUnder(const Quota& quota) const {
-  return ShareOf(static_cast<double>(quota.limit_bytes) * kPartOfQuota);
+// Shares alone would let wishes grow with each new deal of the shards.
+bool Wishes::FitsUnder(const Quota& quota, uint64_t bytes) const {
+  const double room = static_cast<double>(quota.limit_bytes) * kPartOfQuota;
+  return space_.Of(quota.id) + bytes <= ShareOf(room) &&
+         static_cast<double>(leadership_.quotas().WishedUnder(quota) + bytes) <= room;
 }
 
 }  // namespace kvtarn::meta

@@ -31,7 +31,7 @@ class Wishes {
  private:
   // The part of so many bytes that falls to the shards which this server leads.
   uint64_t ShareOf(double bytes) const;
-  uint64_t RoomUnder(const Quota& quota) const;
+  bool FitsUnder(const Quota& quota, uint64_t bytes) const;
 
   Leadership& leadership_;
   const WishTable& table_ = leadership_.index().wishes();
