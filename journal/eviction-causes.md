@@ -19,7 +19,7 @@ These options were weighed, and only the last of each table was built.
 |---|---|
 | Copies evict what the budget refuses. | That is the first bug again. |
 | Keep half of the memory free from then on. | The next small Put would evict all of that. |
-| **Keep free what the second half of the loan has emptied.** | Nothing leaves memory for it that the loan has not paid for. |
+| Keep free what the second half of the loan has emptied. | Built, and undone: it evicted once full drives gained room. |
 
 | For what [a promotion pushes out](bugs/prefetch-after-put-evicts.md) beside Puts | |
 |---|---|

@@ -376,3 +376,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [State was saved with the RoPE of the longest prompt in its step](transformers_rope_follows_batch.md)
 - [The first `up` destroyed the operator's token and key](up-deletes-own-secrets.md)
 - [`kvtarn up` could not use the disk of an etcd member that had just rejoined](up-fails-on-rejoined-disk.md)
+- [A pool recovered from an SSD took an unsigned memory image](from-ssd-takes-unsigned.md)
+- [Handovers let wishes outgrow their room](handovers-overfill-wishes.md)
+- [The first way to mark a passphrase changed the secret](marks-of-passphrases.md)

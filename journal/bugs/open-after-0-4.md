@@ -235,3 +235,13 @@ Also, for handover_breaks_wishes: `history.py` met it once by itself, as two kil
 - **Likely cause, not confirmed:** `Staging::Take` grows past a drive's share, and `kMostHeldByToken` (64 buffers a drive) was not scaled with it.
 - **Base is worse:** 420 to 437 MiB.
 
+
+## Found by testers of the fixes
+
+### retried_up_deletes_secrets
+- **Class:** other, minor (the operator's files are lost; no object is). **An incomplete fix** (0252e5bc), not a regression. **Promise:** its journal's "only what it wrote is ever removed".
+- **Trigger:** an `up` with a token fails, here on a wrong flag. The operator writes their own `token` and `tls/tls.key` into the folder, and runs `up` again, with no token flag.
+- **Effect:** both are deleted, and an open pool starts. `up` exits with 0 and warns of nothing.
+- **Cause (read):** `RemoveSecrets` (src/launch/local_pool.cc) goes by what `pool.json` says was written to those paths, and not by what they hold now.
+- **Runs:** 1 of 1. Control (no first `up`): refused, and nothing lost.
+- **Command:** `tests/bugs/one retried_up_deletes_secrets [control]`

@@ -6,10 +6,8 @@
 
 **Cause.** Puts filled the memory that the loan had emptied, so each crowd borrowed it again. With the loan spent, copies had only the headroom, for hours.
 
-**Fix.** The node keeps free what copies owe beyond half of its memory. That and the rest of the loan always make up their room.
-A node that has no room at all makes way for a copy whatever is owed.
+**Still open. The attempt that failed** kept free what copies owe beyond half of the memory, as far as the drives had room. That cured it. But a tester of the fix found that
+when a Clear gave full drives room, 2 MiB of Puts evicted about 70 of 240 objects (`tests/bugs/kept_room_evicts.py`). A loss is worse than a slow crowd, so it was undone.
+The next try should never let the kept room grow beyond what is free. What stays is that a node with no room at all makes way for a copy, whatever is owed.
 
-**Cost.** Until the loan is paid back, up to half of the memory holds only copies. Puts then meet the budget as if no crowd had come.
-
-**Test.** `tests/bugs/spent_loan_fails_crowd.py`, which counts bytes, not time. Without the fix, a node fetched 36 MiB for a late crowd, and 9 for an early one.
-`BesideRoom.PutsThatTakeTurnsWithCrowdsStillMeetTheBudget` expected the loan to grow to its limit, which was this bug. It now expects it to stop growing.
+**Test.** `tests/bugs/spent_loan_fails_crowd.py`, which counts bytes, not time. A node fetched 36 MiB for a late crowd, and 9 for an early one.
