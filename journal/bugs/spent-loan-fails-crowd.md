@@ -8,6 +8,6 @@
 
 **Still open. The attempt that failed** kept free what copies owe beyond half of the memory, as far as the drives had room. That cured it. But a tester of the fix found that
 when a Clear gave full drives room, 2 MiB of Puts evicted about 70 of 240 objects (`tests/bugs/kept_room_evicts.py`). A loss is worse than a slow crowd, so it was undone.
-The next try should never let the kept room grow beyond what is free. What stays is that a node with no room at all makes way for a copy, whatever is owed.
+The next try should never let the kept room grow beyond what is free. It also let a full node make way for a copy whatever was owed. Readers then evicted after a Clear (`tests/bugs/crowd_after_clear_evicts.py`), so that was undone too.
 
 **Test.** `tests/bugs/spent_loan_fails_crowd.py`, which counts bytes, not time. A node fetched 36 MiB for a late crowd, and 9 for an early one.

@@ -330,7 +330,7 @@ Instant StorageNode::Poll(Instant now) {
   // Until they hear of its drives, the leaders take the node for much smaller than it is.
   if (std::exchange(drives_opening_, ssd_.opening()) && !drives_opening_) next_heartbeat_ = {};
   copier_.Poll(now, routine_waits);
-  relays_.Poll(now, drainer_.draining(), ssd_.LendsToCopies() || reservation_queue_.overfilled(now));
+  relays_.Poll(now, drainer_.draining(), ssd_.LendsToCopies());
   ssd_.NoteCopies(relays_.bytes(), reservation_queue_.waiting_bytes());
   tickets_.Poll(now);
   unlisted_.ReportNew();
