@@ -14,3 +14,25 @@ the drive count as behind, and a tester had 8 of 8 restores turned away from a s
 **Test.** `tests/bugs/ssd_buffer_hog_unread.py`, and `NeitherATokenNorATenantHasThemAll` and `ALineForPlacesShedsOnlyThoseWhoWouldJoinIt`.
 
 **Cost.** One narrow token has at most 16 reads under way on a drive. Not measured.
+
+## What is still open
+
+Eight tokens stop no restore, but they slow it. The test judged that against one first restore, which took from 22 to 141 ms.
+It now lets the demotions end, and takes the second shortest of four restores both before and during the attack. The limit is still ten times.
+These are from four cores of a busy machine, and some are from before that pause was added:
+
+| Attacker | Before, ms | During, ms |
+|---|---|---|
+| None | 23 | 15 |
+| One token | 22 to 32 | 17, 23, 27, 28, 29, 71 |
+| Eight tokens of the victim's tenant | 18 to 128 | 47, 55, 67, 105, 109 |
+| The same, from another process and core | 21, 27 | 143, 117 |
+| Eight other tenants | 18 to 44 | 25, 124, 199, 214 |
+| The same, from another process and core | 16, 31 | 42, 95 |
+| The same, and paused while the victim reads | 31, 44 | 23, 133 |
+
+So the slowdown is real. We had guessed that it was the attacker's use of the cores, or of Python's lock. But in the last row five of eight restores took over 100 ms,
+while the six nodes used at most one core. That suggests a timer, which we have not found.
+
+`crowd` passed the limit once, with 18 and 214 ms. `tokens` did not, but 143 ms is close to ten times an idle machine's wait. So both are `open-at-times`.
+A restore that is not whole fails the suite in every case.

@@ -11,6 +11,7 @@ import socket
 import sys
 import threading
 import time
+from collections import Counter
 
 from harness import KIB, MIB, payload, save
 from lib import TOKEN, NodeLine, Raw, judge_restores, key_of, new_pool, tenant, time_restores
@@ -23,7 +24,7 @@ if "crowd" in sys.argv:
 if "tokens" in sys.argv:
     NAMES = [f"chat/prompt{i}" for i in range(8)]
 pool = new_pool(nodes=6, memory="64MiB", ssd="512MiB", token=TOKEN)
-victim, keys = tenant(pool, "chat", timeout=5), [f"c{i}" for i in range(40)]
+victim, keys = tenant(pool, "chat", timeout=5), [f"c{i}" for i in range(64)]
 assert all(victim.put(key, payload(key, 4 * MIB)).value == "stored" for key in keys)
 shared = {}
 for space in NAMES:
@@ -59,14 +60,19 @@ def hoard_all():
         time.sleep(3)
 
 
-normal = time_restores(victim, keys[:8], 4 * MIB, count=1)  # Once only, or they would be promoted.
+def time_four(some):
+    """The second shortest wait, and the ends. Each key is read once only, or it would be promoted."""
+    timed = [time_restores(victim, some[at : at + 8], 4 * MIB, count=1) for at in range(0, 32, 8)]
+    print("waits in ms:", [round(wait) for wait, _ in timed])
+    return sorted(wait for wait, _ in timed)[1], dict(Counter(how for _, end in timed for how in end))
+
+
+time.sleep(2)  # For the demotions to end.
+normal = time_four(keys[:32])
 if "control" not in sys.argv:
     threading.Thread(target=hoard_all, daemon=True).start()
 time.sleep(8)
-waits, ends = [], {}
-for at in range(8, 40, 8):
-    wait, end = time_restores(victim, keys[at : at + 8], 4 * MIB, count=1)
-    waits.append(wait)
-    ends |= {how: ends.get(how, 0) + 1 for how in end}
+attacked = time_four(keys[32:])
 print("problems:", pool.status()["problems"], "shed by the drives:", pool.total("ssd_reads_shed"))
-verdict(*judge_restores(normal, (sorted(waits)[1], ends)))
+assert set(attacked[1]) == {"whole"}, attacked  # That much is fixed, even where the slowdown is open.
+verdict(*judge_restores(normal, attacked))

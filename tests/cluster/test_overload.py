@@ -169,5 +169,10 @@ def test_long_puts_leave_connections_for_restores(make_pool):
     data = payload("long", 64 * MIB)
     puts = [client.start_publish([f"long-{i}"], [data]) for i in range(8)]
     wait_until(lambda: pool.total("reserved_bytes") >= len(data), "the first Put to begin")
-    assert not missing(client, objects)
+    # The node gives space to one at a time. The others have their claims, and wait at the node.
+    claims = len(objects) + len(puts)
+    wait_until(lambda: pool.status()["meta"][0]["counters"]["claims_granted"] >= claims, "every claim")
+    end = time.monotonic() + 2
+    while time.monotonic() < end:
+        assert not missing(client, objects)
     assert not any(put.done() for put in puts)
