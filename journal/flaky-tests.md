@@ -76,3 +76,21 @@ mostly on two shared cores. Our guess is that evictions which heartbeats had yet
 The fault pool `ailing` failed at 4c48f9e, on seed 77032612132999, with 879 Puts refused by a pool that had room. Two metadata servers had been cut off for 3.8 s, so the third led every shard alone. It was cut off 0.46 s after they
 returned, and they rebuilt the shards, as R10 allows when the old set has no backups. Promise 9 then lets Puts wait 15 s, and these were refused within 12. The checker expected a rebuild only after a restart.
 It now also expects one after that order of faults, once the last has lasted 3 s, and still not when all three are cut off together.
+
+## A run that was "stored on [''] alone"
+
+The pool `ailing` failed so at 9484a8c, on the same seed. A leader logs a replica's drop only under the keys that are still in its run. So if both keys are removed before the Put is confirmed,
+the first has no nodes and no drops. The checker now also counts that object's later drops under its other keys, for that check alone. A made-up history in `test_checker.py` fails without that.
+Five that differ from it in one fact must still be refused.
+
+## Loosened checks that were put back
+
+| Check | Now | What we learnt |
+|---|---|---|
+| A lagging drive excused any refused Put | Two racks must lag or be out. A full drive excuses nothing | Eight runs of `ailing` passed |
+| A rebuild was inferred from the order of faults | A server must have logged it, and backups have 3 s to rejoin | 2 s is too little: after a cut, one took 2.2 s to hold every shard |
+| A run's bad whole copy need not go | All eight must go | Reading again is not enough, and nor is a reader beside the bad copy. The test pauses the sound copy's node. Pieces are still read again: without that, two of eight stayed in one run of twelve |
+| Gets began once one long Put had space | All eight Puts have their claims, and the Gets go on for 2 s | The old wait for two cannot end, since this node gives space to one at a time |
+| Old drives that do not open at first | `tests/bugs/old_drive_opens_late.py` | One of 0.2.0 is withheld until `kvtarn release`. That is an open case |
+| Messages against the last release's | `tests/formats/test_protocol.py` | |
+| Only a scenario had a disk fall behind | The fixed seeds must reach that too | They do again |

@@ -159,26 +159,34 @@ def test_a_member_that_is_damaged_on_one_drive_is_still_read(
     push_to_drives(client, "filler")
     push_to_drives(client, "more")
     marks = [list(chunks.values())[21][n % 4 * size // 4 + 64 :][:32] for n, chunks in enumerate(prompts)]
+    holders: list[list[str]] = [[] for _ in prompts]  # The first of each has the bad bytes.
     for path in pool.dir.rglob("segment-0000"):
         stored = path.read_bytes()
         with open(path, "r+b") as segment:
-            for mark in [mark for mark in marks if mark in stored]:
-                os.pwrite(segment.fileno(), bytes(len(mark)), stored.index(mark))
-                marks.remove(mark)
+            for mark, nodes in zip(marks, holders, strict=True):
+                if (at := stored.find(mark)) < 0:
+                    continue
+                if not nodes:
+                    os.pwrite(segment.fileno(), bytes(len(mark)), at)
+                nodes.append(path.parent.name)
             os.fsync(segment)
-    assert not marks
+    assert all(holders)
     for n, chunks in enumerate(prompts):
         assert not absent(client, chunks, list(chunks)[21:22] if n < 4 else None)
         assert not absent(client, chunks)
     assert client.counters()["checksum_failures"] > 0
-    if replicas:
-        return  # Readers may never choose a bad whole copy, so nothing need find it.
 
     def all_found() -> bool:
-        assert not any(absent(client, chunks) for chunks in prompts)
+        for chunks, (_, *sound) in zip(prompts, holders, strict=True):
+            if not replicas:  # A reader may do without a piece that is late.
+                assert not absent(client, chunks)
+                continue
+            # Readers may keep to the sound copy for as long as it answers.
+            with pool.client(timeout=1) as reader, pool.paused(*sound):
+                absent(reader, chunks, list(chunks)[21:22])
         return bool(pool.status()["meta"][0]["counters"]["replicas_damaged"] == len(prompts))
 
-    wait_until(all_found, "the bad pieces to go")
+    wait_until(all_found, "the bad replicas to go")
     pool.wait_healthy()
     pool.kill("store-c")
     assert not any(absent(client, chunks) for chunks in prompts)
