@@ -46,9 +46,10 @@ void FromJson(const Json& json, PoolFile& pool) {
     pool.spec.meta += process.role == Role::kMeta;
     pool.spec.nodes += process.role == Role::kNode;
   }
-  // Release 0.2.0 did not say, but gave etcd certificates only for a token or for TLS.
+  // Release 0.2.0 did not say, but gave etcd certificates only for a token or for TLS. In doubt, it had one.
   const auto certified = [](const Process& process) { return !process.tls_dir.empty(); };
-  pool.has_token = spec.value("token", !pool.spec.tls && std::ranges::any_of(pool.processes, certified));
+  pool.has_token = spec.value("token", std::ranges::any_of(pool.processes, certified));
+  pool.wrote_token = spec.value("wrote_token", false);
 }
 
 Json ToJson(const PoolFile& pool) {
@@ -68,7 +69,8 @@ Json ToJson(const PoolFile& pool) {
                       {"tls", pool.spec.tls},
                       {"meta_flags", pool.spec.meta_flags},
                       {"node_flags", pool.spec.node_flags},
-                      {"token", pool.has_token}};
+                      {"token", pool.has_token},
+                      {"wrote_token", pool.wrote_token}};
   return json;
 }
 
@@ -111,8 +113,10 @@ absl::Status CheckOwner(const std::string& dir) {
 
 absl::Status CheckToken(const PoolFile& pool) {
   if (!pool.has_token || !pool.identity().Tokens().empty()) return absl::OkStatus();
-  return absl::InvalidArgumentError(absl::StrCat("this pool was made with a token, and ", pool.token_file(),
-                                                 " has none; put it back, or write a new one there"));
+  return absl::InvalidArgumentError(
+      absl::StrCat("this pool was made with a token, and ", pool.token_file(),
+                   " has none; put it back, or write a new one there. If release 0.2.0 made the pool with "
+                   "TLS alone, set \"token\": false in the settings of its pool.json"));
 }
 
 absl::StatusOr<PoolFile> LoadPoolFile(const std::string& dir) {

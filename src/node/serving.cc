@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "node/storage_node.h"
 #include "node/trials/sample.h"
+#include "wire/leave.h"
 
 namespace kvtarn::node {
 namespace {
@@ -82,7 +83,7 @@ std::unique_ptr<Source> StorageNode::OpenRead(Instant now, const wire::Read& req
     return RefuseRead(wire::NO_REPLICA);
   const bool sealed = replica != nullptr && replica->state >= ReplicaState::kSealed;
   if (request.relay() && !request.local()) counters_.set_relayed_reads(counters_.relayed_reads() + 1);
-  if (!sealed && request.relay()) return relays_.Open(now, request, std::move(wake));
+  if (!sealed && request.relay()) return relays_.Open(now, request, reader, std::move(wake));
   if (!sealed || uint64_t{request.offset()} + request.length() > replica->object.piece_bytes()) {
     KVTARN_REACHED("stale_read_refused");
     counters_.set_stale_reads(counters_.stale_reads() + 1);
@@ -92,13 +93,13 @@ std::unique_ptr<Source> StorageNode::OpenRead(Instant now, const wire::Read& req
 
   if (request.job().kind() != wire::Job::REPAIR) {
     CountUse(now, *replica, request);
-    if (ssd_.Sheds(*replica, request, reader.party)) return RefuseRead(wire::BEHIND);
+    if (ssd_.Sheds(*replica, request, reader.PartyOf(request))) return RefuseRead(wire::BEHIND);
   }
   if (replica->tier == wire::SSD)
-    return ssd_.store(replica->drive).Read(now, *replica, request, reader.party, std::move(wake));
+    return ssd_.store(replica->drive).Read(now, *replica, request, reader.PartyOf(request), std::move(wake));
   // A pin for the whole read would keep a fan-out copy's room from the copies that are wanted sooner.
   if (request.relay() && replica->state == ReplicaState::kSealed)
-    return relays_.Open(now, request, std::move(wake));
+    return relays_.Open(now, request, reader, std::move(wake));
   return ReadMemory(table_, *replica, request.offset(), request.length());
 }
 
@@ -150,6 +151,7 @@ std::optional<uint64_t> StorageNode::BytesOf(const wire::Write& request) const {
 void StorageNode::Answer(Instant now, const wire::NodeMessage& request, wire::NodeMessage& answer) {
   if (!request.has_status_request() && !request.has_release_node()) return;
   if (request.has_release_node() && request.release_node() == name()) ReleaseWithheld();
+  if (request.status_request().has_leave()) NoteLeave(now, request.status_request().leave());
   if (request.status_request().probe()) {
     rest_.Stir();
     if (probed_) probed_();
@@ -157,6 +159,16 @@ void StorageNode::Answer(Instant now, const wire::NodeMessage& request, wire::No
     HastenTrial();
   }
   *answer.mutable_node_status() = Status(now);
+}
+
+void StorageNode::NoteLeave(Instant now, const wire::Leave& leave) {
+  const auto named = leave.servers().find(name());
+  if (named != leave.servers().end() && Incarnation{named->second} == incarnation_) {
+    leave_ = leave.id();
+    on_leave_until_ = now + wire::kLeaveTerm;
+  } else if (leave.id() == leave_) {
+    on_leave_until_ = {};
+  }
 }
 
 void StorageNode::CountPayload(uint64_t bytes_sent, uint64_t bytes_received) {

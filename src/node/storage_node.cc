@@ -106,7 +106,10 @@ KeptMemory StorageNode::KeepMemory(Instant now) const {
 
 bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::ShardMap& map) {
   if (map.shards().empty()) return false;
-  if (pool_ == PoolId{} && map.pool() != 0) Join(now, PoolId{map.pool()});
+  if (pool_ == PoolId{} && map.pool() != 0) {
+    if (may_join_ && !may_join_(PoolId{map.pool()})) return false;
+    Join(now, PoolId{map.pool()});
+  }
   if (pool_ == PoolId{map.pool()}) {
     strangers_.erase(from);
     return true;
@@ -281,10 +284,21 @@ void StorageNode::ReportOn(const Key& key, ReplicaId id, const StrideSums* verif
   }
 }
 
-// No leader waits for these, so they share a heartbeat's frame.
+// A leader waits for these only if they are many, so a few share a heartbeat's frame.
 void StorageNode::ReportFreed() {
-  for (const auto& [key, id] : freed_) ReportOn(key, id);
+  for (const auto& [key, id] : freed_) {
+    if (table_.Lingers(id)) lingering_.emplace(id, key);
+    ReportOn(key, id);
+  }
   freed_.clear();
+}
+
+void StorageNode::ReportErased() {
+  absl::erase_if(lingering_, [&](const auto& each) {
+    if (table_.Lingers(each.first)) return false;
+    ReportOn(each.second, each.first);
+    return true;
+  });
 }
 
 void StorageNode::Disconnected(Instant, const Address& peer) {
@@ -305,6 +319,7 @@ Instant StorageNode::Poll(Instant now) {
     evictor_.Tick(now, [this](DriveId drive) { return ssd_.IsHeldUp(drive); });
     relays_.Tick(now, counters_.link().sent_bytes_per_s());
     examiner_.Tick(now);
+    if (lingering_.size() >= kMostUnreportedFrees) ReportErased();
   }
   // What is routine waits for the next heartbeat, if the node can afford that.
   const bool routine_waits =
@@ -315,10 +330,12 @@ Instant StorageNode::Poll(Instant now) {
   // Until they hear of its drives, the leaders take the node for much smaller than it is.
   if (std::exchange(drives_opening_, ssd_.opening()) && !drives_opening_) next_heartbeat_ = {};
   copier_.Poll(now, routine_waits);
-  relays_.Poll(now, drainer_.draining(), ssd_.LendsToCopies());
+  relays_.Poll(now, drainer_.draining(), ssd_.LendsToCopies() || reservation_queue_.overfilled(now));
   ssd_.NoteCopies(relays_.bytes(), reservation_queue_.waiting_bytes());
   tickets_.Poll(now);
   unlisted_.ReportNew();
+  for (size_t i = 0; i < ssd_.drive_count(); ++i)
+    drainer_.SetEvacuating(static_cast<DriveId>(i), drive(i).evacuating());
   drainer_.Poll(now);
   Instant next = std::min(ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict)));
   if (!outbox().batches().empty() || reservation_queue_.size() > 0 || drainer_.draining()) rest_.Stir();
@@ -380,6 +397,7 @@ void StorageNode::SendHeartbeats(Instant now) {
   heartbeat.set_stamp(tickets_.Stamp(now));
   for (const ShardId shard : sessions_.Unattached()) heartbeat.add_unattached_shards(Raw(shard));
   for (const Address& server : leaders_.servers()) *outbox().To(server).mutable_heartbeat() = heartbeat;
+  ReportErased();
   ReportFreed();
   unlisted_.ReportAll();
 }
@@ -433,6 +451,7 @@ wire::NodeStatus StorageNode::Status(Instant now) const {
   status.set_incarnation(Raw(incarnation_));
   status.set_back_within_us(ToMicros(back_within_));
   status.set_draining(drainer_.draining());
+  status.set_on_leave(now < on_leave_until_);
   status.set_drives_probing(ssd_.CountProbing());
   status.set_trials_begun(trials_.begun());
   status.set_last_trial_passed(trials_.last_passed());

@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "meta/control/give_back.h"
+#include "meta/control/record.pb.h"
 #include "net/clock.h"
 
 namespace kvtarn::meta {
@@ -12,13 +13,19 @@ namespace {
 // A running server reads the record about once a second.
 constexpr Duration kSignOfLife = 3s;
 
-// Asks every server for a sign of life, as its peers would (membership.h).
-PoolRecord Challenged(const PoolRecord& restored) {
+// Asks every server for a sign of life, as its peers would (membership.h). A record of format 1 stays so,
+// since the servers that wrote it would exit on any other, and so give no sign.
+std::string Challenged(const PoolRecord& restored, const std::string& bytes) {
+  if (stored::Pool pool; !bytes.empty() && pool.ParseFromString(bytes) && pool.format() == 0) {
+    pool.set_version(pool.version() + 1);
+    for (stored::Pool::Server& server : *pool.mutable_servers()) server.set_challenged_in(pool.version());
+    return pool.SerializeAsString();
+  }
   PoolRecord record = restored;
   record.BeginEra(FreshSeed());
   for (ServerRecord& server : record.servers) server.challenged_in = record.version + 1;
   record.Succeed(restored);
-  return record;
+  return Serialize(record);
 }
 
 }  // namespace
@@ -27,6 +34,12 @@ PoolRecord Recovered(const PoolRecord& restored, uint64_t random) {
   PoolRecord record = restored;
   record.BeginEra(random);
   HoldBefore(record.version, record);
+  // Any other server has run since the debts were counted, and etcd may have been restored again after that.
+  const auto is_debtor = [&](const ServerRecord& server) {
+    return restored.debts.debtors.contains(server.id);
+  };
+  if (!restored.servers.empty() && std::ranges::all_of(restored.servers, is_debtor))
+    record.debts = restored.debts;
   record.servers.clear();
   for (ShardRecord& shard : record.shards) shard = {.epoch = Epoch{record.version + 1}};
   record.Succeed(restored);
@@ -40,8 +53,8 @@ bool FollowsRecovery(const PoolRecord& record, const PoolRecord& previous) {
   return record.held_before > previous.version && std::ranges::equal(record.shards, previous.shards, emptied);
 }
 
-absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers,
-                                 const std::optional<PoolRecord>& notebook) {
+absl::StatusOr<std::optional<PoolRecord>> RecoverPool(const EtcdAccess& etcd, Servers servers,
+                                                      const std::optional<PoolRecord>& notebook) {
   Gateway gateway(etcd);
   absl::Status failure =
       absl::UnavailableError("the pool's record keeps changing: stop every metadata server");
@@ -56,9 +69,10 @@ absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers,
       if (unanswered_by != kNever) unanswered_by = Now() + kSignOfLife;  // They could not have answered.
       continue;
     }
-    if (current->empty() && !notebook) return false;
-    if (!recovered.empty() && *current == recovered) return true;  // The swap that seemed to fail has landed.
-    const auto record = current->empty() ? notebook : ParseRecord(*current);
+    if (current->empty() && !notebook) return std::nullopt;
+    // The swap that seemed to fail has landed.
+    if (!recovered.empty() && *current == recovered) return ParseRecord(recovered);
+    auto record = current->empty() ? notebook : ParseRecord(*current);
     if (!record) return WhyNotARecord(*current);
     if (notebook && notebook->id != record->id) {
       return absl::FailedPreconditionError(
@@ -68,7 +82,7 @@ absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers,
     }
     if (servers == Servers::kMayBeRunning && !record->servers.empty()) {
       if (unanswered_by == kNever) {
-        challenge = Serialize(Challenged(*record));
+        challenge = Challenged(*record, *current);
         const auto result = gateway.Swap(*current, challenge, 2s);
         if (!result.ok()) failure = result.status();
         if (result.ok() && *result == challenge) unanswered_by = Now() + kSignOfLife;
@@ -80,12 +94,14 @@ absl::StatusOr<bool> RecoverPool(const EtcdAccess& etcd, Servers servers,
       }
       if (Now() < unanswered_by) continue;
     }
+    if (current->empty()) record->newest_lost = record->version;
     PoolRecord next = Recovered(*record, FreshSeed());
     // The challenge began the first era after the restore.
-    if (!challenge.empty()) next.known_restores.insert(Eras::BaseOf(record->version));
+    if (!challenge.empty() && !record->eras.by_rank().empty())
+      next.known_restores.insert(Eras::BaseOf(record->version));
     recovered = Serialize(next);
     const auto result = gateway.Swap(*current, recovered, 2s);
-    if (result.ok() && *result == recovered) return true;
+    if (result.ok() && *result == recovered) return next;
     if (!result.ok()) failure = result.status();
   }
   return failure;
