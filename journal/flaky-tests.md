@@ -94,3 +94,6 @@ Five that differ from it in one fact must still be refused.
 | Old drives that do not open at first | `tests/bugs/old_drive_opens_late.py` | One of 0.2.0 is withheld until `kvtarn release`. That is an open case |
 | Messages against the last release's | `tests/formats/test_protocol.py` | |
 | Only a scenario had a disk fall behind | The fixed seeds must reach that too | They do again |
+
+`test_a_member_that_is_damaged_on_one_drive_is_still_read`, with pieces, missed its first read of one damaged member in one of twenty runs on busy cores. That check was not changed.
+The open bug `one_bad_piece_called_corrupt` fits, but the read's reason was not recorded.
