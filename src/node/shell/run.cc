@@ -29,6 +29,7 @@ constexpr Duration kTimeToFinishTransfers = 3s;
 constexpr Duration kTimeToCloseFirst = 2s;
 constexpr Duration kTimeToClose = 15s;
 constexpr Duration kRoomCheckPeriod = 2s;
+constexpr Duration kTokenCheckPeriod = 2s;
 
 // Leaves out those on bad drives. A folder that is in use, or another node's, is an error.
 absl::StatusOr<std::vector<Folder>> LockSsdFolders(const NodeOptions& options) {
@@ -91,6 +92,14 @@ void WatchRoomForImage(const std::stop_token& stop, const NodeOptions& options, 
     sleeper.wait_for(lock, stop, kRoomCheckPeriod, [&] { return std::exchange(probed, false); });
   }
   node.With([](StorageNode& logic, Instant) { logic.OnProbe(nullptr); });
+}
+
+void WatchTokens(const std::stop_token& stop, ImageSigners& signers) {
+  std::mutex mutex;
+  std::condition_variable_any sleeper;
+  std::unique_lock lock(mutex);
+  while (!sleeper.wait_for(lock, stop, kTokenCheckPeriod, [&] { return stop.stop_requested(); }))
+    signers.Note();
 }
 
 // Takes no more Puts, and waits for the verdicts on those that it has taken. Reads go on meanwhile.
@@ -194,6 +203,7 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Driv
   Duration back_within{};
   {
     const std::jthread room_watcher(WatchRoomForImage, std::cref(options), disks.size(), std::ref(node));
+    const std::jthread token_watcher(WatchTokens, std::ref(keeper.signers()));
     const auto open = window.Open(loop, ViewOf(node));
     back_within = WaitForStop(options, hooks, keeper);
   }

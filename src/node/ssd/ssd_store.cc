@@ -292,10 +292,18 @@ void SsdStore::ReviewEvacuation(Instant now) {
   if (!left_to_evacuate_) {
     KVTARN_LOG(kError, "SSD takes no writes; moving its replicas to other nodes", {"folder", disk_.name()},
                {"replicas", left});
+  } else if (now - evacuation_reviewed_ > timing_.node_absent) {
+    ExcuseEvacuation(now);  // The node was paused.
   }
+  evacuation_reviewed_ = now;
   if (std::exchange(left_to_evacuate_, left) != left)
-    evacuate_until_ = now + timing_.grace + timing_.max_lease;
+    evacuate_until_ = std::max(evacuate_until_, now + timing_.grace + timing_.max_lease);
   if (left == 0 || now >= evacuate_until_) Fail(health_.write_failure());
+}
+
+// The first grace is for the rebuild that may follow, in which no replica moves.
+void SsdStore::ExcuseEvacuation(Instant now) {
+  evacuate_until_ = now + 2 * timing_.grace + timing_.max_lease;
 }
 
 void SsdStore::Fail(const absl::Status& why) {

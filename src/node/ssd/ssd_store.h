@@ -43,6 +43,8 @@ class SsdStore {
   // Whether its writes have failed for good, so that its replicas are to move to other nodes before it is
   // given up.
   bool evacuating() const { return usable() && !health_.write_failure().ok(); }
+  // The pool can move nothing just now, which says nothing of whether it has a place for the replicas.
+  void ExcuseEvacuation(Instant now);
   bool takes_writes() const { return usable() && health_.takes_writes(); }
   // Whether the disk takes no writes through a fault of its own, for now or for good.
   bool ailing() const { return usable() ? health_.ailing() : failed(); }
@@ -137,6 +139,7 @@ class SsdStore {
   Restoring restoring_;
   std::optional<ReplicaId> walked_;  // How far, in a walk over the table to restore the drive or give it up.
   std::optional<uint64_t> left_to_evacuate_;
+  Instant evacuation_reviewed_{};
   Instant evacuate_until_{};  // Unless another replica leaves by then.
   DiskHealth health_;
   SsdReads reads_;

@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "node/shell/memory/arena.h"
+#include "node/shell/memory/memory_image.pb.h"
 #include "unit/node/ssd/scratch.h"
 
 namespace kvtarn::node {
@@ -181,6 +182,24 @@ TEST_F(MemoryImageTest, WhatOthersCouldHaveWrittenIsLoadedOnlyWithTheNodesSignat
         }
       }
     }
+  }
+}
+
+TEST_F(MemoryImageTest, ALegacyOrUnprovenImageIsRefusedIfOthersCouldHaveWrittenIt) {
+  fs::create_directories(folder_);
+  for (const bool legacy : {true, false}) {
+    SCOPED_TRACE(legacy ? "legacy" : "unproven");
+    ImageTable table;
+    table.set_origin(ImageOrigin("node", folder_));
+    table.set_expires_us(UINT64_MAX);
+    table.set_format(legacy ? 0 : 1);
+    table.set_unproven(!legacy);
+    const auto judge = [&](bool is_private) {
+      return JudgeImage(table, table.SerializeAsString(), folder_, is_private, {"node", tokens_});
+    };
+    EXPECT_EQ(judge(true).kind, ImageVerdict::kUsable);
+    EXPECT_TRUE(judge(true).unproven);
+    EXPECT_EQ(judge(false).kind, ImageVerdict::kRefused);
   }
 }
 

@@ -325,6 +325,11 @@ uint64_t MemoryImage::size_bytes() const {
   return bytes;
 }
 
+std::chrono::nanoseconds MemoryImage::written() const {
+  const timespec time = StatOf(table_).st_mtim;
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 ImageVerdict MemoryImage::Judge(const ImageOwner& owner) const {
   ImageTable table;
   return Read(owner, table);

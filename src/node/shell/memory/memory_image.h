@@ -58,6 +58,8 @@ class MemoryImage {
 
   // The memory that loading or deleting it would give back.
   uint64_t size_bytes() const;
+  // When it was finished, since 1970.
+  std::chrono::nanoseconds written() const;
   // Changes nothing.
   ImageVerdict Judge(const ImageOwner& owner) const;
 

@@ -16,10 +16,17 @@ namespace fs = std::filesystem;
 
 absl::Status MemoryKeeper::Start(KeptMemory& kept) {
   KVTARN_TRY(FindInOwnFolders());
-  std::optional<Found> lone;
-  if (waiting_.size() == 1 && waiting_.front().verdict.kind == ImageVerdict::kUsable)
-    lone = std::exchange(waiting_, {}).front();
+  const bool one_usable = waiting_.size() == 1 && waiting_.front().verdict.kind == ImageVerdict::kUsable;
   FindUnderOtherAddresses();
+  const auto pool_of = [](const Found& found) { return found.verdict.pool; };
+  std::optional<Found> lone;
+  if (one_usable && std::ranges::count(waiting_, pool_of(waiting_.front()), pool_of) == 1) {
+    lone = waiting_.front();
+    waiting_.erase(waiting_.begin());
+  }
+  // Of a pool's images, the first that loads is kept. One that may be forged must not displace a signed one.
+  std::ranges::sort(waiting_, std::greater(),
+                    [](const Found& found) { return std::pair(!found.verdict.unproven, found.written); });
 
   uint64_t largest = 0;
   for (const Found& found : waiting_) largest = std::max(largest, found.bytes);
@@ -52,7 +59,7 @@ absl::Status MemoryKeeper::FindInOwnFolders() {
                  {"why", verdict.why});
     }
     if (verdict.kind != ImageVerdict::kAnotherNodes)
-      waiting_.push_back({folder, verdict, image->size_bytes()});
+      waiting_.push_back({folder, verdict, image->size_bytes(), image->written()});
   }
   return absl::OkStatus();
 }
@@ -66,7 +73,8 @@ void MemoryKeeper::FindUnderOtherAddresses() {
     const absl::StatusOr<MemoryImage> image = MemoryImage::OpenUnlocked(folder);
     if (!image.ok()) continue;
     const ImageVerdict verdict = image->Judge(Owner());
-    if (verdict.kind <= ImageVerdict::kRefused) waiting_.push_back({folder, verdict, image->size_bytes()});
+    if (verdict.kind <= ImageVerdict::kRefused)
+      waiting_.push_back({folder, verdict, image->size_bytes(), image->written()});
   }
 }
 
@@ -153,8 +161,12 @@ bool MemoryKeeper::BeginKeeping() {
 
 void MemoryKeeper::Keep(KeptMemory kept) {
   if (!next_) return;
-  if (!kept.replicas.empty()) on_keeping_();
-  std::move(*next_).Save(Owner(), std::move(kept), arena_->bytes(), options_.keep_memory);
+  ImageOwner owner = Owner();
+  if (!kept.replicas.empty()) {
+    on_keeping_();
+    owner.tokens = signers_.Choose();
+  }
+  std::move(*next_).Save(owner, std::move(kept), arena_->bytes(), options_.keep_memory);
   next_.reset();
 }
 

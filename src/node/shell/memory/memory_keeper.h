@@ -5,12 +5,13 @@
 //
 // A node learns its pool only from a metadata server, and that may start later. So a lone image is loaded at
 // once if the node could write it again, and is put back if the pool turns out to be another. Any other image
-// waits until the pool is known.
+// waits until the pool is known. Of several images of that pool, the newest is loaded.
 #pragma once
 
 #include <mutex>
 
 #include "node/shell/memory/arena.h"
+#include "node/shell/memory/image_signers.h"
 #include "node/shell/memory/memory_image.h"
 #include "node/shell/run.h"
 
@@ -25,6 +26,7 @@ class MemoryKeeper {
 
   absl::Status Start(KeptMemory& kept);
   Arena& arena() { return *arena_; }
+  ImageSigners& signers() { return signers_; }
 
   // The node may join a pool if the first is true, or once the second has succeeded. That one blocks.
   bool IsReadyFor(PoolId pool) const;
@@ -41,6 +43,7 @@ class MemoryKeeper {
     std::filesystem::path folder;
     ImageVerdict verdict;
     uint64_t bytes;
+    std::chrono::nanoseconds written;
   };
 
   // With the tokens as they are now.
@@ -54,6 +57,7 @@ class MemoryKeeper {
   const NodeOptions& options_;
   const size_t drives_;
   const std::function<void()> on_keeping_;
+  ImageSigners signers_{options_.identity, options_.meta_servers};
   std::unique_ptr<Arena> arena_;
   bool touched_ = false;
   std::vector<Found> waiting_;

@@ -1,0 +1,14 @@
+# A node loaded the older of two images, and deleted the newer
+
+**How it showed.** A node moved to a new port before its old process had saved, and later moved back. It lost 20 of 20 objects.
+
+**Found by** a tester who tried to break the latest fixes.
+
+**Cause.** An image in the node's own folder counted as the only one before the folders of its other addresses had been searched. Ages were never compared.
+
+**Fix.** The search comes first. If a pool has several images, they wait until the pool is known, and the last written is tried first. An unproven image comes after all others.
+The age is the table's modification time. Its expiry would mislead when `--keep-memory` has changed, and a new field would change the format.
+
+**Test.** `tests/bugs/stale_image_beats_fresh.py`.
+
+**Cost.** None with one image. The stale image still wins if its process saves after the newer one has, or the clock is set back between the two.
