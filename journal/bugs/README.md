@@ -379,3 +379,8 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A pool recovered from an SSD took an unsigned memory image](from-ssd-takes-unsigned.md)
 - [Handovers let wishes outgrow their room](handovers-overfill-wishes.md)
 - [The first way to mark a passphrase changed the secret](marks-of-passphrases.md)
+- [A drive that was being emptied was given up during an outage of the metadata service](evacuation-ends-in-outage.md)
+- [One bad piece made a readable key "corrupt"](one-bad-piece-called-corrupt.md)
+- [A node loaded the older of two images, and deleted the newer](stale-image-beats-fresh.md)
+- [A node that could only send was no source for a repair or a drain](stuck-node-is-no-source.md)
+- [A node signed its memory with a token that its pool never had](wrong-token-signs-image.md)

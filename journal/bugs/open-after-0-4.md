@@ -92,12 +92,6 @@ Effects were measured on real processes. Causes were read from the code, mostly 
 - Cause: a call takes room as soon as half a window is free, without regard to an earlier call that needs more (src/client/sharing/shared_restore.cc:86-92), and that one reads directly only if its chunk is over a whole window (:148).
 - 3 of 3 runs; first seen under random load. Control (a chunk of 30 MiB): whole in 0.15 s.
 
-### one_bad_piece_called_corrupt
-- Class: other promise (false result; a readable object is not read). Promises: D19, P2.
-- One node's link spoils bytes (a proxy). Another node is paused for 0.2 s and runs again. With every node running, 13 or 14 of 60 restores of one key of a run end as "corrupt", though four of each run's five pieces are sound. Whole runs are read. With no pause, but three readers at once through their own node's relay, 4 of 180 did too (seen once).
-- Cause: to find a bad piece of which it read only a part, the client moves each source in turn to the end of its list (src/client/chunk_read.cc:369-370). But lateness ranks before that order (src/client/choice_of_sources.cc:15-16), so all five tries use the same four pieces. And four restarts (chunk_read.cc:12, 338) leave none for a relay's try.
-- 3 of 3 runs. Control (no pause): 60 of 60 read, 2 of 2.
-
 ### empty_done_aborts
 - Class: crash, by misuse. Promise: D15 (misuse throws; no crash).
 - `client.RemoveAsync("key", {})` is accepted, and the client's thread then ends the process with `std::bad_function_call`.
@@ -245,3 +239,10 @@ Also, for handover_breaks_wishes: `history.py` met it once by itself, as two kil
 - **Cause (read):** `RemoveSecrets` (src/launch/local_pool.cc) goes by what `pool.json` says was written to those paths, and not by what they hold now.
 - **Runs:** 1 of 1. Control (no first `up`): refused, and nothing lost.
 - **Command:** `tests/bugs/one retried_up_deletes_secrets [control]`
+
+### longer_path_throttles
+- **Class:** other promise; **regression, caused by afd163a5.** **Promises:** P17 (no timeout if the links can carry it), within D35's round trips of under 1 s.
+- **Trigger and effect:** a client's round trip to the nodes grows to 220 ms, as after a change of route. No queue, loss or other traffic. Every restore of one 4 MiB chunk then times out.
+- **Cause:** `Pacer::Review` takes `tcpi_rtt - tcpi_min_rtt` for a queue of its own making, and caps the connection at 16 KiB / (growth - 100 ms), here 136 KB/s. Slowing down cannot shorten that delay. The kernel keeps its minimum for 300 s. docs/transfers.md admits only that other traffic gets most of a link.
+- **Runs:** 6 of 6 restores time out, at 220 and at 300 ms. `control` (a new client, same path, 220 ms): 6 of 6 whole. With `SO_MAX_PACING_RATE` made a no-op by LD_PRELOAD, the old client: one timeout, then whole in 2.8 falling to 0.7 s.
+- **Why the pacing stays:** without it, readers get a sound node given up, which loses data. No cure has been tried.

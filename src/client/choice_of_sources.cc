@@ -12,8 +12,8 @@ ChunkRead::Standing ChunkRead::StandingOf(Instant now, const Source* source) con
   const bool relay = source->location.relay();
   const bool late = !relay && context_.nodes.IsLate(now, *source->node);
   const bool spared = given_relays_ && !relay && !source->location.local();
-  return {now < source->rest_until, late ? source->node->late_at : Instant::min(), spared,
-          source - sources_.data()};
+  const Instant late_at = late ? source->node->late_at : Instant::min();
+  return {now < source->rest_until, source->in_doubt ? kNever : late_at, spared, source - sources_.data()};
 }
 
 const ChunkRead::Source* ChunkRead::BestSource(Instant now, uint32_t piece,

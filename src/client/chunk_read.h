@@ -133,6 +133,7 @@ class ChunkRead {
     bool listed = true;     // By the latest lookup.
     bool was_left = false;  // For being late, and it has delivered no range since.
     int failures = 0;
+    bool in_doubt = false;      // The present try does without it if it can, however late the others are.
     bool at_fault = false;      // It was given up for what it said or sent, and not for being out of service.
     bool had_last_try = false;  // Since bytes last landed.
     Instant rest_until = Instant::min();

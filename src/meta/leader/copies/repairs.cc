@@ -146,9 +146,15 @@ bool Repairs::IsCountedOn(const Replica& replica) const {
   return !node.replace_now && (!node.overdue || sessions_.IsOpen(replica.slot));
 }
 
+// A stuck node may only be unable to receive.
+bool Repairs::IsLastResort(const Replica& replica) const {
+  return sessions_.IsReachable(replica.slot) && sessions_.NodeOf(replica.slot).stuck;
+}
+
 bool Repairs::IsShort(const Record& record) const {
   const uint32_t held = CountPieces(record, [&](const Replica& replica) { return IsCountedOn(replica); });
-  return held >= record.object.data_pieces && held < record.object.wanted_replicas;
+  const auto readable = [&](const Replica& replica) { return IsCountedOn(replica) || IsLastResort(replica); };
+  return held < record.object.wanted_replicas && CountPieces(record, readable) >= record.object.data_pieces;
 }
 
 Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const {
@@ -165,6 +171,12 @@ Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const 
     const Replica*& rival = best[object.PieceOf(replica.id)];
     if (sessions_.IsReachable(replica.slot) && IsCountedOn(replica) &&
         (rival == nullptr || load(&replica) < load(rival)))
+      rival = &replica;
+  }
+  for (const Replica& replica : record.replicas) {
+    const auto found = static_cast<uint32_t>(std::ssize(best) - std::ranges::count(best, nullptr));
+    const Replica*& rival = best[object.PieceOf(replica.id)];
+    if (rival == nullptr && IsLastResort(replica) && (moving != nullptr || found < object.data_pieces))
       rival = &replica;
   }
   if (moving != nullptr) {

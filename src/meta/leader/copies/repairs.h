@@ -90,6 +90,7 @@ class Repairs {
   void MakeWay(const Record& record, const Replica& duplicate);
   // Whether the replica's node is there, or is still being waited for.
   bool IsCountedOn(const Replica& replica) const;
+  bool IsLastResort(const Replica& replica) const;
   bool IsShort(const Record& record) const;
   // What to make a new replica from: in place of `moving`, or else of one that has been lost. Empty if too
   // little can be reached.
