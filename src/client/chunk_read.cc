@@ -383,7 +383,8 @@ void ChunkRead::FindFault(Instant now) {
     }
     suspected = true;
   }
-  for (Source& source : sources_) source.in_doubt = &source == first_in_doubt;
+  for (Source& source : sources_)
+    source.in_doubt = &source == first_in_doubt && !KVTARN_MUTANT("doubted_replica_asked_again");
   if (first_in_doubt != nullptr && !KVTARN_MUTANT("doubted_replica_asked_again"))
     std::rotate(first_in_doubt, first_in_doubt + 1, std::to_address(sources_.end()));
   if (suspected || last_sound == nullptr) return;
