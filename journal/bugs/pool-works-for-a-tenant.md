@@ -22,4 +22,4 @@ the other option, but another writer may have been told that it exists. The note
 
 A ticket's proof now covers `into_room` too, by which a node decides whether Puts may make it evict. `test_a_write_needs_the_very_ticket` forges it.
 
-**Cost.** On a full link, a copy that only another server's narrow reader has asked for gives way to this server's own restores, for up to 2 s.
+**Cost.** On a full link, a copy that only another server's narrow reader has asked for gave way to this server's own restores. That [stalled crowds](busy-relay-stalls-crowd.md), so they now take turns.

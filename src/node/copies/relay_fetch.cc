@@ -97,8 +97,9 @@ Job RelayFetch::JobFor(uint64_t bytes) const {
   const Duration head_start = plan_.passes_on ? timing.max_lease : 0s;
   const auto bound_us = static_cast<int64_t>(ToMicros(timing.longest_restart));
   const std::chrono::microseconds due_in(std::clamp(cause_.job().due_us(), -bound_us, bound_us));
+  const Duration waited = std::min(FromMicros(cause_.job().waited_us()), timing.longest_restart);
   return {.id = cause_.replica(),
-          .began_at = caused_at_ - std::min(FromMicros(cause_.job().waited_us()), timing.longest_restart),
+          .began_at = hearsay_ ? caused_at_ : caused_at_ - waited,
           .lacking_bytes = bytes,
           .due = caused_at_ + due_in + TimeToReach() - head_start,
           .sponsor = sponsor_,

@@ -20,6 +20,8 @@ constexpr Duration kCapsBurst = 10ms;
 constexpr Duration kPingInterval = 20ms;
 // While another process restores, Puts look for room only after so many ranges' time.
 constexpr int kLongestNapInRanges = 8;
+// Twice as long as the widest window takes to drain, which the next process must wait for.
+constexpr Duration kHearsaysTurn = 100ms;
 
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
 int64_t Fine(uint64_t bytes) {
@@ -27,9 +29,11 @@ int64_t Fine(uint64_t bytes) {
   return static_cast<int64_t>(bytes) * (kHorizonsToLapse * kFetchersSlack / kSendersSlack);
 }
 
-// The processes of a server go by due times alone, and not by shares. So hearsay gets no head start there.
-Instant DueAmongNeighbours(const Line::Work& work) {
-  return work.job.hearsay ? std::max(work.rank.first, work.since) : work.rank.first;
+// The processes of a server go by due times alone, and not by shares. So hearsay is believed there only in
+// every other turn: a lie cannot stall the others, nor can their head starts stall a relay.
+Instant DueAmongNeighbours(Instant now, const Line::Work& work) {
+  const bool believed = !work.job.hearsay || (now.time_since_epoch() / kHearsaysTurn) % 2 == 0;
+  return believed ? work.rank.first : std::max(work.rank.first, work.since);
 }
 
 }  // namespace
@@ -220,22 +224,23 @@ Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
   Flow* restore = lines_[kRestores].First(sizes.peer[kRestores]);
   Flow* other = lines_[kBackground].First(sizes.peer[kBackground]);
   // Unless other processes keep the restores waiting too.
-  const bool outranked = restore != nullptr && (lines_[kRestores].counted() > 0 || HasRoom(*restore, sizes));
+  const bool outranked =
+      restore != nullptr && (lines_[kRestores].counted() > 0 || HasRoom(now, *restore, sizes));
   const bool owed = !outranked || restored_bytes_ >= kRangesPerStarvedRange * sizes.range;
   if (other != nullptr && owed && IsStarved(now, *other)) return other;
   Flow* first = restore != nullptr ? restore : other;
   if (first == nullptr) return nullptr;
-  if (!HasRoom(*first, sizes)) return IsStarved(now, *first) ? first : nullptr;
+  if (!HasRoom(now, *first, sizes)) return IsStarved(now, *first) ? first : nullptr;
   had_room_at_[PriorityOf(first->demand)] = now;
   return first;
 }
 
 // Puts and repairs count the restores that have been pulled too, but not those that are being sent: a node
 // sends some nearly all the time, and they would take half of the sender's small window.
-bool Channel::HasRoom(const Flow& flow, const Sizes& sizes) const {
+bool Channel::HasRoom(Instant now, const Flow& flow, const Sizes& sizes) const {
   const Priority priority = PriorityOf(flow.demand);
   const LinkUse& others = neighbours_.use();
-  if (others.first_due[priority] < DueAmongNeighbours(*flow.strand->work)) return false;
+  if (others.first_due[priority] < DueAmongNeighbours(now, *flow.strand->work)) return false;
   uint64_t counted = lines_[priority].counted() + others.counted_bytes[priority];
   if (priority == kBackground) {
     if (others.first_due[kRestores] != kNever) return false;
@@ -277,7 +282,7 @@ Instant Channel::TellNeighbours(Instant now, const Sizes& sizes) {
     // A sender's count is out of date unless its bytes wait, and then its due time says enough.
     if (inbound()) use.counted_bytes[priority] = lines_[priority].counted();
     if (const Flow* first = lines_[priority].First(sizes.peer[priority]))
-      use.first_due[priority] = DueAmongNeighbours(*first->strand->work);
+      use.first_due[priority] = DueAmongNeighbours(now, *first->strand->work);
   }
   return neighbours_.Tell(now, use, 2 * sizes.range);
 }

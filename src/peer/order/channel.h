@@ -83,7 +83,7 @@ class Channel {
 
   bool MayLapse(const Flow& flow, Instant granted_at) const;
   Flow* Next(Instant now, const Sizes& sizes);
-  bool HasRoom(const Flow& flow, const Sizes& sizes) const;
+  bool HasRoom(Instant now, const Flow& flow, const Sizes& sizes) const;
   bool IsStarved(Instant now, const Flow& flow) const;
   // Returns how many bytes.
   uint64_t Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::Decisions& decisions);

@@ -52,7 +52,8 @@ void Line::Add(Instant now, Flow& flow, bool all_here) {
   if (work.strands.empty()) {
     work.token = &token;
     work.number = flow.number;
-    work.since = demand.party == Party{} ? demand.job.began_at : now;
+    // A relay dates hearsay by its own clock. So a copy that comes in steps does not wait anew for each.
+    work.since = demand.party == Party{} || demand.job.hearsay ? demand.job.began_at : now;
     work.all_here = all_here;
   }
   Describe(work, demand);
