@@ -246,3 +246,26 @@ Also, for handover_breaks_wishes: `history.py` met it once by itself, as two kil
 - **Cause:** `Pacer::Review` takes `tcpi_rtt - tcpi_min_rtt` for a queue of its own making, and caps the connection at 16 KiB / (growth - 100 ms), here 136 KB/s. Slowing down cannot shorten that delay. The kernel keeps its minimum for 300 s. docs/transfers.md admits only that other traffic gets most of a link.
 - **Runs:** 6 of 6 restores time out, at 220 and at 300 ms. `control` (a new client, same path, 220 ms): 6 of 6 whole. With `SO_MAX_PACING_RATE` made a no-op by LD_PRELOAD, the old client: one timeout, then whole in 2.8 falling to 0.7 s.
 - **Why the pacing stays:** without it, readers get a sound node given up, which loses data. No cure has been tried.
+
+### slow_late_witness_holds_again
+- **Class:** a hold without cause. **Promise:** D217 (a late node from the same loss causes no second hold).
+- **Trigger:** a recovery by the guide, whose hold had a notebook's facts, is released. A node that saw later eras of the same lost history then returns, and its connection stalls for 4 s between its first heartbeat and its facts (iptables drops that packet).
+- **Effect:** a second hold, in which 40 of 40 objects that were stored after the release miss. It stays after the stall ends.
+- **Cause (read):** after 1.5 s `Witnesses::Poll` checks the bare version. `Eras::FirstAfter` places an unknown era by its number, so it looks like another restore.
+- **Did the fix cause it?** Yes, by reading (fafb1ab4); its parent was not run. Its journal entry admits a like cost, but docs/restores.md excuses only a witness that follows "a hold which began without any facts".
+- **Runs:** 3 of 3. `control` (no stall): no hold.
+- **Limits:** the stall must begin within one round trip of the first heartbeat, or the facts must take over 1.5 s to send.
+
+### hung_drive_blocks_frees
+- **Class:** other promise, minor; **regression, caused by 8452e3bb.** **Promise:** D73 (a Clear's space is given back), for as long as the drive hangs: by the documents, up to 30 s. Nothing was lost.
+- **Trigger and effect:** a node's drive hangs (fsfreeze). A namespace with replicas in both tiers is cleared. Six seconds later memory is still 88% full of cleared objects, and Puts fail.
+- **Cause:** FREEs of replicas on the drive linger unanswered, and take all 16 places of each shard's `FreeWindows`. FREEs of replicas in memory wait behind them; by reading, so do those on the node's sound drives. The node has no way to say "heard, not yet erased".
+- **Runs:** 16 of 32 Puts fail, in 2 of 2. `control`: 0. A build with no window (`frees_have_no_window`): 0.
+
+### upgraded_pool_holds_for_nothing
+- **Class:** a hold without cause; etcd lost nothing. **Promises:** D214, P2.
+- **Trigger:** a node of 0.4.0 stops. A flaky link to etcd fails 2,300 calls, each of which should begin an era. The pool is upgraded, and the node returns.
+- **Effect:** the whole pool is held: 40 of 40 objects miss, though they were stored after the upgrade, on another node.
+- **Cause (read):** 0.4.0 saved no past eras, so `PastEras::LookUp` finds no volume, and doubts the notebook.
+- **Did the fix cause it?** Yes (2089cbf3), knowingly: journal/debts-after-a-restore.md admits it. CHANGELOG.md and docs/upgrades.md do not, though the latter says to bring back any node that is down.
+- **Runs:** 2 of 2. `control` (100 failed calls): no hold, twice. `new` (no 0.4.0): no hold, once. A run takes about three minutes; OLD_KVTARN names 0.4.0's program.
