@@ -106,6 +106,8 @@ class ShardLog {
   }
   // Whether objects of this epoch must miss, since etcd may have lost a call that took them.
   virtual bool IsHeld(Epoch /*epoch*/) const { return false; }
+  // Whether the latest hold took them in, even if it has been released.
+  virtual bool WasHeld(Epoch /*epoch*/) const { return false; }
   // Whether etcd is known to have lost a history in which the pool had eras, and so had been upgraded.
   virtual bool HasLostEras() const { return false; }
   // Changes when a server has put lost writes back into the archive.

@@ -255,7 +255,8 @@ void Replicator::FillStatus(wire::MetaStatus& status) const {
   if (!copies_) return;
   *status.mutable_map() = MapOf(record());
   status.set_hold(record().hold());
-  if (record().AllGivenBack()) (*status.mutable_counters())["all_given_back"] = 1;
+  if (record().AllGivenBack() && witnesses_.AllAccountedFor())
+    (*status.mutable_counters())["all_given_back"] = 1;
   status.set_in_sync(CountHeld(record(), peers_.self()));
   (*status.mutable_counters())["failovers"] = failovers_;
   (*status.mutable_counters())["etcd_failed_calls"] = record_store_.failed_calls();

@@ -224,6 +224,10 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   server_->quotas.List("*", *status.mutable_quotas());
   status.set_default_replicas(server_->default_replicas);
   auto& gauges = *status.mutable_counters();
+  // The record's payments may come from a backup, and only a node's notebook can show that.
+  const bool all_nodes_heard = node_register_ && node_register_->recalled() && !status.nodes().empty() &&
+                               std::ranges::all_of(status.nodes(), &wire::NodeStatus::up);
+  if (!all_nodes_heard) gauges.erase("all_given_back");
   gauges["kept_bytes"] = server_->wished_space.total();
   for (Lane& lane : *lanes_) {
     lane.state().counters.Report(status);

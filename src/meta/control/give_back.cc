@@ -31,28 +31,26 @@ void GiveBackClears(const PoolRecord& lost, PoolRecord& next) {
   }
 }
 
+// Zero stands for no version.
+uint64_t LaterOf(uint64_t one, uint64_t other, const Eras& eras) {
+  return one == 0 || (other != 0 && eras.Before(one, other)) ? other : one;
+}
+
 // Whether the record may have forgotten a removal that followed this change of the pattern's quota.
 class ForgottenRemovals {
  public:
-  ForgottenRemovals(const PoolRecord& record, const Eras& eras) : record_(record), eras_(eras) {
-    std::vector<Rank> removals;
-    for (const auto& [pattern, version] : record.quota_changed_in) {
-      if (!record.quotas.contains(pattern)) removals.push_back(eras.RankOf(version));
-    }
-    if (removals.size() < Remembered().removed_quotas || KVTARN_MUTANT("forgotten_removal_undone")) return;
-    std::ranges::sort(removals, std::greater());
-    until_ = removals[Remembered().removed_quotas - 1];
-  }
+  ForgottenRemovals(const PoolRecord& record, const Eras& eras)
+      : record_(record), eras_(eras), until_(RemovalsListedFrom(record, eras)) {}
 
   bool MayFollow(const std::string& pattern, uint64_t changed_in) const {
-    return until_ && eras_.RankOf(changed_in) < *until_ && !record_.quotas.contains(pattern) &&
-           !record_.quota_changed_in.contains(pattern);
+    return until_ != 0 && eras_.RankOf(changed_in) < eras_.RankOf(until_) &&
+           !record_.quotas.contains(pattern) && !record_.quota_changed_in.contains(pattern);
   }
 
  private:
   const PoolRecord& record_;
   const Eras& eras_;
-  std::optional<Rank> until_;
+  uint64_t until_;
 };
 
 // A quota that the lost history once had, and lacked in the end, was removed there.
@@ -74,6 +72,8 @@ void GiveBackForgottenRemovals(const PoolRecord& lost, PoolRecord& next) {
 void GiveBackQuotas(const PoolRecord& lost, PoolRecord& next) {
   GiveBackForgottenRemovals(lost, next);
   const ForgottenRemovals forgotten(next, next.eras);
+  next.quota_removals_listed_from =
+      LaterOf(RemovalsListedFrom(next, next.eras), RemovalsListedFrom(lost, next.eras), next.eras);
   for (const auto& change : lost.quota_changed_in) {
     const std::string& pattern = change.first;
     const auto is_earlier = [&](const std::string& other) {
@@ -153,6 +153,17 @@ bool HasFactsOf(const PoolRecord& record, uint64_t version) {
 bool AccountsFor(const PoolRecord& record, uint64_t version) {
   return record.Contains(version) ||
          (version <= record.newest_lost && WasLostInKnownRestore(record, version));
+}
+
+uint64_t RemovalsListedFrom(const PoolRecord& record, const Eras& eras) {
+  if (KVTARN_MUTANT("forgotten_removal_undone")) return 0;
+  std::vector<uint64_t> removals;
+  for (const auto& [pattern, version] : record.quota_changed_in) {
+    if (!record.quotas.contains(pattern)) removals.push_back(version);
+  }
+  if (removals.size() < Remembered().removed_quotas) return record.quota_removals_listed_from;
+  std::ranges::sort(removals, std::greater(), [&](uint64_t version) { return eras.RankOf(version); });
+  return LaterOf(record.quota_removals_listed_from, removals[Remembered().removed_quotas - 1], eras);
 }
 
 void HoldBefore(uint64_t era_base, PoolRecord& next) {

@@ -11,6 +11,9 @@ bool HasFactsOf(const PoolRecord& record, uint64_t version);
 bool AccountsFor(const PoolRecord& record, uint64_t version);
 // The lost record with its versions as PoolRecord::Distinct counts them.
 PoolRecord Renumbered(PoolRecord lost, const PoolRecord& record);
+// The version before which the record may have forgotten removals of quotas, or zero. A full list of removals
+// shows that by itself. So whatever may shorten the list first stores this in `quota_removals_listed_from`.
+uint64_t RemovalsListedFrom(const PoolRecord& record, const Eras& eras);
 
 // These edit a record that is about to be proposed, and that has begun an era beyond any lost version.
 

@@ -5,6 +5,7 @@
 #include "base/namespaces.h"
 #include "base/probe.h"
 #include "kvtarn/limits.h"
+#include "meta/control/give_back.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -67,6 +68,7 @@ void QuotaChanges::Plan(PoolRecord& next) {
   for (const Request& request : waiting_) {
     const bool overtaken = record_.quotas_changed_in > request.as_of;
     if (overtaken || !record_.Contains(request.as_of) || !Objection(request, next).empty()) continue;
+    next.quota_removals_listed_from = RemovalsListedFrom(next, next.eras);
     next.quotas[request.pattern] = request.limit_bytes;
     if (request.limit_bytes == 0) next.quotas.erase(request.pattern);
     next.quota_changed_in[request.pattern] = next.quotas_changed_in = next.version + 1;

@@ -82,6 +82,7 @@ void ReadQuotas(const stored::Pool& pool, PoolRecord& record) {
     if (in.changed_in() != 0) record.quota_changed_in[in.pattern()] = in.changed_in();
   }
   record.quotas_changed_in = pool.quotas_changed_in();
+  record.quota_removals_listed_from = pool.quota_removals_listed_from();
 }
 
 }  // namespace
@@ -201,6 +202,7 @@ std::string Serialize(const PoolRecord& record) {
   pool.set_holding(record.holding);
   WriteDebts(record.debts, pool);
   pool.set_server_left_in(record.server_left_in);
+  pool.set_quota_removals_listed_from(record.quota_removals_listed_from);
   pool.set_written_back_in(record.written_back_in);
   pool.set_newest_lost(record.newest_lost);
   pool.set_facts_changed_in(record.facts_changed_in);

@@ -89,6 +89,7 @@ struct PoolRecord {
   uint64_t quotas_changed_in = 0;                 // A version.
   // The same for each pattern, and for those whose quotas were removed last.
   absl::btree_map<std::string, uint64_t> quota_changed_in;
+  uint64_t quota_removals_listed_from = 0;      // See RemovalsListedFrom, in give_back.h.
   std::vector<ClockRecovery> clock_recoveries;  // In order.
   Eras eras;
   // For each restore of etcd that has had its hold, the base of the first era that surely followed it.

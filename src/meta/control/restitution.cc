@@ -73,7 +73,7 @@ void Restitution::Call() {
   GiveBackAsServer(Renumbered(remembered_, *restored_), next);
   if (ServerRecord* self = next.Server(self_)) self->challenged_in = 0;
   if (step_ == Step::kAnnounce) {
-    next.written_back_in = next.version + 1;
+    if (!KVTARN_MUTANT("late_write_back_unread")) next.written_back_in = next.version + 1;
     const auto debt = next.debts.debtors.find(self_);
     if (debt != next.debts.debtors.end()) debt->second.paid = can_pay_;
   }

@@ -117,7 +117,7 @@ void Witnesses::Hear(const wire::Notebook& notebook) {
 
 bool Witnesses::Admits(Instant now, const wire::Inventory& page) {
   if (page.replicas().empty() || KVTARN_MUTANT("inventory_taken_unchecked")) return true;
-  if (now < listened_by_ || newest_missing() != 0 || AwaitsFacts() || past_eras_.asking()) return false;
+  if (now < listened_by_ || !AllAccountedFor()) return false;
   // A ticket can reach a node before the record that it was issued under does.
   return std::ranges::all_of(page.replicas(), [&](const wire::Inventory::Replica& offered) {
     return Check(offered.object().epoch()) && Check(offered.object().generation());

@@ -32,6 +32,8 @@ class Witnesses {
   // Whether a leader may take the page. If not, it will ask again. No object is taken until the running nodes
   // have had time to be heard, nor while anything that they have shown is unaccounted for.
   bool Admits(Instant now, const wire::Inventory& page);
+  // Whether the record accounts for all that they have shown.
+  bool AllAccountedFor() const { return newest_missing() == 0 && !AwaitsFacts() && !past_eras_.asking(); }
 
   // etcd answers, and has had no lapse lately. So a node that is silent by now was not cut off by one.
   void ForgetSilentNodes(Instant now);

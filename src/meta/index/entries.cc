@@ -168,7 +168,7 @@ void Layout(Io& io, Kind& entry) {
     io.Fields(entry.bar.key, entry.bar.cutoff, entry.bar.generation);
     io.Text(entry.name);
   } else if constexpr (std::is_same_v<Bare, SetBarState>) {
-    io.Fields(entry.horizon, entry.stored);
+    io.Fields(entry.horizon, entry.stored, entry.written_back_in);
     io.Flag(entry.format_unsaved);
   } else {
     static_assert(std::is_same_v<Bare, SetGrace>);

@@ -95,7 +95,8 @@ struct EraseBar {
 struct SetBarState {
   Birth horizon;        // An earlier version forgot the Removes up to here.
   uint64_t stored = 0;  // The size of the packs, in bars, including those that have been covered since.
-  bool format_unsaved = false;  // It has no pack of this version's.
+  bool format_unsaved = false;   // It has no pack of this version's.
+  uint64_t written_back_in = 0;  // The record's, when the archive was read.
 };
 
 // Creates or replaces the wish to keep an object. It is ignored if there is no record, and goes with that.

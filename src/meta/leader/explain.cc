@@ -48,8 +48,7 @@ std::string SummariseMiss(const Leader& leader, const Key& key) {
 uint64_t HeldRecords(const Leadership& leadership) {
   uint64_t records = 0;
   leadership.index().records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
-    if (leadership.shared_state().log.IsHeld(name.epoch) &&
-        !leadership.IsCleared(name.name_space, name.generation, name.epoch))
+    if (leadership.IsHeld(name.epoch) && !leadership.IsCleared(name.name_space, name.generation, name.epoch))
       records += holdings.objects;
   });
   return records;

@@ -56,8 +56,14 @@ class Leadership {
     return namespaces().IsCleared(name_space, shared_state_.log.GenerationForClears(generation, epoch));
   }
   // A held object may have been taken by a call that etcd has lost (R12). It stays in the index, where it is
-  // repaired and evicted as usual.
-  bool IsHeld(const Object& object) const { return shared_state_.log.IsHeld(object.epoch); }
+  // repaired and evicted as usual. A release counts here only once the index has the Removes that were put
+  // back.
+  bool IsHeld(const Object& object) const { return IsHeld(object.epoch); }
+  bool IsHeld(Epoch epoch) const {
+    const ShardLog& log = shared_state_.log;
+    const std::optional<SetBarState>& bars = index_.bar_state();
+    return bars && bars->written_back_in != log.written_back_in() ? log.WasHeld(epoch) : log.IsHeld(epoch);
+  }
   // Whether its key is a miss all the same, and so may be put again.
   bool Hides(const Record& record) const { return IsFragment(record) || IsHeld(record.object); }
 

@@ -69,6 +69,7 @@ class Copies : public ShardLog {
   uint64_t generations_version() const override { return record_.facts_changed_in; }
   const Eras& eras() const override { return record_.eras; }
   bool IsHeld(Epoch epoch) const override { return record_.IsHeld(epoch); }
+  bool WasHeld(Epoch epoch) const override { return record_.eras.Before(Raw(epoch), record_.held_before); }
   bool HasLostEras() const override { return Eras::NumberOf(record_.newest_lost) > 0; }
   uint64_t written_back_in() const override { return record_.written_back_in; }
 

@@ -159,5 +159,17 @@ TEST_F(GiveBackTest, ARemovalOfAQuotaStandsThoughItIsForgotten) {
   EXPECT_TRUE(Given(with_forgotten_removal(backup_), limited).quotas.empty());
 }
 
+TEST_F(GiveBackTest, AShortListOfRemovalsStillShowsThatSomeWereForgotten) {
+  const PoolRecord limited = WithQuota(backup_, "a/*", 1);
+  PoolRecord lost = WithQuota(limited, "b/*", 0);
+  lost.quotas.erase("a/*");
+  lost.quota_changed_in.erase("a/*");
+  lost.quota_removals_listed_from = lost.quota_changed_in.at("b/*");
+  EXPECT_EQ(ParseRecord(Serialize(lost)).value_or(backup_).quota_removals_listed_from,
+            lost.quota_removals_listed_from);
+  EXPECT_TRUE(Given(limited, lost).quotas.empty());
+  EXPECT_TRUE(Given(Given(backup_, lost), limited).quotas.empty());
+}
+
 }  // namespace
 }  // namespace kvtarn::meta

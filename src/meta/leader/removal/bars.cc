@@ -19,6 +19,7 @@ Bars::Bars(Leadership& leadership, Removals& removals, Succession succession)
   if (!known() && (has_none || KVTARN_MUTANT("bars_lost_in_rebuild")))
     leadership.Commit(SetBarState{.format_unsaved = true});
   must_read_ = !known();
+  if (known()) written_back_in_ = leadership.index().bar_state()->written_back_in;
 }
 
 bool Bars::Covers(const Object& object, const Key& key) const {
@@ -103,6 +104,7 @@ void Bars::SweepStep() {
 void Bars::BeginReading() {
   SharedState& shared_state = leadership_.shared_state();
   reading_ = std::make_shared<Reading>();
+  reading_->state.written_back_in = written_back_in_;
   shared_state.archive->List(saved_.Prefix(),
                              [&shared_state, reading = reading_,
                               shard = leadership_.shard()](std::optional<std::vector<std::string>> values) {
@@ -167,8 +169,7 @@ void Bars::FollowHold() {
   const uint64_t newest = eras().by_rank().empty() ? 0 : eras().by_rank().back().base;
   const auto era = log.IsHeld(Epoch{}) ? std::optional(newest) : std::nullopt;
   if (shared_state.archive == nullptr) return;
-  const bool written_back = std::exchange(written_back_in_, log.written_back_in()) != log.written_back_in() &&
-                            !KVTARN_MUTANT("late_write_back_unread");
+  const bool written_back = std::exchange(written_back_in_, log.written_back_in()) != log.written_back_in();
   if (std::exchange(read_under_hold_, era) == era && !written_back) return;
   must_read_ = true;
   reading_.reset();
