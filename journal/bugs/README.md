@@ -384,3 +384,5 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A node loaded the older of two images, and deleted the newer](stale-image-beats-fresh.md)
 - [A node that could only send was no source for a repair or a drain](stuck-node-is-no-source.md)
 - [A node signed its memory with a token that its pool never had](wrong-token-signs-image.md)
+- [The status said that all was given back, and calls were still undone](all-given-back-too-soon.md)
+- [A relay on a busy server stalls its crowd](busy-relay-stalls-crowd.md)
