@@ -2,7 +2,7 @@
 
 FREEs of replicas on the drive are not answered, and fill the windows. Those of replicas in memory wait behind
 them. The hang is a frozen ext4, for less than the 30 s after which a drive is given up. Passes if, 6 s after
-the Clear, 32 MiB more can be stored and nothing is lost. With `control`, the drive hangs only after those 6 s.
+the Clear, 32 MiB more can be stored and nothing is lost. With `control`, the drive hangs only after that.
 """
 
 import os
