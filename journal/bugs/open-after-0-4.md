@@ -269,3 +269,26 @@ Also, for handover_breaks_wishes: `history.py` met it once by itself, as two kil
 - **Cause (read):** 0.4.0 saved no past eras, so `PastEras::LookUp` finds no volume, and doubts the notebook.
 - **Did the fix cause it?** Yes (2089cbf3), knowingly: journal/debts-after-a-restore.md admits it. CHANGELOG.md and docs/upgrades.md do not, though the latter says to bring back any node that is down.
 - **Runs:** 2 of 2. `control` (100 failed calls): no hold, twice. `new` (no 0.4.0): no hold, once. A run takes about three minutes; OLD_KVTARN names 0.4.0's program.
+
+## Leads that nobody has tried
+
+From reading the fixes of 0.5.0, unless a run is named.
+
+- Any signer of a memory image can recover its key. So a leaked token could forge an image that was signed during steps 1 and 2 of a replacement.
+- A node that goes straight to a new token, and stops before any metadata server has it, signs with the old one and loses its memory. 0.4.0 kept it.
+- A rebuild of over 34 s still ends the emptying of a drive whose writes fail.
+- After a cut of over 13.5 s, a Put can replace an object that is intact but unlisted.
+- A hung drive may take all 256 places for proposals. One failed drive hides a node's other replicas until its new inventory ends.
+- Transformers' PhiMoE picks `long_mscale` by the batch, and is not refused.
+- A `keep(keys, 0)` that timed out could end a wish that was lengthened later. Wishes that outlive their publish take the client's places for calls.
+- After an hour, `drain --cancel` and `retire --dead` cannot find a drained node.
+- Shedding may drop Publishes or Removes in the tail of a half-served frame. A node that loses a replica before its confirmation may get an honest writer blamed.
+- `KVTARN_TOKEN=""` starts an open pool, `up` changes the mode of a linked token file, and `--may-restart-config` ignores the file's `token-file` (each seen once).
+- If a sole metadata server dies just after `add meta`, the nodes never find the new one (3 of 3). A copied `--dir` acts on the original pool.
+
+## What second readers asked of the checks
+
+- The simulated operator repeats Clears and quotas in 273 rounds of 3,000 seeds, where 161 need it. It should do so only when the lost history's `facts_changed_in` is forgotten.
+- The second phase of the restored runs has no recovery. It should have a real one, with a release.
+- `_still_starting` in `tests/faults/outages.py` has no made-up history in `test_checker.py`.
+- The NIXL test checks that nothing is saved only before its crowd. No test checks that a forgotten drain's order leaves etcd.
