@@ -270,6 +270,20 @@ Also, for handover_breaks_wishes: `history.py` met it once by itself, as two kil
 - **Did the fix cause it?** Yes (2089cbf3), knowingly: journal/debts-after-a-restore.md admits it. CHANGELOG.md and docs/upgrades.md do not, though the latter says to bring back any node that is down.
 - **Runs:** 2 of 2. `control` (100 failed calls): no hold, twice. `new` (no 0.4.0): no hold, once. A run takes about three minutes; OLD_KVTARN names 0.4.0's program.
 
+#### evacuation_ends_in_pause
+- **Class:** loss of single copies. **Not caused by the fix; a gap in 3a6d1bfa.** **Promises:** B2, D71. docs/ssd.md does say that the drive fails once none has moved for 22 s, but this is the loss that the commit set out to end.
+- **Trigger and effect:** a drive that takes no writes is being emptied, in a pool with one metadata server. etcd is paused for 26 s: 134 of 150 objects are lost, though the drive reads well and a node has room. With `heir`, the one node with room is paused instead: 135 and 136 lost.
+- **Cause (read):** `StorageNode::Poll` excuses the time only while the node lacks a session or does not hear a leader. A leader that can move nothing, for want of etcd or of a target, is still heard.
+- **Runs:** 2 of 2 for each. `control`: 0 lost. A pause of the metadata server, or of the node itself: 0 lost. Three metadata servers were not tried.
+- **Command:** `tests/bugs/one evacuation_ends_in_pause [heir|control]`
+
+#### monitor_token_signs_image
+- **Class:** loss of kept memory after an operator's mistake; minor. **Not caused by the fix; a gap in 3a6d1bfa.** **Promises:** B2; CHANGELOG.md's "Kept memory outlives a wrong token".
+- **Trigger and effect:** the pool's monitoring token is put in a running node's file, and the node is stopped. With the right token back, its image is discarded: 10 of 10 objects lost.
+- **Cause (read):** `ImageSigners::Choose` takes a successful `Greet` to mean that the token would do for a node. A monitoring token passes it, and so signs alone.
+- **Runs:** 2 of 2. `control` (a tenant's token): 0 lost, 2 of 2.
+- **Command:** `tests/bugs/one monitor_token_signs_image [control]`
+
 ## Leads that nobody has tried
 
 From reading the fixes of 0.5.0, unless a run is named.

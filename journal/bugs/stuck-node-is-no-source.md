@@ -6,7 +6,7 @@
 
 **Cause.** The fix that replaces a stuck node's replicas also stopped reading them.
 
-**Fix.** They are the last choice of source.
+**Fix.** They are the last choice of source, unless a repair from that node has failed in the last 12 s. Without that limit, the next tester saw doomed repairs crowd out sound ones: 74 of 330 in a minute (`tests/bugs/stuck_source_starves_repair.py`).
 
 **Test.** `tests/bugs/stuck_node_is_no_source.py`, also with `death`.
 

@@ -146,9 +146,12 @@ bool Repairs::IsCountedOn(const Replica& replica) const {
   return !node.replace_now && (!node.overdue || sessions_.IsOpen(replica.slot));
 }
 
-// A stuck node may only be unable to receive.
+// A stuck node may only be unable to receive. If it cannot send either, its repairs must not crowd out
+// others.
 bool Repairs::IsLastResort(const Replica& replica) const {
-  return sessions_.IsReachable(replica.slot) && sessions_.NodeOf(replica.slot).stuck;
+  if (!sessions_.IsReachable(replica.slot)) return false;
+  const Node& node = sessions_.NodeOf(replica.slot);
+  return node.stuck && leadership_.now() >= node.failed_as_source_at.get() + leadership_.timing().grace;
 }
 
 bool Repairs::IsShort(const Record& record) const {
