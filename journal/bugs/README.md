@@ -386,3 +386,4 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A node signed its memory with a token that its pool never had](wrong-token-signs-image.md)
 - [The status said that all was given back, and calls were still undone](all-given-back-too-soon.md)
 - [A relay on a busy server stalls its crowd](busy-relay-stalls-crowd.md)
+- [A seed did not always replay exactly](seed-replays-differently.md)

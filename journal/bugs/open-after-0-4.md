@@ -306,3 +306,4 @@ From reading the fixes of 0.5.0, unless a run is named.
 - The second phase of the restored runs has no recovery. It should have a real one, with a release.
 - `_still_starting` in `tests/faults/outages.py` has no made-up history in `test_checker.py`.
 - The NIXL test checks that nothing is saved only before its crowd. No test checks that a forgotten drain's order leaves etcd.
+- 20,000 seeds no longer catch the mutant `ssd_entry_outlives_space` by the check `served`, so a unit test is its catcher. That change has had no second reader.

@@ -23,7 +23,11 @@ void SimMover::Abandon() {
   for (const std::weak_ptr<Socket>& caller : std::exchange(unaccepted_, {})) {
     if (!caller.expired() && owner_.powered()) caller.lock()->Break();
   }
+  // Its flows are destroyed in the order of a hash table, and one's end may set another going. A dead process
+  // does none of that, so it must not move the dice.
+  const Random dice = stage_.scheduler.random();
   endpoint_.reset();
+  stage_.scheduler.random() = dice;
   started_.clear();
 }
 

@@ -50,7 +50,9 @@ void Process::Stop(bool power_cut) {
   backlog_.clear();
   Resume();
   wake_at_ = Time::max();
+  destroying_ = true;
   Destroy();
+  destroying_ = false;
   network_.Stopped(*this);
 }
 
@@ -88,6 +90,7 @@ void Process::Post(Life life, Event event) {
 }
 
 void Process::PostAfter(Duration delay, Event event) {
+  if (destroying_) return;  // It would never run, but would count as an event.
   scheduler_.After(
       delay, [this, life = life_, event = std::move(event)]() mutable { Post(life, std::move(event)); });
 }

@@ -74,6 +74,7 @@ class Process {
   Life life_{};
   bool powered_ = true;
   bool paused_ = false;
+  bool destroying_ = false;
   Time started_at_{};
   Time resumed_at_{};
   std::deque<Event> backlog_;
