@@ -307,3 +307,8 @@ From reading the fixes of 0.5.0, unless a run is named.
 - `_still_starting` in `tests/faults/outages.py` has no made-up history in `test_checker.py`.
 - The NIXL test checks that nothing is saved only before its crowd. No test checks that a forgotten drain's order leaves etcd.
 - 20,000 seeds no longer catch the mutant `ssd_entry_outlives_space` by the check `served`, so a unit test is its catcher. That change has had no second reader.
+
+## Found by CI
+
+`kvtarn explain` asks once, so it fails if the shard's leader changes meanwhile. That is the likely cause, by reading, of one failure in the set-up of `stuck_node_not_repaired`,
+2 s after its pool started. The scripts now ask again on that error alone. The command is not yet fixed, and has no test of this.
