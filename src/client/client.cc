@@ -108,6 +108,12 @@ std::function<void(Result)> Callback(std::function<void(Result)> callback) {
   };
 }
 
+template <typename Result>
+std::function<void(Result)> Done(std::function<void(Result)> done) {
+  Require(done != nullptr, "`done` must not be empty");
+  return Callback(std::move(done));
+}
+
 }  // namespace
 
 class Client::Impl {
@@ -152,7 +158,7 @@ class Client::Impl {
 
   CallId Lookup(std::span<const std::string> keys, client::LookupTerms terms,
                 std::function<void(ReadResult)> done, const CallOptions& options) {
-    return Start(options, [hashed = Hash(keys, keys.size()), terms, done = Callback(std::move(done))](
+    return Start(options, [hashed = Hash(keys, keys.size()), terms, done = Done(std::move(done))](
                               ClientActor& logic, CallStart start) mutable {
       logic.Lookup(start, hashed, std::move(done), terms);
     });
@@ -160,7 +166,7 @@ class Client::Impl {
 
   CallId Restore(client::RestoreRequest request, std::function<void(ReadResult)> done,
                  const CallOptions& options) {
-    return Start(options, [request = std::move(request), done = Callback(std::move(done))](
+    return Start(options, [request = std::move(request), done = Done(std::move(done))](
                               ClientActor& logic, CallStart start) mutable {
       logic.Restore(start, std::move(request), std::move(done));
     });
@@ -252,7 +258,7 @@ CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const B
                                                                .buffers = {buffers.begin(), buffers.end()},
                                                                .wait = options.wait,
                                                                .on_ready = std::move(request.on_ready),
-                                                               .done = Callback(std::move(done))});
+                                                               .done = Done(std::move(done))});
   }
   request.ReadInto(buffers);
   return impl_->Restore(std::move(request), std::move(done), options);
@@ -289,7 +295,7 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
   for (const auto& key : options.prefix) request.prefix.push_back(impl_->Hash(key).key);
   if (!request.prefix.empty()) request.position.parent = request.prefix.back();
   if (!keys.empty()) request.position.proposal = static_cast<GroupId>(HashKey("", keys.back()).key.low | 1);
-  return impl_->Start(options, [request = std::move(request), done = Callback(std::move(done))](
+  return impl_->Start(options, [request = std::move(request), done = Done(std::move(done))](
                                    ClientActor& logic, CallStart start) mutable {
     logic.Publish(start, std::move(request), std::move(done));
   });
@@ -298,17 +304,16 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
 CallId Client::RemoveAsync(std::string_view key, std::function<void(bool)> done, const CallOptions& options) {
   impl_->ThrowIfReadOnly();
   const Key hashed = impl_->Hash(key).key;
-  return impl_->Start(options,
-                      [hashed, done = Callback(std::move(done))](ClientActor& logic, CallStart start) {
-                        logic.Remove(start, hashed, done);
-                      });
+  return impl_->Start(options, [hashed, done = Done(std::move(done))](ClientActor& logic, CallStart start) {
+    logic.Remove(start, hashed, done);
+  });
 }
 
 CallId Client::ClearAsync(std::function<void(bool)> done, const CallOptions& options) {
   impl_->ThrowIfReadOnly();
   const NamespaceId name_space = HashNamespace(impl_->name_space);
   return impl_->Start(options,
-                      [name_space, done = Callback(std::move(done))](ClientActor& logic, CallStart start) {
+                      [name_space, done = Done(std::move(done))](ClientActor& logic, CallStart start) {
                         logic.Clear(start, name_space, done);
                       });
 }
