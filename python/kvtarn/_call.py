@@ -27,7 +27,7 @@ class Call(Generic[T]):
         self._tag = tag
 
     def done(self) -> bool:
-        """Whether result() would return without waiting."""
+        """Whether result() would return without waiting. If so, the buffers are the caller's again."""
         return self._native.done()
 
     def result(self) -> T:
@@ -77,6 +77,7 @@ class Completions:
         ended: list[Call[Any]] = []
         self._visit(ended.append)
         for call in ended:
+            call.done()  # Lets go of its buffers.
             self._forget(call)
         return ended
 

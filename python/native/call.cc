@@ -81,6 +81,12 @@ void Call::Started(const std::shared_ptr<Client>& client, CallId id) {
   id_ = id;
 }
 
+bool Call::ReleaseIfDone() {
+  if (!done()) return false;
+  memory_.Clear();
+  return true;
+}
+
 const Outcome& Call::Wait() {
   if (inherited())
     throw std::invalid_argument("this call was started before fork, and belongs to the parent");

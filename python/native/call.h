@@ -76,7 +76,8 @@ class Call {
   const std::shared_ptr<Outcome>& outcome() const { return outcome_; }
   void Started(const std::shared_ptr<Client>& client, CallId id);
 
-  bool done() const { return outcome_->ended.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }
+  // Whether the call has ended. If so, its buffers are the caller's again.
+  bool ReleaseIfDone();
 
   // Returns once the call has ended. If a signal handler raises, cancels the call and passes that on.
   // Throws Rejected if the pool turned the client away.
@@ -90,6 +91,7 @@ class Call {
   void Cancel();
 
  private:
+  bool done() const { return outcome_->ended.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }
   bool inherited() const;
 
   Borrowed memory_;

@@ -141,7 +141,7 @@ Object WaitForObject(Call& call) {
 }
 
 bool WaitForConfirmation(Call& call) { return call.Wait().confirmed; }
-bool IsDone(Call& call) { return call.done(); }
+bool IsDone(Call& call) { return call.ReleaseIfDone(); }
 void Cancel(Call& call) { call.Cancel(); }
 
 auto Counters(Connection& connection) { return connection.client()->Counters(); }
