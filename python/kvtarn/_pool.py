@@ -6,7 +6,7 @@ import subprocess
 import tempfile
 import weakref
 from pathlib import Path
-from typing import Any, Self
+from typing import IO, Any, Self
 
 from kvtarn._client import Client
 
@@ -14,6 +14,15 @@ BINARY = Path(__file__).parent / "bin" / "kvtarn"
 
 # Waits for its input to close, which happens however this process ends, and then removes the pool.
 _JANITOR = 'read -r _; "$0" down --dir "$1"; rm -rf "$1"'
+_janitors_inputs: weakref.WeakSet[IO[bytes]] = weakref.WeakSet()
+
+
+def _leave_pools_to_parent() -> None:
+    for pipe in _janitors_inputs:
+        pipe.close()
+
+
+os.register_at_fork(after_in_child=_leave_pools_to_parent)
 
 
 class LocalPool:
@@ -25,11 +34,14 @@ class LocalPool:
         self._token = token
         janitor = subprocess.Popen(
             ["/bin/sh", "-c", _JANITOR, BINARY, self.dir],
+            bufsize=0,
             stdin=subprocess.PIPE,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
             start_new_session=True,
         )
+        assert janitor.stdin
+        _janitors_inputs.add(janitor.stdin)
         self._stop = weakref.finalize(self, _stop, janitor, os.getpid())
         try:
             self.run("up", "--detach", *flags)
