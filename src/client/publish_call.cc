@@ -89,8 +89,10 @@ Instant PublishCall::Advance(Instant now) {
   std::vector<size_t> changed;
   while (const std::optional<size_t> put = agenda_.Take(now)) Review(changed.emplace_back(*put));
   Settle();
-  for (; search_.group() && !unopened_.empty() && open_count_ < kMostOpenPuts; ++open_count_)
-    accounts_.at(changed.emplace_back(unopened_.extract(unopened_.begin()).value())).opened = true;
+  for (; search_.group() && !unopened_.empty() && open_count_ < kMostOpenPuts; ++open_count_) {
+    Account& account = accounts_.at(changed.emplace_back(unopened_.extract(unopened_.begin()).value()));
+    account.opened = account.counted = true;
+  }
   MakeOffers(now);
   if (std::exchange(advancing_, live_offers_ > 0) != (live_offers_ > 0)) {
     changed.clear();
@@ -138,7 +140,7 @@ void PublishCall::Review(size_t put) {
   const uint64_t left = std::min(account.unoffered_bytes, account.put.size_bytes());
   unoffered_bytes_ -= std::exchange(account.unoffered_bytes, left) - left;
   if (!account.put.ended() || std::exchange(account.ended, true)) return;
-  open_count_ -= account.opened;
+  open_count_ -= std::exchange(account.counted, false);
   unopened_.erase(put);
 }
 
@@ -235,7 +237,11 @@ void PublishCall::Finish(Instant now, Offers::iterator offer, const std::vector<
     context_.counters.bytes_written += results[i].bytes;
     written_bytes_ += results[i].bytes;
     backlog_.Remove(part.bytes);
-    std::erase(accounts_.at(part.put).offers, &*offer);
+    Account& account = accounts_.at(part.put);
+    std::erase(account.offers, &*offer);
+    // The next Put is claimed before this one is published, so a restore that waits for them meets no gap.
+    if (account.offers.empty() && results[i].status == wire::OK)
+      open_count_ -= std::exchange(account.counted, false);
     agenda_.Add(part.put);
   }
   if (!offer->transfer.cancelled && std::ranges::count(results, wire::BROKEN, &PartResult::status) > 0) {

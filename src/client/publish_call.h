@@ -55,7 +55,8 @@ class PublishCall final : public Call {
     Put put;
     uint64_t unoffered_bytes = 0;  // Its size, until it is first offered or ends.
     std::vector<Offer*> offers = {};
-    bool opened = false;  // It may claim its keys.
+    bool opened = false;   // It may claim its keys.
+    bool counted = false;  // In `open_count_`.
     bool ended = false;
   };
 
@@ -84,7 +85,7 @@ class PublishCall final : public Call {
   Agenda agenda_;                       // Whoever changes a Put adds it here.
 
   absl::btree_set<size_t> unopened_;
-  size_t open_count_ = 0;           // Of the Puts that have been opened, and have not ended.
+  size_t open_count_ = 0;           // Of the Puts that have been opened, and are neither sent nor ended.
   size_t settled_ = 0;              // The Puts before this place have ended.
   size_t unanswered_in_a_row_ = 0;  // Of the last that were settled.
   size_t shed_from_;                // The pool had no time for this one.

@@ -42,6 +42,7 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
 }
 
 void RestoreCall::Expire(StopReason why) {
+  JudgeMisses();
   // Those behind a gap stop for the gap's reason.
   while (const std::optional<size_t> chunk = agenda_.Take(deadline())) {
     reads_.Review(*chunk);
@@ -55,6 +56,7 @@ void RestoreCall::Expire(StopReason why) {
 
 Instant RestoreCall::Advance(Instant now) {
   reads_.Watch(now);
+  JudgeMisses();
   while (const std::optional<size_t> chunk = agenda_.Take(now)) Review(now, *chunk);
   Settle();
   reads_.Ask(now, readable_);
@@ -177,15 +179,18 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
   // A lookup can reach the leader before the claim of a Put that this client began earlier.
   const bool own_put = context_.open_puts.contains(key);
   // The lease counts from before we asked (R5).
-  const auto listen = [this, &key, chunk, own_put, failed_relay, lease_until = now + term](Instant then,
-                                                                                           Answer answer) {
+  const auto listen = [this, &key, chunk, own_put, failed_relay, now, term](Instant then, Answer answer) {
     context_.pending_requests.Withdraw(lookups_[chunk].unanswered);
     if (IsAnotherObject(chunk, answer)) answer = NoAnswer::kUnreachable;
     if (WaitsForWriter(then, chunk, answer, own_put)) return Wake();
     const StopReason outcome = OutcomeOf(key, answer);
     const auto* hit = outcome == StopReason::kNone ? std::get<const wire::LookupAnswer*>(answer) : nullptr;
     if (hit != nullptr) {
-      Found(chunk, *hit, lease_until);
+      if (std::exchange(lookups_[chunk].awaited, false)) written_at_ = then;
+      Found(chunk, *hit, now + term);
+    } else if (outcome == StopReason::kMiss && !chunks_[chunk].found && then < wait_until_) {
+      lookups_[chunk].awaited = true;
+      lookups_[chunk].missed_at = now;
     } else {
       ReadOf(chunk).NotFound(chunks_[chunk], outcome);
     }
@@ -193,6 +198,7 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     agenda_.Add(lookups_[chunk].read);
     Wake();
   };
+  lookups_[chunk].missed_at = kNever;
   lookups_[chunk].unanswered = context_.pending_requests.Ask(now, key, write, listen);
   // The first renewal is early, since a crowd may be gathering just behind this reader.
   renew_at_ = std::min(renew_at_, now + (chunks_[chunk].found ? term : timing().restore_lease) * 2 / 3);
@@ -221,7 +227,22 @@ bool RestoreCall::WaitsForWriter(Instant now, size_t chunk, const Answer& answer
   const Duration pause = std::clamp((now - started_at_) / 4, timing().resend / 20, timing().resend);
   again_at = std::min(now + pause, wait_until_);
   agenda_.Add(chunk, again_at);
+  lookups_[chunk].awaited = true;
   return true;
+}
+
+// A long publish claims its later keys only as it sends the earlier ones. So while a restore may wait, a miss
+// stands only if it was asked for after the chunks before it were written.
+void RestoreCall::JudgeMisses() {
+  for (; judged_ < failed_from_; ++judged_) {
+    Chunk& chunk = chunks_[judged_];
+    if (chunk.found || chunk.outcome) continue;
+    const Instant missed_at = std::exchange(lookups_[judged_].missed_at, kNever);
+    if (missed_at < written_at_) next_lookup_ = std::min(next_lookup_, judged_);
+    if (missed_at < written_at_ || missed_at == kNever) return;
+    ReadOf(judged_).NotFound(chunk, StopReason::kMiss);
+    agenda_.Add(judged_);
+  }
 }
 
 }  // namespace kvtarn::client

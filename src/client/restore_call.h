@@ -34,8 +34,10 @@ class RestoreCall final : public Call {
  private:
   struct Lookup {
     Tag unanswered{};
-    Instant again_at = kNever;  // Set while the chunk is being written, and the restore waits for it.
-    size_t read = 0;            // Its own place, or that of an earlier chunk of the same run.
+    Instant again_at = kNever;   // Set while the chunk is being written, and the restore waits for it.
+    size_t read = 0;             // Its own place, or that of an earlier chunk of the same run.
+    bool awaited = false;        // It has missed, and the restore went on.
+    Instant missed_at = kNever;  // When it was asked for, if that missed and JudgeMisses has yet to see it.
   };
 
   void Expire(StopReason why) override;
@@ -51,6 +53,7 @@ class RestoreCall final : public Call {
   Duration LeaseTerm(Instant now) const;
   void LookUp(Instant now, size_t chunk, Duration term);
   bool WaitsForWriter(Instant now, size_t chunk, const Answer& answer, bool own_put);
+  void JudgeMisses();
   bool IsAnotherObject(size_t chunk, const Answer& answer) const;
   void Report(Instant now);
 
@@ -71,11 +74,13 @@ class RestoreCall final : public Call {
   Agenda agenda_;                                    // Whoever changes a read adds it here.
   RangeReads reads_;
 
-  size_t ready_ = 0;     // The chunks before this one are verified.
-  size_t settled_ = 0;   // The chunks before this one have their outcome.
-  size_t readable_ = 0;  // The chunks before this one cannot turn out to lie behind a miss.
-  size_t failed_from_;   // The chunks from this one on have their outcome too.
-  size_t next_lookup_;   // The first chunk that the present pass of lookups has yet to reach.
+  size_t ready_ = 0;                     // The chunks before this one are verified.
+  size_t settled_ = 0;                   // The chunks before this one have their outcome.
+  size_t readable_ = 0;                  // The chunks before this one cannot turn out to lie behind a miss.
+  size_t failed_from_;                   // The chunks from this one on have their outcome too.
+  size_t next_lookup_;                   // The first chunk that the present pass of lookups has yet to reach.
+  size_t judged_ = 0;                    // The chunks before this one have been found, or have their outcome.
+  Instant written_at_ = Instant::min();  // When an awaited chunk was last found.
   Instant renew_at_ = Instant::min();
 };
 
