@@ -13,6 +13,7 @@ LookupLine::Place LookupLine::Join(Instant now, size_t keys, std::function<void(
 
 void LookupLine::Leave(Place place) {
   if (place->ask) {
+    if (next_ == place) next_.reset();
     waiting_.erase(place);
   } else if (place->since == kNever) {
     overdue_.erase(place);
@@ -31,9 +32,11 @@ Instant LookupLine::Poll(Instant now) {
   }
   while (!waiting_.empty()) {
     const bool is_short = now < waiting_.front().since + patience_ || KVTARN_MUTANT("oldest_lookup_first");
-    const auto next = is_short ? waiting_.begin() : std::prev(waiting_.end());
+    if (!next_) next_ = is_short ? waiting_.begin() : std::prev(waiting_.end());
+    const Place next = *next_;
     if (!asking_.empty() && keys_asked_ + next->keys > kMostKeysAsked)
       return asking_.front().since + patience_;
+    next_.reset();
     keys_asked_ += next->keys;
     next->since = now;
     asking_.splice(asking_.end(), waiting_, next);

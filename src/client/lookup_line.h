@@ -3,11 +3,13 @@
 // A call is of use only once all its keys are answered. If more calls asked together than can be answered in
 // time, they would share the servers evenly, and all would time out. So only a few thousand keys are asked
 // for at once, and the other calls wait here whole. While the line is short the oldest goes first. Once that
-// has waited for `patience` the newest does, since it has the most time left.
+// has waited for `patience` the newest does, since it has the most time left. A call whose turn has come
+// keeps it until there is room, or smaller ones would always take that first.
 #pragma once
 
 #include <functional>
 #include <list>
+#include <optional>
 
 #include "base/time.h"
 
@@ -35,7 +37,8 @@ class LookupLine {
 
  private:
   Duration patience_;
-  std::list<Entry> waiting_;  // Each list has its oldest first.
+  std::list<Entry> waiting_;   // Each list has its oldest first.
+  std::optional<Place> next_;  // The one of those whose turn has come.
   std::list<Entry> asking_;
   std::list<Entry> overdue_;  // Their `since` is kNever.
   size_t keys_asked_ = 0;     // By `asking_`.

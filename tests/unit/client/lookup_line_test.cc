@@ -54,5 +54,20 @@ TEST(LookupLine, ACallThatGetsNoAnswerHoldsUpTheNextOnlyBriefly) {
   EXPECT_EQ(asked, 2);
 }
 
+// Each small call is answered only after the next has come, so some call is always asking.
+TEST(LookupLine, ALargeCallIsNotPassedByAStreamOfSmallOnes) {
+  LookupLine line(kPatience);
+  bool asked = false;
+  line.Join(kStart, 1, [](Instant) {});
+  line.Join(kStart, LookupLine::kMostKeysAsked + 1, [&](Instant) { asked = true; });
+  auto small = line.Join(kStart, 1, [](Instant) {});
+  for (Instant now = kStart; now <= kStart + 10 * kPatience; now += 1ms) {
+    const auto previous = std::exchange(small, line.Join(now, 1, [](Instant) {}));
+    line.Poll(now);
+    line.Leave(previous);
+    ASSERT_EQ(asked, now >= kStart + kPatience);
+  }
+}
+
 }  // namespace
 }  // namespace kvtarn::client
