@@ -1,5 +1,5 @@
 /*
- * The slots of the buffers that a host's processes share, as keeper.cc and shared_restore.cc in src/client/sharing use them.
+ * The slots of the buffers that a host's processes share, as keeper.cc and slot_reads.cc in src/client/sharing use them.
  *
  * One key gets two objects in turn, and each may be removed. Two ranks restore it again and again: each looks it up, tells the
  * keeper which object it wants, and copies that out of a slot. A rank may give up or die at any step, and so may the keeper.

@@ -1,8 +1,10 @@
 """The fixtures of every suite that runs real pools."""
 
+import functools
 import os
 import random
 import signal
+import uuid
 
 import pytest
 from harness import Pool
@@ -20,6 +22,14 @@ os.environ.pop("BUILD_NUMBER", None)
 def seeded() -> None:
     """The suites' scripts set TEST_SEED from the hash of src/."""
     random.seed(os.environ.get("TEST_SEED"))
+
+
+@pytest.fixture(params=["direct", "shared"])
+def both_ways(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Runs a test of restores again with shared buffers, which may change only where the bytes come from."""
+    if request.param == "shared":
+        sharing = functools.partialmethod(Pool.client, share_with=uuid.uuid4().hex, shared_bytes=32 << 20)
+        monkeypatch.setattr(Pool, "client", sharing)
 
 
 @pytest.fixture

@@ -72,7 +72,7 @@ void ChunkRead::NotFound(Chunk& chunk, StopReason why) {
 }
 
 void ChunkRead::Admit(const Chunk& chunk) {
-  if (!chunk.found || chunk.outcome) return;
+  if (!chunk.found || chunk.outcome || chunk.shared) return;
   if (pieces_.front().blocks[size_t{chunk.member} * grid_.blocks_per_stride()] == Block::kDeferred)
     Mark(chunk, Block::kWanted);
 }

@@ -38,6 +38,7 @@ struct Chunk {
   BufferFor buffer_for;
   std::optional<StopReason> outcome = {};  // kNone once it is verified.
   bool found = false;
+  bool shared = false;  // It is to come from the shared buffers, and so is not admitted.
 
   // The rest belong to its ChunkRead.
   uint32_t member = 0;
@@ -76,6 +77,8 @@ class ChunkRead {
   void NotFound(Chunk& chunk, StopReason why);
   // None of a chunk's bytes is asked for before this.
   void Admit(const Chunk& chunk);
+  // Its buffer has been filled from the shared buffers, where another ChunkRead has verified it.
+  void Copied(Chunk& chunk) { Fail(chunk, StopReason::kNone); }
   void Fail(Chunk& chunk, StopReason why);
   void Fail(StopReason why);
   // Fails the chunks that the leader no longer offers. Returns whether there were any.
@@ -109,6 +112,8 @@ class ChunkRead {
   // When a replica that is being rested may be asked again.
   Instant RestedAt(Instant now) const;
 
+  // Once a chunk has been found.
+  const Object& object() const { return *object_; }
   // Those that have been found, in that order.
   std::span<Chunk* const> chunks() const { return chunks_; }
   // None of them lacks its outcome.

@@ -16,6 +16,7 @@
 #include "client/client_thread.h"
 #include "client/sharing/sharing_thread.h"
 #include "net/machine.h"
+#include "net/thread.h"
 
 namespace kvtarn {
 namespace {
@@ -128,8 +129,11 @@ class Client::Impl {
     if (!options.share_with.empty()) sharing.emplace(options, identity, thread);
   }
 
-  ~Impl() {
+  ~Impl() { BeginClosing(); }
+
+  void BeginClosing() {
     if (sharing) sharing->Stop();
+    thread.BeginClosing();
   }
 
   HashedKey Hash(std::string_view key) const {
@@ -216,7 +220,14 @@ Client::Client(ClientOptions options, const Client& inherited) {
 
 Client::~Client() {
   // Its threads might never end, and the process is about to.
-  if (OpenSslHasEnded()) std::ignore = impl_.release();
+  if (OpenSslHasEnded()) {
+    std::ignore = impl_.release();
+  } else if (impl_->thread.IsCurrent()) {
+    // A thread cannot wait for its own end. If there is no other to be had, the calls end all the same.
+    Impl* const impl = impl_.release();
+    impl->BeginClosing();
+    net::StartDetached([impl] { delete impl; });
+  }
 }
 
 CallId Client::LookupAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
@@ -250,16 +261,10 @@ CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const B
                                  .past_gaps = options.past_gaps,
                                  .optional = true,
                                  .on_ready = Callback(options.on_ready),
-                                 .wait = options.wait};
+                                 .wait = options.wait,
+                                 .shared = options.shared && !options.past_gaps};
   Require(options.wait >= 0s, "the wait must not be negative");
   Require(!Overlap(buffers), "the buffers of a restore must not overlap, nor the parts of one buffer");
-  if (impl_->sharing && options.shared && !options.past_gaps) {
-    return impl_->sharing->Restore(impl_->TimeoutOf(options), {.keys = std::move(request.keys),
-                                                               .buffers = {buffers.begin(), buffers.end()},
-                                                               .wait = options.wait,
-                                                               .on_ready = std::move(request.on_ready),
-                                                               .done = Done(std::move(done))});
-  }
   request.ReadInto(buffers);
   return impl_->Restore(std::move(request), std::move(done), options);
 }
@@ -365,17 +370,10 @@ bool Client::Clear(const CallOptions& options) {
   return impl_->Await<bool>([&](auto done) { ClearAsync(done, options); });
 }
 
-void Client::Cancel(CallId call) {
-  impl_->thread.Cancel(call);
-  if (impl_->sharing) impl_->sharing->Cancel(call);
-}
+void Client::Cancel(CallId call) { impl_->thread.Cancel(call); }
 
 void Client::ThrowIfRejected() const { impl_->ThrowIfRejected(); }
 
-std::map<std::string, uint64_t> Client::Counters() const {
-  std::map<std::string, uint64_t> named = impl_->thread.counters().ByName();
-  named["bytes_from_shared_buffers"] = impl_->sharing ? impl_->sharing->copied_bytes() : 0;
-  return named;
-}
+std::map<std::string, uint64_t> Client::Counters() const { return impl_->thread.counters().ByName(); }
 
 }  // namespace kvtarn

@@ -46,7 +46,7 @@ ClientActor::ClientActor(const Settings& settings, Random& random, Mover& mover,
 
 void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
                          std::function<void(ReadResult)> done, LookupTerms terms) {
-  if (!HasRoomFor(keys.size())) {
+  if (!own_.HasRoomFor(keys.size())) {
     ++context_.counters.lookups;
     ReadResult result = Overloaded(keys.size());
     result.versions.resize(keys.size());
@@ -61,20 +61,29 @@ void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
 
 void ClientActor::Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done) {
   const size_t keys = request.keys.size();
-  if (!HasRoomFor(keys)) {
+  if (!own_.HasRoomFor(keys)) {
     ++context_.counters.restores[static_cast<size_t>(StopReason::kOverloaded)];
     return TurnAway(start.id, std::bind_front(done, Overloaded(keys)));
   }
   done = Remembering(request.keys, std::move(done));
   Add(start.id, keys,
-      std::make_unique<RestoreCall>(context_, start.now, start.deadline, std::move(request),
+      std::make_unique<RestoreCall>(context_, rank_, start.now, start.deadline, std::move(request),
                                     std::move(done)));
+}
+
+void ClientActor::Fetch(CallStart start, RestoreRequest request, std::function<void()> done) {
+  const size_t keys = request.keys.size();
+  if (!fetches_.HasRoomFor(keys)) return TurnAway(start.id, std::move(done));
+  Add(start.id, keys,
+      std::make_unique<RestoreCall>(context_, rank_, start.now, start.deadline, std::move(request),
+                                    [done = std::move(done)](const ReadResult&) { done(); }));
+  calls_.at(start.id).CountIn(&fetches_);
 }
 
 void ClientActor::Publish(CallStart start, PublishRequest request,
                           std::function<void(std::vector<PutResult>)> done) {
   const size_t keys = request.keys.size();
-  if (!HasRoomFor(keys)) {
+  if (!own_.HasRoomFor(keys)) {
     context_.counters.puts[static_cast<size_t>(PutResult::kRefused)] += keys;
     return TurnAway(start.id, std::bind_front(done, std::vector(keys, PutResult::kRefused)));
   }
@@ -102,7 +111,7 @@ void ClientActor::Remove(CallStart start, const Key& key, std::function<void(boo
     ToWire(key, remove.mutable_key());
     if (cutoff) *remove.mutable_cutoff() = cutoff->birth();
   };
-  if (!HasRoomFor(1)) return TurnAway(start.id, std::bind_front(done, false));
+  if (!own_.HasRoomFor(1)) return TurnAway(start.id, std::bind_front(done, false));
   Add(start.id, 1,
       std::make_unique<CommandCall>(context_, start.now, start.deadline, key, request, std::move(done)));
 }
@@ -116,7 +125,7 @@ void ClientActor::Clear(CallStart start, NamespaceId name_space, std::function<v
     if (cutoff) clear.set_cutoff(cutoff->generation());
   };
   // Any server will do, and a shard's leader is one that is alive.
-  if (!HasRoomFor(1)) return TurnAway(start.id, std::bind_front(done, false));
+  if (!own_.HasRoomFor(1)) return TurnAway(start.id, std::bind_front(done, false));
   Add(start.id, 1,
       std::make_unique<CommandCall>(context_, start.now, start.deadline, Key{}, request, std::move(done)));
 }
@@ -131,17 +140,22 @@ std::function<void(ReadResult)> ClientActor::Remembering(const std::vector<Hashe
   };
 }
 
-bool ClientActor::HasRoomFor(size_t keys) const {
-  return calls_.size() < kMaxCalls && keys_ + keys <= kMaxKeys;
+bool ClientActor::Load::HasRoomFor(size_t more_keys) const {
+  return calls < kMaxCalls && keys + more_keys <= kMaxKeys;
+}
+
+void ClientActor::OpenCall::CountIn(Load* other) {
+  if (load != nullptr) --load->calls, load->keys -= keys;
+  load = other;
+  if (load != nullptr) ++load->calls, load->keys += keys;
 }
 
 void ClientActor::Add(CallId id, size_t keys, std::unique_ptr<Call> call) {
-  keys_ += keys;
-  calls_.emplace(id, OpenCall{std::move(call), keys});
+  calls_.emplace(id, OpenCall{std::move(call), keys}).first->second.CountIn(&own_);
 }
 
 void ClientActor::TurnAway(CallId id, std::function<void()> report) {
-  Add(id, 0, std::make_unique<TurnedAway>(context_, std::move(report)));
+  calls_.emplace(id, OpenCall{std::make_unique<TurnedAway>(context_, std::move(report)), 0});
 }
 
 void ClientActor::Cancel(CallId id) {
@@ -155,7 +169,7 @@ void ClientActor::Cancel(CallId id) {
 void ClientActor::CancelAll(StopReason why) {
   for (auto& [id, open] : calls_) {
     open.abandoned = true;
-    open.call->GiveUp(why);
+    open.call->GiveUp(open.load == &fetches_ ? StopReason::kUnavailable : why);
   }
 }
 
@@ -196,7 +210,7 @@ Instant ClientActor::Poll(Instant now) {
   for (auto it = calls_.begin(); it != calls_.end();) {
     const Instant call_wake = PollCall(now, it->second);
     if (it->second.call->ended()) {
-      keys_ -= it->second.keys;
+      it->second.CountIn(nullptr);
       it = calls_.erase(it);
     } else {
       wake = std::min(wake, call_wake);
@@ -204,6 +218,7 @@ Instant ClientActor::Poll(Instant now) {
     }
   }
   if (calls_.empty()) context_.nodes.Trim();
+  wake = std::min(wake, rank_.Poll(now));
   wake = std::min(wake, lookup_line_.Poll(now));
   wake = std::min(wake, prober_.Poll(now));
   wake = std::min(wake, context_.pending_requests.Poll(now));

@@ -24,6 +24,9 @@ class ClientActor final : public Actor {
   void Lookup(CallStart start, const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done,
               LookupTerms terms = {});
   void Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done);
+  // A restore for the keeper of the shared buffers. It takes no place from the client's own calls, and only
+  // the pool makes it fail as overloaded.
+  void Fetch(CallStart start, RestoreRequest request, std::function<void()> done);
   void Publish(CallStart start, PublishRequest request, std::function<void(std::vector<PutResult>)> done);
   void Remove(CallStart start, const Key& key, std::function<void(bool)> done);
   void Clear(CallStart start, NamespaceId name_space, std::function<void(bool)> done);
@@ -35,6 +38,7 @@ class ClientActor final : public Actor {
   Whereabouts whereabouts() const { return context_.pending_requests.whereabouts(); }
   bool has_used_pool() const { return context_.pending_requests.used(); }
   void SeekMap() { context_.pending_requests.SeekMap(); }
+  sharing::Rank& rank() { return rank_; }
   bool idle() const { return calls_.empty() && !prober_.stopping(); }
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
@@ -52,9 +56,20 @@ class ClientActor final : public Actor {
     bool begun = false;
   };
 
+  // Calls that are bounded together.
+  struct Load {
+    bool HasRoomFor(size_t more_keys) const;
+
+    size_t calls = 0;
+    size_t keys = 0;
+  };
+
   struct OpenCall {
+    void CountIn(Load* other);
+
     std::unique_ptr<Call> call;
     size_t keys;
+    Load* load = nullptr;
     std::unique_ptr<Sequel> sequel = {};
     bool abandoned = false;  // With its sequel.
   };
@@ -65,7 +80,6 @@ class ClientActor final : public Actor {
   static std::unique_ptr<Sequel> KeepAfter(const PublishRequest& request, Instant deadline,
                                            std::function<void(std::vector<PutResult>)>& done);
   Instant PollCall(Instant now, OpenCall& open);
-  bool HasRoomFor(size_t keys) const;
   void Add(CallId id, size_t keys, std::unique_ptr<Call> call);
   void TurnAway(CallId id, std::function<void()> report);
 
@@ -73,8 +87,10 @@ class ClientActor final : public Actor {
   LookupLine lookup_line_{context_.settings.timing.resend};
   Prober prober_{context_.nodes, context_.mover, context_.pending_requests, context_.settings.timing};
   PromptMemory prompts_;
+  sharing::Rank rank_;
   absl::btree_map<CallId, OpenCall> calls_;
-  size_t keys_ = 0;  // Of all those.
+  Load own_;
+  Load fetches_;
 };
 
 }  // namespace kvtarn::client

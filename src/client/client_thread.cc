@@ -41,24 +41,29 @@ ClientThread::ClientThread(const Settings& settings, const net::Identity& identi
 
 ClientThread::~ClientThread() {
   const OnNoMemory must_end(OnNoMemory::kDrawOrWait);
-  loop_.Post([this](Instant) { closing_ = true; });
+  BeginClosing();
   thread_.join();
   mover_.Stop();
 }
 
-CallStart ClientThread::NewCall(Duration timeout) {
-  const Instant now = Now();
-  // A call starts winding up a little early, so that it has ended by the deadline.
-  return {CallId{++last_call_}, now, now + timeout - std::min<Duration>(timeout / 20, 10ms)};
+void ClientThread::BeginClosing() {
+  const OnNoMemory must_end(OnNoMemory::kDrawOrWait);
+  loop_.Post([this](Instant) { closing_ = true; });
 }
 
 CallId ClientThread::Start(Duration timeout, std::function<void(ClientActor&, CallStart)> begin) {
-  const CallStart call = NewCall(timeout);
-  loop_.Post([this, call, begin = std::move(begin)](Instant now) {
+  const CallId id{++last_call_};
+  // A call starts winding up a little early, so that it has ended by the deadline.
+  const Instant deadline = Now() + timeout - std::min<Duration>(timeout / 20, 10ms);
+  loop_.Post([this, id, deadline, begin = std::move(begin)](Instant now) {
     EndCallsAfterShortage(now);
-    begin(logic_, {call.id, now, call.deadline});
+    begin(logic_, {id, now, deadline});
   });
-  return call.id;
+  return id;
+}
+
+void ClientThread::TellRank(std::function<void(sharing::Rank& rank, Instant now)> event) {
+  loop_.Post([this, event = std::move(event)](Instant now) { event(logic_.rank(), now); });
 }
 
 void ClientThread::Cancel(CallId call) {

@@ -19,13 +19,14 @@ class ClientThread : private Actor {
   ClientThread(const Settings& settings, const net::Identity& identity, const ClientOptions& options);
   // Cancels the calls in flight and waits for them.
   ~ClientThread() override;
+  // The same, but it does not wait.
+  void BeginClosing();
 
   // Runs `begin` on the client's thread.
   CallId Start(Duration timeout, std::function<void(ClientActor&, CallStart)> begin);
   void Cancel(CallId call);
-  // For a call that runs elsewhere, and reports on the client's thread.
-  CallStart NewCall(Duration timeout);
-  void Post(std::function<void(Instant now)> event) { loop_.Post(std::move(event)); }
+  // Runs `event` on the client's thread.
+  void TellRank(std::function<void(sharing::Rank& rank, Instant now)> event);
 
   bool IsCurrent() const { return std::this_thread::get_id() == thread_.get_id(); }
   absl::Status rejection() const { return loop_.rejection(); }

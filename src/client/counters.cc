@@ -8,6 +8,7 @@ std::map<std::string, uint64_t> Counters::ByName() const {
       {"restore_microseconds", restore_microseconds},
       {"chunks_restored", chunks_restored},
       {"bytes_restored", bytes_restored},
+      {"bytes_from_shared_buffers", bytes_from_shared_buffers},
       {"bytes_rebuilt", bytes_rebuilt},
       {"bytes_written", bytes_written},
       {"missing_replicas", missing_replicas},

@@ -21,6 +21,7 @@ struct Counters {
   Counter restore_microseconds = 0;
   Counter chunks_restored = 0;
   Counter bytes_restored = 0;
+  Counter bytes_from_shared_buffers = 0;
   Counter bytes_rebuilt = 0;
   Counter bytes_written = 0;
   Counter missing_replicas = 0;

@@ -94,7 +94,7 @@ void RangeReads::TakeOffers(Instant now, size_t chunk, Draft& draft) {
 
 void RangeReads::Start(Requests::iterator request) {
   Transfer transfer{.node = request->node().address, .reads = std::move(request->unstarted), .job = job_};
-  transfer.job.lacking_bytes = lacking_bytes();
+  transfer.job.lacking_bytes += lacking_bytes();
   request->transfer.id = context_.mover.Start(
       std::move(transfer), [this, request](Instant now, const std::vector<PartResult>& results) {
         Finish(now, request, results);

@@ -25,6 +25,9 @@ class RangeReads {
   // Does nothing before `watch_at`.
   void Watch(Instant now);
 
+  // The job has begun elsewhere.
+  void NoteBegun() { job_.optional = false; }
+
   Instant watch_at() const { return idle() ? kNever : watch_at_; }
   bool idle() const { return requests_.empty(); }
   // Of the chunks that have been found.
@@ -70,7 +73,7 @@ class RangeReads {
 
   Context& context_;
   std::vector<ChunkRead>& chunks_;
-  const Job job_;
+  Job job_;  // Its `lacking_bytes` are those that it moves elsewhere.
   const std::function<void(size_t chunk)> changed_;
 
   absl::btree_set<size_t> offering_;       // The chunks that may have a range to ask for.

@@ -12,9 +12,12 @@ constexpr size_t kMostLookupsInATurn = 256;
 
 }  // namespace
 
-RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, RestoreRequest request,
-                         std::function<void(ReadResult)> done)
+RestoreCall::RestoreCall(Context& context, sharing::Rank& rank, Instant now, Instant deadline,
+                         RestoreRequest request, std::function<void(ReadResult)> done)
     : Call(context, deadline),
+      job_(request.part_of.value_or(Job{
+          .id = context.random.Next(), .began_at = now, .deadline = deadline, .optional = request.optional})),
+      is_fetch_(request.part_of.has_value()),
       started_at_(now),
       wait_until_(now + std::min(request.wait, (deadline - now) / 2)),
       buffer_bytes_(request.buffer_bytes),
@@ -22,20 +25,23 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
       objects_(std::move(request.objects)),
       done_(std::move(done)),
       on_ready_(std::move(request.on_ready)),
+      on_outcomes_(std::move(request.on_outcomes)),
       lookups_(request.keys.size()),
-      reads_(
-          context, chunk_reads_,
-          {.id = context.random.Next(), .began_at = now, .deadline = deadline, .optional = request.optional},
-          [this](size_t chunk) {
-            agenda_.Add(chunk);
-            Wake();
-          }),
+      reads_(context, chunk_reads_, job_,
+             [this](size_t chunk) {
+               agenda_.Add(chunk);
+               Wake();
+             }),
       failed_from_(request.keys.size()),
       next_lookup_(failed_from_) {
+  if (request.shared && !rank.KeeperIsSilent(now))
+    slot_reads_.emplace(rank, job_, std::bind_front(&RestoreCall::OnShared, this));
   chunks_.reserve(request.keys.size());
   chunk_reads_.reserve(request.keys.size());
   for (uint32_t i = 0; i < request.keys.size(); ++i) {
-    chunks_.push_back({request.keys[i], std::move(request.buffers[i])});
+    chunks_.push_back({.key = request.keys[i],
+                       .buffer_for = std::move(request.buffers[i]),
+                       .shared = slot_reads_.has_value()});
     chunk_reads_.emplace_back(context, i);
     lookups_[i].read = i;
   }
@@ -59,7 +65,8 @@ Instant RestoreCall::Advance(Instant now) {
   JudgeMisses();
   while (const std::optional<size_t> chunk = agenda_.Take(now)) Review(now, *chunk);
   Settle();
-  reads_.Ask(now, readable_);
+  if (slot_reads_ && slot_reads_->begun()) reads_.NoteBegun();
+  reads_.Ask(now, admitted_);
   if (now >= renew_at_ && next_lookup_ >= failed_from_) {
     renew_at_ = kNever;
     next_lookup_ = settled_;
@@ -87,6 +94,7 @@ void RestoreCall::ReviewOne(Instant now, size_t chunk) {
   Lookup& lookup = lookups_[chunk];
   if (const std::optional<StopReason> outcome = chunks_[chunk].outcome) {
     context_.pending_requests.Withdraw(lookup.unanswered);
+    if (on_outcomes_ && !std::exchange(lookup.told, true)) untold_.emplace_back(chunk, *outcome);
     if (outcome != StopReason::kNone && !past_gaps_) FailFrom(chunk, *outcome);
   } else if (lookup.unanswered == Tag{} &&
              (ReadOf(chunk).WantsLookup(chunks_[chunk]) || now >= lookup.again_at)) {
@@ -95,6 +103,7 @@ void RestoreCall::ReviewOne(Instant now, size_t chunk) {
 }
 
 void RestoreCall::FailFrom(size_t first, StopReason why) {
+  if (slot_reads_) slot_reads_->DropFrom(first);
   while (failed_from_ > first) {
     Chunk& chunk = chunks_[--failed_from_];
     if (chunk.found && !chunk.outcome) agenda_.Add(lookups_[failed_from_].read);
@@ -104,14 +113,48 @@ void RestoreCall::FailFrom(size_t first, StopReason why) {
 }
 
 void RestoreCall::Settle() {
-  for (; readable_ < chunks_.size() && (past_gaps_ || chunks_[readable_].found); ++readable_) {
-    ReadOf(readable_).Admit(chunks_[readable_]);
-    reads_.Review(lookups_[readable_].read);
-  }
+  for (; readable_ < chunks_.size() && (past_gaps_ || chunks_[readable_].found); ++readable_)
+    Admit(readable_);
   while (settled_ < chunks_.size() && chunks_[settled_].outcome) ++settled_;
   const size_t announced = ready_;
   while (ready_ < settled_ && chunks_[ready_].outcome == StopReason::kNone) ++ready_;
   if (ready_ > announced && on_ready_) on_ready_(ready_);
+  if (!untold_.empty()) on_outcomes_(std::exchange(untold_, {}));
+}
+
+// A chunk has one source at a time, so the two never write the same buffer.
+void RestoreCall::Admit(size_t chunk) {
+  const Chunk& each = chunks_[chunk];
+  if (!each.shared) {
+    ReadOf(chunk).Admit(each);
+    reads_.Review(lookups_[chunk].read);
+    admitted_ = std::max(admitted_, chunk + 1);
+  } else if (!each.outcome) {
+    const Object& object = ReadOf(chunk).object();
+    slot_reads_->Add(chunk, {each.key.key, each.key.binding, object.id, object.member_bytes()},
+                     Slice(each.memory, 0, object.member_bytes()));
+  }
+}
+
+void RestoreCall::OnShared(size_t chunk, sharing::SlotReads::Fate fate) {
+  using enum sharing::SlotReads::Fate;
+  Chunk& each = chunks_[chunk];
+  KVTARN_INVARIANT(each.shared);
+  each.shared = false;
+  switch (fate) {
+    case kCopied:
+      context_.counters.bytes_from_shared_buffers += ReadOf(chunk).object().member_bytes();
+      ReadOf(chunk).Copied(each);
+      break;
+    case kHandedBack:
+      Admit(chunk);
+      break;
+    case kDeclined:
+      ReadOf(chunk).Fail(each, StopReason::kOverloaded);
+      break;
+  }
+  agenda_.Add(lookups_[chunk].read);
+  Wake();
 }
 
 void RestoreCall::Report(Instant now) {
@@ -120,8 +163,11 @@ void RestoreCall::Report(Instant now) {
   outcomes.reserve(chunks_.size());
   for (const Chunk& chunk : chunks_) outcomes.push_back(*chunk.outcome);
   ReadResult result = Summarise(outcomes);
-  ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
-  context_.counters.restore_microseconds += ToMicros(now - started_at_);
+  if (!is_fetch_) {
+    ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
+    context_.counters.restore_microseconds += ToMicros(now - started_at_);
+  }
+  slot_reads_.reset();
   End();
   done_(std::move(result));
 }
@@ -169,10 +215,11 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     lookup.set_tag(tag);
     ToWire(key, lookup.mutable_key());
     lookup.set_term_us(ToMicros(term));
-    lookup.set_will_read(!chunks_[chunk].found || failed_relay != ReplicaId{});
+    const bool renews = chunks_[chunk].found && failed_relay == ReplicaId{};
+    lookup.set_will_read(!renews && !chunks_[chunk].shared);  // A host's ranks are one reader, and no crowd.
     lookup.set_failed_relay(Raw(failed_relay));
     lookup.set_local_node(context_.settings.local_node);
-    lookup.set_without_relays(!lookup.will_read() && ReadOf(chunk).without_relays());
+    lookup.set_without_relays(renews && ReadOf(chunk).without_relays());
     lookup.set_machine(context_.settings.machine);
     lookup.set_waiting(lookups_[chunk].again_at != kNever);
   };

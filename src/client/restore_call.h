@@ -1,12 +1,16 @@
-// Restore: look up a prompt's chunks, keep them leased, have the cached prefix read (range_reads.h), and
-// report the chunks as they become ready, in order.
+// Restore: look up a prompt's chunks, keep them leased, have the cached prefix read (range_reads.h) or
+// copied from the shared buffers (sharing/slot_reads.h), and report the chunks as they become ready, in
+// order.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include "client/range_reads.h"
+#include "client/sharing/slot_reads.h"
 
 namespace kvtarn::client {
+
+using ChunkOutcomes = std::vector<std::pair<size_t, StopReason>>;
 
 struct RestoreRequest {
   std::vector<HashedKey> keys;
@@ -16,7 +20,12 @@ struct RestoreRequest {
   bool optional = false;  // The caller can compute the chunks, so it would rather stop short than wait long.
   std::function<void(size_t count)> on_ready;  // May be null.
   Duration wait = {};                          // For chunks that are being written.
-  std::vector<ObjectId> objects = {};          // If given, no other object of each key is read.
+  bool shared = false;  // It uses the shared buffers, if the client has them. Not with `past_gaps`.
+
+  // The rest are for a fetch into those buffers.
+  std::vector<ObjectId> objects = {};                   // No other object of each key is read.
+  std::optional<Job> part_of = {};                      // The restore for which it is made.
+  std::function<void(ChunkOutcomes)> on_outcomes = {};  // At most once for each chunk, in any order.
 
   void ReadInto(std::span<const Buffer> memory) {
     for (const Buffer& buffer : memory) {
@@ -28,7 +37,7 @@ struct RestoreRequest {
 
 class RestoreCall final : public Call {
  public:
-  RestoreCall(Context& context, Instant now, Instant deadline, RestoreRequest request,
+  RestoreCall(Context& context, sharing::Rank& rank, Instant now, Instant deadline, RestoreRequest request,
               std::function<void(ReadResult)> done);
 
  private:
@@ -36,6 +45,7 @@ class RestoreCall final : public Call {
     Tag unanswered{};
     Instant again_at = kNever;   // Set while the chunk is being written, and the restore waits for it.
     size_t read = 0;             // Its own place, or that of an earlier chunk of the same run.
+    bool told = false;           // Its outcome, to `on_outcomes_`.
     bool awaited = false;        // It has missed, and the restore went on.
     Instant missed_at = kNever;  // When it was asked for, if that missed and JudgeMisses has yet to see it.
   };
@@ -49,6 +59,8 @@ class RestoreCall final : public Call {
   void Found(size_t chunk, const wire::LookupAnswer& hit, Instant lease_until);
   void FailFrom(size_t first, StopReason why);
   void Settle();
+  void Admit(size_t chunk);
+  void OnShared(size_t chunk, sharing::SlotReads::Fate fate);
   void LookUpMore(Instant now);
   Duration LeaseTerm(Instant now) const;
   void LookUp(Instant now, size_t chunk, Duration term);
@@ -57,6 +69,8 @@ class RestoreCall final : public Call {
   bool IsAnotherObject(size_t chunk, const Answer& answer) const;
   void Report(Instant now);
 
+  const Job job_;
+  const bool is_fetch_;
   const Instant started_at_;
   const Instant wait_until_;
   const uint64_t buffer_bytes_;
@@ -64,6 +78,8 @@ class RestoreCall final : public Call {
   const std::vector<ObjectId> objects_;
   std::function<void(ReadResult)> done_;
   std::function<void(size_t count)> on_ready_;
+  std::function<void(ChunkOutcomes)> on_outcomes_;
+  ChunkOutcomes untold_;
 
   // These three have an entry for each chunk. One that is read with an earlier chunk leaves its own read
   // empty.
@@ -73,10 +89,12 @@ class RestoreCall final : public Call {
   absl::flat_hash_map<ObjectId, size_t> run_reads_;  // The latest read of each run.
   Agenda agenda_;                                    // Whoever changes a read adds it here.
   RangeReads reads_;
+  std::optional<sharing::SlotReads> slot_reads_;
 
   size_t ready_ = 0;                     // The chunks before this one are verified.
   size_t settled_ = 0;                   // The chunks before this one have their outcome.
   size_t readable_ = 0;                  // The chunks before this one cannot turn out to lie behind a miss.
+  size_t admitted_ = 0;                  // No chunk from this one on is to be read directly yet.
   size_t failed_from_;                   // The chunks from this one on have their outcome too.
   size_t next_lookup_;                   // The first chunk that the present pass of lookups has yet to reach.
   size_t judged_ = 0;                    // The chunks before this one have been found, or have their outcome.

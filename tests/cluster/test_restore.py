@@ -21,6 +21,7 @@ def churn(client, name: str, total: int, size: int) -> dict[str, bytes]:
     return save(client, name, total // size, size)
 
 
+@pytest.mark.usefixtures("both_ways")
 def test_a_restore_fills_the_longest_cached_prefix(pool):
     writer, reader = pool.client(), pool.client()
     keys = [f"chunk-{i}" for i in range(6)]
@@ -40,6 +41,7 @@ def test_a_restore_fills_the_longest_cached_prefix(pool):
     assert [b"".join(pieces) for pieces in buffers] == chunks
 
 
+@pytest.mark.usefixtures("both_ways")
 def test_a_restore_says_which_leading_chunks_are_ready_while_it_runs(make_pool):
     pool = make_pool(nodes=1, replicas=1, memory="64MiB")
     client = pool.client(timeout=300)
@@ -198,6 +200,7 @@ def test_a_writer_killed_at_any_step_leaves_no_space_reserved(valved, step):
 
 
 @pytest.mark.parametrize("role", [None, "node"], ids=["every server", "every node"])
+@pytest.mark.usefixtures("both_ways")
 def test_with_the_servers_paused_every_call_ends_by_its_deadline(pool, role):
     connected = pool.client()
     objects = save(connected, "key", 4, 8 * MIB)

@@ -201,10 +201,41 @@ def test_a_shared_restore_can_wait_for_a_put(valved: tuple[Pool, Valve], name: s
     assert reader.counters()["bytes_from_shared_buffers"] == 2 * SIZE
 
 
+def test_a_rank_waits_for_no_key_that_only_another_wants(make_pool: Callable[..., Pool], name: str) -> None:
+    pool = make_pool(meta=1, nodes=1, replicas=1)
+    first, second = (pool.client(share_with=name, shared_bytes=4 * MIB) for _ in range(2))
+    objects = save(first, "quick", 1, SIZE)
+    valve = pool.add_valved_node("late")
+    pool.wait_healthy()
+    slow = next(key for key in save(first, "slow", 32, SIZE) if pool.holders_of(key) == {"late"})
+    valve.hold(received=0)
+    call = first.start_restore([slow, "quick-0"], [bytearray(SIZE), bytearray(SIZE)])
+    valve.wait_until_holding()
+    assert read(second, "quick-0", SIZE) == objects["quick-0"]
+    assert second.counters()["bytes_from_shared_buffers"] == SIZE
+    valve.release()
+    assert call.result().count == 2
+
+
+def test_each_rank_counts_its_restore_once_and_copies_no_padding(pool: Pool, name: str) -> None:
+    objects = save(pool.client(), "odd", 8, MIB + 1)
+    for _ in range(2):
+        client = pool.client(share_with=name, shared_bytes=8 * MIB)
+        buffers = [bytearray(MIB + 1) for _ in objects]
+        assert client.restore(list(objects), buffers).count == 8 and buffers == list(objects.values())
+        counters = client.counters()
+        assert (counters["restores_complete"], counters["bytes_from_shared_buffers"]) == (1, 8 * (MIB + 1))
+
+
 @pytest.mark.parametrize("size", [-1, 0, MIB - 1, 1 << 40])
 def test_buffers_of_an_absurd_size_are_refused(shared_pool: Pool, name: str, size: int) -> None:
     with pytest.raises(ValueError, match="shared_bytes"):
         shared_pool.client(share_with=name, shared_bytes=size)
+
+
+def with_meminfo(file: Path) -> list[str]:
+    script = 'mount --bind "$0" /proc/meminfo && exec "$@"'
+    return ["unshare", "--mount", "--map-root-user", "sh", "-c", script, str(file)]
 
 
 def test_a_client_that_is_short_of_memory_restores_without_buffers(
@@ -215,13 +246,42 @@ def test_a_client_that_is_short_of_memory_restores_without_buffers(
 
     def restore_with(available_mib: int) -> list[int]:
         (tmp_path / "meminfo").write_text(f"MemTotal: 9999999 kB\nMemAvailable: {available_mib * 1024} kB\n")
-        pretend = ["unshare", "--mount", "--map-root-user", "sh", "-c"]
-        pretend += ['mount --bind "$0" /proc/meminfo && exec "$@"', str(tmp_path / "meminfo")]
-        rank = Rank(shared_pool, name, 16 * MIB, pretend)
+        rank = Rank(shared_pool, name, 16 * MIB, with_meminfo(tmp_path / "meminfo"))
         return list(map(int, rank.process.communicate(b"\n")[0].split()))
 
     assert restore_with(available_mib=31) == [1, 0]
     wait_until(lambda: restore_with(available_mib=32) == [1, SIZE], "it shares where there is room")
+
+
+def test_a_keeper_gives_up_if_another_group_takes_the_memory_that_it_counted_on(
+    shared_pool: Pool, name: str, tmp_path: Path
+) -> None:
+    assert (writer := shared_pool.client()).clear()
+    save(writer, "chunk", 1, SIZE)
+    room, no_room = (f"MemTotal: 9999999 kB\nMemAvailable: {mib * 1024} kB\n" for mib in (32, 16))
+    os.mkfifo(meminfo := tmp_path / "meminfo")
+    rank, has_buffers = Rank(shared_pool, name, 16 * MIB, with_meminfo(meminfo)), False
+    inside = ["nsenter", f"--target={rank.process.pid}", "--user", "--mount", "--preserve-credentials"]
+
+    def is_mapped() -> bool:
+        return "kvtarn-shared-buffers" in Path(f"/proc/{rank.process.pid}/maps").read_text()
+
+    with rank.process, contextlib.ExitStack() as stack:
+        stack.callback(rank.process.kill)
+        while not has_buffers:
+            with meminfo.open("w") as answer:  # The keeper waits here at each look, until it has made them.
+                has_buffers, meminfo = is_mapped(), tmp_path / uuid.uuid4().hex
+                if has_buffers:
+                    meminfo.write_text(no_room)
+                else:
+                    os.mkfifo(meminfo)
+                subprocess.run([*inside, "mount", "--bind", str(meminfo), "/proc/meminfo"], check=True)
+                answer.write(no_room if has_buffers else room)
+        wait_until(lambda: not is_mapped(), "it gives the buffers up")
+        assert rank.restore() == (1, 0)
+        with meminfo.open("r+") as file:
+            file.write(room)
+        wait_until(lambda: rank.restore() == (1, SIZE), "it shares once there is room")
 
 
 def own_keepers() -> set[bytes]:

@@ -9,6 +9,6 @@ def namespace():
 
 
 @pytest.fixture
-def client(shared_pool, namespace):
+def client(shared_pool, namespace, both_ways):
     with shared_pool.client(namespace=namespace) as connected:
         yield connected

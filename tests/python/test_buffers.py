@@ -108,6 +108,7 @@ def test_put_and_restore_make_no_copy(client):
     assert client.remove("key")
 
 
+@pytest.mark.usefixtures("both_ways")
 def test_a_call_holds_its_memory_until_it_ends(pool):
     client = pool.client()
     with all_paused(pool):
@@ -127,6 +128,7 @@ def test_a_call_holds_its_memory_until_it_ends(pool):
 
 
 @pytest.mark.parametrize("end", ["cancel", "drop"])
+@pytest.mark.usefixtures("both_ways")
 def test_a_call_that_was_ended_never_touches_its_memory(pool, end):
     client = pool.client()
     client.put("key", b"x" * SIZE)

@@ -107,6 +107,7 @@ def test_counters_count(client):
     assert 12345 in {total - before.get(name, 0) for name, total in client.counters().items()}
 
 
+@pytest.mark.usefixtures("both_ways")
 def test_a_silent_pool_is_a_result(pool):
     client = pool.client(timeout=0.2)
     client.put("key", b"x", timeout=PATIENCE_S)

@@ -1,4 +1,4 @@
-// Makes the sharing logic's calls on the client's thread, and brings their callbacks back to the logic's.
+// Makes the keeper's fetches on the client's thread, and brings their callbacks back to the keeper's.
 #pragma once
 
 #include "client/sharing/pool.h"
@@ -15,18 +15,12 @@ class ClientPool final : public Pool {
   ClientPool(ClientThread& client, std::function<void(std::function<void()>)> post)
       : client_(client), post_(std::move(post)) {}
 
-  CallId Lookup(Instant deadline, std::vector<HashedKey> keys, std::function<void(Prefix)> done) override;
-  CallId Restore(Instant deadline, Read read) override;
+  CallId Fetch(Read read) override;
   void Cancel(CallId call) override;
 
-  bool idle() const { return open_calls_ == 0; }
-
  private:
-  std::function<void(ReadResult)> OpenCall(std::function<void(ReadResult)> done);
-
   ClientThread& client_;
   const std::function<void(std::function<void()>)> post_;
-  size_t open_calls_ = 0;
 };
 
 }  // namespace kvtarn::client::sharing

@@ -8,6 +8,7 @@
 
 #include "client/sharing/notes.h"
 #include "client/sharing/pool.h"
+#include "client/sharing/stretches.h"
 
 namespace kvtarn::client::sharing {
 
@@ -23,8 +24,9 @@ class Keeper {
   void Receive(Instant now, RankId rank, std::span<const Note> notes);
   // The rank has hung up or died, so it reads no slot any more.
   void Forget(RankId rank);
-  // Cancels the fetches, and begins no more. The memory must stay until the pool has ended them.
+  // Cancels the fetches, and uses no slot again. It and the memory must stay until it is idle.
   void Close();
+  bool idle() const { return fetches_.empty() && pins_.empty(); }
 
  private:
   using Offset = uint64_t;
@@ -35,27 +37,33 @@ class Keeper {
     enum class State { kFetching, kReady, kSpoilt };
 
     Item item;
+    uint64_t fetch;  // The number of the one that may still write it, or zero.
     State state = State::kFetching;
-    std::map<Pin, Duration> pins = {};  // With the time that each call had left.
+    bool busy = false;
+    // With the time that each call had left. That has no end if the call may not be turned away.
+    std::map<Pin, Duration> pins = {};
   };
 
   struct Fetch {
-    std::vector<Offset> slots;
-    Duration timeout;
-    size_t ready = 0;  // The slots before this one are the fetch's no more.
+    std::vector<std::optional<Offset>> slots;  // One that is ready is the fetch's no more.
+    size_t unsettled = 0;                      // Slots,
+    size_t waiting_pins = 0;                   // and the pins on them.
+    Duration timeout{};
     CallId call{};
     bool cancelled = false;
   };
 
   static Name NameOf(const Item& item);
-  void Want(RankId rank, const Note& note, std::vector<Offset>& to_fetch);
+  void Want(RankId rank, const Note& note);
   void Release(Pin pin);
   std::optional<Offset> MakeRoom(uint64_t bytes);
+  void Recount(Offset offset);
   void Unname(Offset offset);
 
-  void BeginFetch(Instant now, Duration timeout, std::vector<Offset> slots);
-  void Announce(Fetch& fetch, size_t ready);
-  void EndFetch(uint64_t number, const ReadResult& result);
+  void BeginFetch(Instant now, const JobTerms& job);
+  void Settle(Fetch& fetch, size_t index, StopReason outcome);
+  void EndFetch(uint64_t number);
+  void Cancel(Fetch& fetch);
   void CancelUnwanted();
 
   const std::span<std::byte> memory_;
@@ -66,7 +74,9 @@ class Keeper {
   std::map<Name, Offset> named_;  // The slots that are ready, or may yet be.
   std::map<Pin, Offset> pins_;
   std::map<uint64_t, Fetch> fetches_;
-  uint64_t last_fetch_ = 0;
+  uint64_t next_fetch_ = 1;         // New slots join this one, until it is begun.
+  std::vector<uint64_t> deserted_;  // The fetches that have lost their last pin since CancelUnwanted.
+  Stretches not_busy_{memory_.size()};
   Offset hand_ = 0;  // Goes round the memory, so the oldest slot is the next to be used again.
   bool closed_ = false;
 };

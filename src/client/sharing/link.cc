@@ -41,7 +41,9 @@ Link::Link(Local::socket socket) : socket_(std::move(socket)) {
 }
 
 // A forked child may hold the socket too, so closing it would not hang up.
-Link::~Link() { shutdown(socket_.native_handle(), SHUT_RDWR); }
+Link::~Link() { HangUp(); }
+
+void Link::HangUp() { shutdown(socket_.native_handle(), SHUT_RDWR); }
 
 net::Task<absl::Status> Link::Greet(Side side, std::string secret) {
   if (!IsSameUser(socket_.native_handle()) && !KVTARN_MUTANT("buffers_shared_with_any_user"))

@@ -29,7 +29,8 @@ class Link : public std::enable_shared_from_this<Link> {
 
   // Never waits. A rank's windows bound what can pile up.
   void Send(std::span<const Note> notes);
-  // Ends only when the other side has hung up.
+  void HangUp();
+  // Ends only when either side has hung up.
   net::Task<void> ReceiveAll(std::function<void(std::span<const Note>)> deliver);
 
  private:

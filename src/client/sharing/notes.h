@@ -11,12 +11,12 @@
 namespace kvtarn::client::sharing {
 
 // Notes are sent as they lie in memory. Only processes that have the same number here meet.
-inline constexpr int kNotesVersion = 1;
+inline constexpr int kNotesVersion = 2;
 
-// One key of one of a rank's calls.
+// One want of one of a rank's restores. None is used twice, so a late answer is never taken for another's.
 struct WantId {
-  CallId call{};
-  uint64_t chunk = 0;
+  uint64_t call = 0;
+  uint64_t number = 0;
 
   auto operator<=>(const WantId&) const = default;
 };
@@ -27,6 +27,16 @@ struct Item {
   Checksum binding;
   ObjectId object{};
   uint64_t size_bytes = 0;
+};
+
+// A restore's Job (peer/mover.h). Its fetches are part of that, so links order and admit them as they would
+// the restore itself.
+struct JobTerms {
+  uint64_t id = 0;
+  uint64_t age_us = 0;
+  uint64_t timeout_us = 0;   // The time that it has left.
+  uint64_t later_bytes = 0;  // What it has yet to want after this item.
+  uint64_t optional = 0;
 };
 
 struct Note {
@@ -44,9 +54,10 @@ struct Note {
 
   Kind kind{};
   WantId want = {};
-  Item item = {};           // With kWant.
-  uint64_t timeout_us = 0;  // With kWant: the time that its call has left.
-  uint64_t offset = 0;      // With kReady.
+  Item item = {};        // With kWant.
+  JobTerms job = {};     // With kWant.
+  uint64_t offset = 0;   // With kReady.
+  uint64_t fetched = 0;  // With kReady: not zero if the item had yet to arrive when it was wanted.
 };
 static_assert(std::has_unique_object_representations_v<Note>, "padding must not be sent");
 

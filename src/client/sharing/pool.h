@@ -1,36 +1,30 @@
-// The process's own client, as the keeper's and the rank's logic use it.
+// The process's own client, as the keeper's logic uses it.
 #pragma once
 
 #include "base/key.h"
-#include "base/time.h"
 #include "kvtarn/client.h"
+#include "peer/mover.h"
 
 namespace kvtarn::client::sharing {
 
-// A restore of a prefix.
+// A fetch of these very objects. None waits for another, or fails with it.
 struct Read {
-  std::vector<HashedKey> keys;
-  std::vector<Buffer> buffers;
-  std::vector<ObjectId> objects;  // If given, no other object of each key is read.
-  Duration wait = {};
-  std::function<void(size_t count)> on_ready;
-  std::function<void(ReadResult)> done;
+  Job job;
+  std::vector<HashedKey> keys = {};
+  std::vector<Buffer> buffers = {};
+  std::vector<ObjectId> objects = {};
+  // At most once for each: kNone if it is verified, and kOverloaded only if the pool has declined it. The
+  // buffer of one that has failed may be written until `done`.
+  std::function<void(size_t index, StopReason outcome)> on_outcome;
+  std::function<void()> done;
 };
 
-// What a lookup has found.
-struct Prefix {
-  std::vector<ObjectId> objects;  // Of the leading keys that are cached.
-  StopReason stopped_by = StopReason::kNone;
-  bool next_is_being_written = false;
-};
-
-// Callbacks come later, on the logic's thread. Each call ends by its deadline, or soon after Cancel.
+// Callbacks come later, on the logic's thread. Each fetch ends by its job's deadline, or soon after Cancel.
 class Pool {
  public:
   virtual ~Pool() = default;
 
-  virtual CallId Lookup(Instant deadline, std::vector<HashedKey> keys, std::function<void(Prefix)> done) = 0;
-  virtual CallId Restore(Instant deadline, Read read) = 0;
+  virtual CallId Fetch(Read read) = 0;
   virtual void Cancel(CallId call) = 0;
 };
 

@@ -10,14 +10,24 @@
 #include "base/units.h"
 
 namespace kvtarn::client::sharing {
+namespace {
 
-absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::Create(uint64_t size_bytes) {
+absl::Status RoomFor(uint64_t size_bytes, uint64_t taken_bytes) {
+  if (taken_bytes >= size_bytes) return absl::OkStatus();
   for (const MemoryLimit& limit : MemoryLimits()) {
-    if (size_bytes <= limit.available_bytes / 2) continue;
+    const uint64_t available_bytes = limit.available_bytes + taken_bytes;
+    if (size_bytes <= available_bytes / 2) continue;
     return absl::ResourceExhaustedError(
         absl::StrCat("buffers of ", FormatSize(size_bytes), " would take over half of the ",
-                     FormatSize(limit.available_bytes), " that ", limit.owner, " has available"));
+                     FormatSize(available_bytes), " that ", limit.owner, " has available"));
   }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::Create(uint64_t size_bytes) {
+  if (const absl::Status room = RoomFor(size_bytes, 0); !room.ok()) return room;
   net::Fd file(memfd_create("kvtarn-shared-buffers", MFD_CLOEXEC));
   if (file.get() < 0 || ftruncate(file.get(), size_bytes) != 0) return absl::ErrnoToStatus(errno, "memfd");
   return Map(std::move(file), size_bytes, PROT_READ | PROT_WRITE);
@@ -48,6 +58,12 @@ absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::Map(net::Fd file, ui
 }
 
 SharedMemory::~SharedMemory() { munmap(mapping_.data(), mapping_.size()); }
+
+absl::Status SharedMemory::CheckRoom() const {
+  struct stat status {};
+  if (fstat(file_.get(), &status) != 0) return absl::ErrnoToStatus(errno, "fstat");
+  return RoomFor(bytes_.size(), status.st_blocks * S_BLKSIZE);
+}
 
 // Most hosts give shared memory no huge pages by themselves. A collapse does, if the range has a page.
 void SharedMemory::MakeHuge(uint64_t offset) {

@@ -20,6 +20,8 @@ class SharedMemory {
   static absl::StatusOr<std::unique_ptr<SharedMemory>> Open(net::Fd file);
   ~SharedMemory();
 
+  // Whether it has all its pages, or would still be made if it gave back those that it has.
+  absl::Status CheckRoom() const;
   // Asks for one huge page at this offset. Its bytes stay, and may be written meanwhile.
   void MakeHuge(uint64_t offset);
 

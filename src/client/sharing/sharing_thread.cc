@@ -2,9 +2,7 @@
 
 #include <asio/post.hpp>
 #include <asio/redirect_error.hpp>
-#include <asio/steady_timer.hpp>
 #include <asio/use_awaitable.hpp>
-#include <mutex>
 
 #include "base/log.h"
 #include "base/token.h"
@@ -23,6 +21,8 @@ namespace {
 // Between two attempts to join.
 constexpr Duration kLeastPause = 2ms;
 constexpr Duration kLongestPause = 2s;
+// Between two looks at the available memory, while fetches are taking pages.
+constexpr Duration kMemoryPause = 10ms;
 
 Credential CredentialOf(const net::Identity& identity) {
   const std::vector<std::string> tokens = identity.RecentTokens();
@@ -45,86 +45,43 @@ class SharingThread::Impl {
         socket_name_(SocketName(options, identity)),
         size_bytes_(options.shared_bytes),
         client_(client),
-        pool_(client, std::bind_front(&Impl::Post, this)),
-        thread_([this] {
-          const net::OwnThread own;
-          pthread_setname_np(pthread_self(), "kvtarn-sharing");
-          net::Spawn(io_, KeepJoining());
-          io_.run();
-        }) {}
-
-  CallId Restore(Duration timeout, Read read) {
-    const CallStart start = client_.NewCall(timeout);
-    read.on_ready = OnClientThread(std::move(read.on_ready));
-    read.done = OnClientThread(std::move(read.done));
-    const std::lock_guard lock(mutex_);
-    if (stopped_) {
-      read.done({.stopped_by = StopReason::kTimeout, .found = std::vector<bool>(read.keys.size())});
-    } else {
-      Post([this, start, read = std::move(read)]() mutable {
-        rank_.Restore(start.id, start.now, start.deadline, std::move(read));
-      });
-    }
-    return start.id;
-  }
-
-  void Cancel(CallId call) {
-    const OnNoMemory must_end(OnNoMemory::kDrawOrWait);
-    Post([this, call] { rank_.Cancel(call); });
+        pool_(client, [this](std::function<void()> event) { asio::post(io_, std::move(event)); }) {
+    client_.TellRank(&Rank::Leave);
+    thread_ = std::thread([this] {
+      const net::OwnThread own;
+      pthread_setname_np(pthread_self(), "kvtarn-sharing");
+      net::Spawn(io_, KeepJoining());
+      io_.run();
+    });
   }
 
   void Stop() {
-    const OnNoMemory must_end(OnNoMemory::kDrawOrWait);
-    {
-      const std::lock_guard lock(mutex_);
-      stopped_ = true;
-    }
-    Post([this] {
-      closing_ = true;
-      rank_.CancelAll();
-      if (keeper_) keeper_->Close();
-    });
-    thread_.join();
+    io_.stop();
+    if (thread_.joinable()) thread_.join();
   }
-
-  uint64_t copied_bytes() const { return rank_.copied_bytes(); }
 
  private:
-  template <typename Value>
-  std::function<void(Value)> OnClientThread(std::function<void(Value)> callback) {
-    return [this, shared = std::make_shared<decltype(callback)>(std::move(callback))](Value value) {
-      if (*shared) client_.Post([shared, value = std::move(value)](Instant) { (*shared)(value); });
-    };
-  }
+  // What a keeper has. It lasts while a task uses it.
+  struct Keeping {
+    Keeping(Local::acceptor listener, std::unique_ptr<SharedMemory> buffers, Pool& pool)
+        : acceptor(std::move(listener)),
+          memory(std::move(buffers)),
+          keeper(memory->bytes(), pool, [this](RankId rank, const Note& note) {
+            ranks.at(rank)->Send({&note, 1});
+          }) {}
 
-  void Post(std::function<void()> event) {
-    asio::post(io_, [this, event = std::move(event)] {
-      event();
-      Turn();
-    });
-  }
-
-  void Turn() {
-    const Instant now = Now();
-    const Instant wake_at = rank_.Poll(now);
-    if (to_keeper_) to_keeper_->Send(rank_.TakeOutbox());
-    if (closing_ && rank_.idle() && pool_.idle()) return io_.stop();
-    if (wake_at > now) {
-      timer_.expires_after(std::min<Duration>(wake_at - now, 1h));
-      timer_.async_wait([this](asio::error_code cancelled) {
-        if (!cancelled) Turn();
-      });
-    } else if (!std::exchange(turn_is_posted_, true)) {
-      Post([this] { turn_is_posted_ = false; });
-    }
-  }
+    Local::acceptor acceptor;
+    const std::unique_ptr<SharedMemory> memory;
+    Keeper keeper;
+    std::map<RankId, std::shared_ptr<Link>> ranks;
+  };
 
   std::string Secret() const { return socket_name_ + CredentialOf(identity_).secret; }
 
   // ---- As a rank ----
 
   net::Task<void> KeepJoining() {
-    for (Duration pause = kLeastPause; !closing_;) {
+    for (Duration pause = kLeastPause;;) {
       absl::Status outcome = KeepIfNobodyDoes();
       if (outcome.ok()) outcome = co_await StayJoined();
       const Duration next = outcome.ok() ? kLeastPause : std::min(2 * pause, kLongestPause);
@@ -145,20 +102,22 @@ class SharingThread::Impl {
     const absl::Status greeted = co_await link->Greet(Link::Side::kRank, Secret());
     if (!greeted.ok()) co_return greeted;
     net::Fd file = co_await link->ReceiveFile();
-    const auto memory = SharedMemory::Open(std::move(file));
+    auto memory = SharedMemory::Open(std::move(file));
     if (!memory.ok()) co_return memory.status();
 
-    to_keeper_ = link;
-    rank_.Join(Now(), (*memory)->bytes());
-    Turn();
+    // The rank may still be copying when this task ends, so it holds the connection and the memory itself.
+    const std::shared_ptr<const SharedMemory> mapped = *std::move(memory);
+    const auto send = [this, link, mapped](std::vector<Note> notes) {
+      asio::post(io_, [link, notes = std::move(notes)] { link->Send(notes); });
+    };
+    client_.TellRank([mapped, send](Rank& rank, Instant now) { rank.Join(now, mapped->bytes(), send); });
     const auto deliver = [this](std::span<const Note> notes) {
-      rank_.Receive(Now(), notes);
-      Turn();
+      client_.TellRank([notes = std::vector(notes.begin(), notes.end())](Rank& rank, Instant now) {
+        rank.Receive(now, notes);
+      });
     };
     co_await link->ReceiveAll(deliver);
-    rank_.Leave(Now());
-    to_keeper_.reset();
-    Turn();
+    client_.TellRank(&Rank::Leave);
     co_return absl::OkStatus();
   }
 
@@ -176,45 +135,62 @@ class SharingThread::Impl {
     auto memory = SharedMemory::Create(size_bytes_);
     if (!memory.ok()) return memory.status();
 
-    kept_ = *std::move(memory);
-    keeper_.emplace(kept_->bytes(), pool_, [this](RankId rank, const Note& note) {
-      ranks_.at(rank)->Send({&note, 1});
-    });
-    net::Spawn(io_, Accept(std::move(acceptor)));
-    net::Spawn(io_, TakeHugePages());
+    const auto keeping = std::make_shared<Keeping>(std::move(acceptor), *std::move(memory), pool_);
+    net::Spawn(io_, Accept(keeping));
+    net::Spawn(io_, TakePages(keeping));
     return absl::OkStatus();
   }
 
-  // Each can take milliseconds, so calls go first.
-  net::Task<void> TakeHugePages() {
-    for (uint64_t offset = 0; offset < size_bytes_; offset += SharedMemory::kHugePageBytes) {
-      while (!pool_.idle() || !rank_.idle()) co_await net::Sleep(kLeastPause);
-      kept_->MakeHuge(offset);
-      co_await net::Yield();
-    }
-  }
-
-  net::Task<void> Accept(Local::acceptor acceptor) {
-    for (uint64_t number = 1;; ++number) {
-      asio::error_code error;
-      Local::socket socket = co_await acceptor.async_accept(asio::redirect_error(asio::use_awaitable, error));
-      if (error) {
-        co_await net::Sleep(kLongestPause);
+  // Each huge page can take milliseconds, so restores go first. Other groups may have counted on the same
+  // memory, so it looks again until it has all its pages.
+  static net::Task<void> TakePages(std::shared_ptr<Keeping> keeping) {
+    SharedMemory& memory = *keeping->memory;
+    for (uint64_t offset = 0; offset < memory.bytes().size();) {
+      if (const absl::Status room = memory.CheckRoom(); !room.ok()) {
+        KVTARN_LOG(kWarn, "giving up the shared buffers", {"reason", room.ToString()});
+        co_return co_await Resign(keeping);
+      }
+      if (keeping->keeper.idle()) {
+        memory.MakeHuge(offset);
+        offset += SharedMemory::kHugePageBytes;
+        co_await net::Yield();
       } else {
-        net::Spawn(io_, Serve(RankId{number}, std::make_shared<Link>(std::move(socket))));
+        co_await net::Sleep(kMemoryPause);
       }
     }
   }
 
-  // The keeper never hangs up on a rank, which might go on reading slots that were then used again.
-  net::Task<void> Serve(RankId rank, std::shared_ptr<Link> link) {
+  static net::Task<void> Resign(std::shared_ptr<Keeping> keeping) {
+    keeping->keeper.Close();
+    keeping->acceptor.close();
+    for (const auto& [rank, link] : keeping->ranks) link->HangUp();
+    while (!keeping->keeper.idle()) co_await net::Sleep(kLeastPause);
+  }
+
+  net::Task<void> Accept(std::shared_ptr<Keeping> keeping) {
+    for (uint64_t number = 1; keeping->acceptor.is_open(); ++number) {
+      asio::error_code error;
+      Local::socket socket =
+          co_await keeping->acceptor.async_accept(asio::redirect_error(asio::use_awaitable, error));
+      if (!error) {
+        net::Spawn(io_, Serve(keeping, RankId{number}, std::make_shared<Link>(std::move(socket))));
+      } else if (keeping->acceptor.is_open()) {
+        co_await net::Sleep(kLongestPause);
+      }
+    }
+  }
+
+  // Only a closed keeper hangs up on a rank, which might go on reading slots that were then used again.
+  net::Task<void> Serve(std::weak_ptr<Keeping> unless_resigned, RankId rank, std::shared_ptr<Link> link) {
     const absl::Status greeted = co_await link->Greet(Link::Side::kKeeper, Secret());
-    if (!greeted.ok() || !link->SendFile(kept_->file())) co_return;
-    ranks_[rank] = link;
-    const auto deliver = [this, rank](std::span<const Note> notes) { keeper_->Receive(Now(), rank, notes); };
+    const std::shared_ptr<Keeping> keeping = unless_resigned.lock();
+    if (!greeted.ok() || !keeping || !keeping->acceptor.is_open() || !link->SendFile(keeping->memory->file()))
+      co_return;
+    keeping->ranks[rank] = link;
+    const auto deliver = [&](std::span<const Note> notes) { keeping->keeper.Receive(Now(), rank, notes); };
     co_await link->ReceiveAll(deliver);
-    keeper_->Forget(rank);
-    ranks_.erase(rank);
+    keeping->keeper.Forget(rank);
+    keeping->ranks.erase(rank);
   }
 
   const net::Identity identity_;
@@ -222,19 +198,8 @@ class SharingThread::Impl {
   const uint64_t size_bytes_;
   ClientThread& client_;
 
-  std::mutex mutex_;
-  bool stopped_ = false;  // Under the mutex, so that no call is posted behind the closing.
-
   asio::io_context io_;
-  asio::steady_timer timer_{io_};
-  bool turn_is_posted_ = false;
-  bool closing_ = false;
   ClientPool pool_;
-  Rank rank_{pool_, Now()};
-  std::shared_ptr<Link> to_keeper_;
-  std::unique_ptr<SharedMemory> kept_;
-  std::optional<Keeper> keeper_;
-  std::map<RankId, std::shared_ptr<Link>> ranks_;
   std::thread thread_;
 };
 
@@ -243,11 +208,6 @@ SharingThread::SharingThread(const ClientOptions& options, const net::Identity& 
     : impl_(std::make_unique<Impl>(options, identity, client)) {}
 SharingThread::~SharingThread() = default;
 
-CallId SharingThread::Restore(Duration timeout, Read read) {
-  return impl_->Restore(timeout, std::move(read));
-}
-void SharingThread::Cancel(CallId call) { impl_->Cancel(call); }
 void SharingThread::Stop() { impl_->Stop(); }
-uint64_t SharingThread::copied_bytes() const { return impl_->copied_bytes(); }
 
 }  // namespace kvtarn::client::sharing

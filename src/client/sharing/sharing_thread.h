@@ -1,8 +1,8 @@
-// The shell of the shared buffers: a thread that runs a client's Rank, and the Keeper too if this process was
-// the first to take the group's socket. Its methods may be called from any thread.
+// The shell of the shared buffers: a thread that carries notes between a client's Rank and the keeper. It
+// runs the Keeper too, if this process was the first to take the group's socket.
 #pragma once
 
-#include "client/sharing/pool.h"
+#include "kvtarn/client.h"
 #include "net/identity.h"
 
 namespace kvtarn::client {
@@ -17,13 +17,8 @@ class SharingThread {
   // Stop it first, and then the client's thread, which may still be handing it an event.
   ~SharingThread();
 
-  // The read's callbacks come on the client's thread. After Stop, a call ends at once.
-  CallId Restore(Duration timeout, Read read);
-  void Cancel(CallId call);
-  // Cancels the calls and fetches in flight, and waits for them.
+  // Ends the thread. Its memory and connections stay, since the client's calls and fetches may be using them.
   void Stop();
-
-  uint64_t copied_bytes() const;
 
  private:
   class Impl;

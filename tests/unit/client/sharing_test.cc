@@ -2,11 +2,12 @@
 #include <gtest/gtest.h>
 
 #include <list>
+#include <numeric>
 
 #include "base/pieces.h"
 #include "base/random.h"
 #include "client/sharing/keeper.h"
-#include "client/sharing/rank.h"
+#include "client/sharing/slot_reads.h"
 
 namespace kvtarn::client::sharing {
 namespace {
@@ -26,79 +27,81 @@ void Fill(const Buffer& buffer, ObjectId object) {
 // Each key's object, or none. A later object has a greater id.
 using Index = std::array<ObjectId, kKeys>;
 
-// Takes one call one step further at a time. A read spoils its next buffer first, even if it is cancelled.
+// Takes one fetch one object further at a time, in any order. It spoils the buffers of those that have failed
+// as it ends, even if it was cancelled.
 class SteppedPool final : public Pool {
  public:
   explicit SteppedPool(const Index& index) : index_(index) {}
 
-  CallId Lookup(Instant deadline, std::vector<HashedKey> keys, std::function<void(Prefix)> done) override {
-    return calls_.emplace_back(Open{CallId{++last_}, deadline, {.keys = keys}, done}).id;
+  CallId Fetch(Read read) override {
+    jobs.push_back(read.job);
+    std::vector<size_t> open(read.keys.size());
+    std::iota(open.begin(), open.end(), 0);
+    return calls_.emplace_back(Open{CallId{jobs.size()}, std::move(read), open}).id;
   }
-  CallId Restore(Instant deadline, Read read) override {
-    return calls_.emplace_back(Open{CallId{++last_}, deadline, read, nullptr}).id;
+  void Cancel(CallId id) override {
+    std::ranges::find(calls_, id, &Open::id)->read.job.deadline = Instant::min();
   }
-  void Cancel(CallId id) override { std::ranges::find(calls_, id, &Open::id)->deadline = Instant::min(); }
 
   void Step(Instant now, Random& random) {
     if (calls_.empty()) return;
     const auto call = std::next(calls_.begin(), random.Below(calls_.size()));
-    if (call->found ? Answer(*call) : ReadNext(now, *call)) calls_.erase(call);
+    if (!call->open.empty()) return ReadOne(now, *call, random);
+    for (const size_t index : call->failed) Fill(call->read.buffers[index], ObjectId{});
+    call->read.done();
+    calls_.erase(call);
   }
   bool idle() const { return calls_.empty(); }
+
+  std::vector<Job> jobs;
   uint64_t objects_read = 0;
   StopReason when_late = StopReason::kTimeout;
+  uint64_t declines_from_key = kKeys;  // If the job is optional.
 
  private:
   struct Open {
     CallId id;
-    Instant deadline;
     Read read;
-    std::function<void(Prefix)> found;
-    size_t ready = 0;
+    std::vector<size_t> open;
+    std::vector<size_t> failed = {};
   };
 
-  bool Answer(const Open& call) {
-    Prefix prefix;
-    for (const HashedKey& key : call.read.keys) {
-      if (index_[key.key.low] == ObjectId{}) prefix.stopped_by = StopReason::kMiss;
-      if (prefix.stopped_by == StopReason::kNone) prefix.objects.push_back(index_[key.key.low]);
-    }
-    prefix.next_is_being_written = prefix.stopped_by == StopReason::kMiss;
-    call.found(prefix);
-    return true;
-  }
-
-  bool ReadNext(Instant now, Open& call) {
+  void ReadOne(Instant now, Open& call, Random& random) {
+    std::swap(call.open[random.Below(call.open.size())], call.open.back());
+    const size_t index = call.open.back();
+    call.open.pop_back();
     const Read& read = call.read;
-    StopReason why = StopReason::kNone;
-    if (call.ready < read.keys.size()) {
-      const ObjectId object = index_[read.keys[call.ready].key.low];
-      if (object == ObjectId{} || (!read.objects.empty() && read.objects[call.ready] != object))
-        why = StopReason::kMiss;
-      if (now >= call.deadline) why = when_late;
-      Fill(read.buffers[call.ready], why == StopReason::kNone ? object : ObjectId{});
-      if (why == StopReason::kNone) {
-        ++objects_read;
-        read.on_ready(++call.ready);
-        return false;
-      }
+    const uint64_t key = read.keys[index].key.low;
+    StopReason why = read.objects[index] == index_[key] ? StopReason::kNone : StopReason::kMiss;
+    if (read.job.optional && key >= declines_from_key) why = StopReason::kOverloaded;
+    if (now >= read.job.deadline) why = when_late;
+    if (why == StopReason::kNone) {
+      Fill(read.buffers[index], index_[key]);
+      ++objects_read;
+    } else {
+      call.failed.push_back(index);
     }
-    read.done({.count = call.ready, .stopped_by = why});
-    return true;
+    read.on_outcome(index, why);
   }
 
   const Index& index_;
   std::list<Open> calls_;
-  uint64_t last_ = 0;
+};
+
+// What a restore does for its SlotReads.
+struct Restoring {
+  Instant cancel_at;
+  std::vector<std::vector<std::byte>> buffers = {};
+  size_t open = 0;
+  std::optional<SlotReads> reads = {};
 };
 
 struct Process {
-  Process(const Index& index, Instant now) : pool(index), rank(pool, now) {}
-
-  SteppedPool pool;
   Rank rank;
+  std::list<Restoring> restores;
   std::vector<Note> to_keeper;
   std::vector<Note> from_keeper;
+  uint64_t handed_back = 0;
   Instant wake_at{};
   bool paused = false;
 };
@@ -107,13 +110,12 @@ class Host {
  public:
   explicit Host(uint64_t seed) : random(seed) {
     for (uint64_t key = 0; key < kKeys; ++key) Replace(key, true);
-    for (auto& process : processes) process.emplace(index_, now);
+    for (auto& process : processes) process.emplace();
     RestartKeeper();
   }
 
   void Replace(uint64_t key, bool put_again) {
-    oldest_live_[key] = ObjectId{++puts_ * kKeys + key};
-    index_[key] = put_again ? oldest_live_[key] : ObjectId{};
+    index_[key] = put_again ? ObjectId{++puts_ * kKeys + key} : ObjectId{};
   }
 
   void RestartKeeper() {
@@ -127,25 +129,28 @@ class Host {
 
   void Restart(size_t rank) {
     keeper_->Forget(RankId{rank});
-    Join(processes[rank].emplace(index_, now));
+    Join(processes[rank].emplace());
   }
 
-  CallId Restore(size_t rank, uint64_t first, uint64_t end, Duration timeout, Duration wait = 0s) {
-    const auto memory = std::make_shared<std::list<std::vector<std::byte>>>();
-    Read read{.wait = wait, .on_ready = [](size_t) {}};
-    for (uint64_t key = first; key < end; ++key) {
-      const std::span bytes(memory->emplace_back(SizeOfKey(key)));
-      read.keys.push_back({.key = {.low = key}});
-      read.buffers.push_back({bytes.first(1), bytes.subspan(1)});
-    }
-    read.done = [this, memory, first, oldest = oldest_live_](const ReadResult& result) {
-      auto bytes = memory->begin();
-      for (uint64_t key = first; key < first + result.count; ++key) Check(*bytes++, key, oldest[key]);
-      objects_restored += result.count;
+  void Restore(size_t rank, uint64_t first, uint64_t end, Duration timeout = 1h) {
+    Process& process = *processes[rank];
+    Restoring& call = process.restores.emplace_back();
+    call.cancel_at = now + timeout;
+    const auto listen = [this, &process, &call, first, found = index_](size_t chunk, SlotReads::Fate fate) {
+      --call.open;
+      if (fate == SlotReads::Fate::kCopied) Check(call.buffers[chunk], found[first + chunk]);
+      process.handed_back += fate == SlotReads::Fate::kHandedBack;
+      objects_restored += fate != SlotReads::Fate::kDeclined;
     };
-    processes[rank]->rank.Restore(CallId{++calls_}, now, now + timeout, std::move(read));
-    processes[rank]->wake_at = now;
-    return CallId{calls_};
+    call.reads.emplace(process.rank,
+                       Job{.id = ++calls_, .began_at = now, .deadline = now + timeout, .optional = true},
+                       listen);
+    for (uint64_t key = first; key < end && index_[key] != ObjectId{}; ++key) {
+      const std::span bytes(call.buffers.emplace_back(SizeOfKey(key)));
+      call.reads->Add(call.open++, {{.low = key}, {}, index_[key], bytes.size()},
+                      {bytes.first(1), bytes.subspan(1)});
+    }
+    process.wake_at = now;
   }
 
   // Returns whether anything was left to do at this instant.
@@ -157,12 +162,11 @@ class Host {
       keeper_->Receive(now, RankId{rank}, TakeSome(process.to_keeper));
       if (!fetches_stalled) keepers_pool->Step(now, random);
     }
-    if (process.paused || (process.from_keeper.empty() && process.pool.idle() && now < process.wake_at))
-      return keeper_acts;
+    if (process.paused || (process.from_keeper.empty() && now < process.wake_at)) return keeper_acts;
     if (const auto notes = TakeSome(process.from_keeper); !notes.empty()) process.rank.Receive(now, notes);
-    process.pool.Step(now, random);
+    process.restores.remove_if([&](const Restoring& call) { return now >= call.cancel_at; });
     process.wake_at = process.rank.Poll(now);
-    std::ranges::copy(process.rank.TakeOutbox(), std::back_inserter(process.to_keeper));
+    process.restores.remove_if([](const Restoring& call) { return call.open == 0; });
     return true;
   }
 
@@ -179,20 +183,22 @@ class Host {
   bool keeper_paused = false;
   bool fetches_stalled = false;
   uint64_t objects_restored = 0;
+  std::vector<uint64_t> keys_copied;
 
  private:
-  static void Check(const std::vector<std::byte>& bytes, uint64_t key, ObjectId oldest) {
-    const ObjectId object{std::to_integer<uint64_t>(bytes[0]) + 256 * std::to_integer<uint64_t>(bytes[1])};
+  void Check(const std::vector<std::byte>& bytes, ObjectId found) {
     std::vector<std::byte> expected(bytes.size());
-    Fill({expected}, object);
-    EXPECT_TRUE(Raw(object) % kKeys == key && bytes == expected) << "wrong bytes";
-    EXPECT_GE(Raw(object), Raw(oldest)) << "a removed object has come back";
+    Fill({expected}, found);
+    EXPECT_TRUE(bytes == expected) << "not the bytes of the object that the lookup found";
+    keys_copied.push_back(Raw(found) % kKeys);
   }
 
   void Join(Process& process) {
     process.to_keeper.clear();
     process.from_keeper.clear();
-    process.rank.Join(process.wake_at = now, memory_);
+    process.rank.Join(process.wake_at = now, memory_, [&process](const std::vector<Note>& notes) {
+      std::ranges::copy(notes, std::back_inserter(process.to_keeper));
+    });
   }
 
   std::vector<Note> TakeSome(std::vector<Note>& notes) {
@@ -203,7 +209,6 @@ class Host {
   }
 
   Index index_{};
-  Index oldest_live_{};
   uint64_t puts_ = 0;
   uint64_t calls_ = 0;
   std::vector<std::byte> memory_;
@@ -215,15 +220,16 @@ void DoSomething(Host& host, Duration timeout) {
   const size_t rank = random.Below(host.processes.size());
   const uint64_t key = random.Below(kKeys);
   if (random.Chance(0.03))
-    host.Restore(rank, key, key + random.Below(kKeys - key + 1), Duration(random.Below(timeout.count())),
-                 random.Below(2) * 1s);
+    host.Restore(rank, key, key + random.Below(kKeys - key + 1), Duration(random.Below(timeout.count())));
+  if (random.Chance(0.01)) host.Restore(rank, key, key + random.Below(kKeys - key + 1));
   if (random.Chance(0.03)) host.Replace(key, random.Chance(0.9));
   if (random.Chance(0.005)) {
-    host.processes[rank]->rank.CancelAll();
+    host.processes[rank]->restores.clear();
     host.processes[rank]->wake_at = host.now;
   }
   if (random.Chance(0.02)) host.processes[rank]->paused = random.Chance(0.3);
   if (random.Chance(0.004)) host.keeper_paused = random.Chance(0.2);
+  if (random.Chance(0.004)) host.keepers_pool->declines_from_key = random.Below(3 * kKeys);
   if (random.Chance(0.002)) host.Restart(rank);
   if (random.Chance(0.001)) host.RestartKeeper();
   host.now += 2ms;
@@ -237,12 +243,10 @@ TEST(Sharing, EveryCallEndsInTimeWithTheBytesOfALivePut) {
     SCOPED_TRACE(seed);
     Host host(seed);
     for (int step = 0; step < 3000; ++step) DoSomething(host, kTimeout);
-    host.now += kTimeout;
-    host.Settle();
-    for (const auto& process : host.processes) {
-      EXPECT_TRUE(process->paused || process->rank.idle());
-      restored += process->rank.copied_bytes();
-    }
+    for (const Instant end = host.now + kTimeout; host.now < end; host.now += Rank::kPingInterval)
+      host.Settle();
+    for (const auto& process : host.processes) EXPECT_TRUE(process->paused || process->restores.empty());
+    for (const uint64_t key : host.keys_copied) restored += SizeOfKey(key);
   }
   EXPECT_GT(restored, 200 * kMemoryBytes);
 }
@@ -253,7 +257,7 @@ TEST(Sharing, RanksInStepFetchEachObjectOnceThoughThePrefixIsLongerThanTheBuffer
   host.Settle();
   EXPECT_EQ(host.objects_restored, 4 * (kKeys - 1));
   EXPECT_EQ(host.keepers_pool->objects_read, kKeys - 1);
-  for (const auto& process : host.processes) EXPECT_EQ(process->pool.objects_read, 0);
+  for (const auto& process : host.processes) EXPECT_EQ(process->handed_back, 0);
 }
 
 TEST(Sharing, ARankGoesAroundASilentKeeperUntilThatAnswers) {
@@ -274,7 +278,7 @@ TEST(Sharing, ARankGoesAroundASilentKeeperUntilThatAnswers) {
   host.Restore(0, 8, 12, 1h);
   host.Settle();
   EXPECT_EQ(host.objects_restored, 12);
-  EXPECT_EQ(host.processes[0]->pool.objects_read, 8);
+  EXPECT_EQ(host.processes[0]->handed_back, 8);
 }
 
 TEST(Sharing, ARestoreGoesAroundStalledOnesThatHoldAllTheRoom) {
@@ -292,7 +296,50 @@ TEST(Sharing, ARestoreGoesAroundStalledOnesThatHoldAllTheRoom) {
   host.fetches_stalled = false;
   host.Settle();
   EXPECT_EQ(host.objects_restored, 12);
-  EXPECT_EQ(host.processes[0]->pool.objects_read, 4);
+  EXPECT_EQ(host.processes[0]->handed_back, 4);
+}
+
+TEST(Sharing, AllTheFetchesOfARestoreAreOneJobWhichIsNotDeclinedOnceItHasBegun) {
+  Host host(1);
+  host.keepers_pool->declines_from_key = 1;
+  host.Restore(0, 0, 12);
+  host.Settle();
+  EXPECT_EQ(host.keys_copied.size(), 12);
+  for (const Job& job : host.keepers_pool->jobs) EXPECT_EQ(job.id, 1);
+}
+
+TEST(Sharing, RanksStopTogetherAtADeclinedFetchThoughTheBuffersHadTheirFirstChunks) {
+  Host host(1);
+  host.keepers_pool->declines_from_key = 2;
+  host.Restore(0, 0, 2);
+  host.Settle();
+  for (size_t rank = 0; rank < 4; ++rank) host.Restore(rank, 0, 12);
+  host.Settle();
+  EXPECT_EQ(host.objects_restored, 5 * 2);
+}
+
+TEST(Stretches, FindsRoomIfAndOnlyIfThereIsAny) {
+  Random random(1);
+  std::string model(200, '.');
+  Stretches stretches(model.size());
+  std::vector<std::pair<uint64_t, uint64_t>> taken;
+  for (int step = 0; step < 20'000; ++step) {
+    const uint64_t bytes = 1 + random.Below(1 + random.Below(5));
+    const auto begin = stretches.Find(random.Below(model.size() + 1), bytes);
+    ASSERT_EQ(begin.has_value(), model.find(std::string(bytes, '.')) != std::string::npos);
+    if (begin) {
+      ASSERT_EQ(model.substr(*begin, bytes), std::string(bytes, '.'));
+      model.replace(*begin, bytes, bytes, 'x');
+      stretches.Take(*begin, *begin + bytes);
+      taken.emplace_back(*begin, bytes);
+    }
+    if (random.Chance(0.1)) continue;
+    std::swap(taken[random.Below(taken.size())], taken.back());
+    const auto [first, count] = taken.back();
+    taken.pop_back();
+    model.replace(first, count, count, '.');
+    stretches.GiveBack(first, first + count);
+  }
 }
 
 TEST(Sharing, ACancelledFetchKeepsItsSlotUntilItHasEnded) {
@@ -305,12 +352,15 @@ TEST(Sharing, ACancelledFetchKeepsItsSlotUntilItHasEnded) {
   const auto want = [&](uint64_t key) {
     const Item item{{.low = key}, {}, index[key], 1};
     keeper.Receive({}, RankId{key},
-                   std::array{Note{.kind = Note::Kind::kWant, .item = item, .timeout_us = 1}});
+                   std::array{Note{.kind = Note::Kind::kWant, .item = item, .job = {.timeout_us = 1}}});
   };
   want(0);
   keeper.Forget(RankId{0});
   want(1);
   ASSERT_EQ(answers, std::vector{Note::Kind::kFailed});
+  pool.Step({}, random);
+  want(1);
+  ASSERT_EQ(answers, std::vector(2, Note::Kind::kFailed));
   pool.Step({}, random);
   want(1);
   pool.Step({}, random);
@@ -326,8 +376,9 @@ TEST(Keeper, AFetchThatIsDeclinedForItsHurryStopsNoCallWithMoreTime) {
   Keeper keeper(memory, pool, [&](RankId, const Note& note) { told.push_back(note.kind); });
   uint64_t rank = 0;
   for (const uint64_t timeout_us : {30'000, 31'000, 5'000'000}) {
-    const Note want{
-        .kind = Note::Kind::kWant, .item = {.object = index[0], .size_bytes = 2}, .timeout_us = timeout_us};
+    const Note want{.kind = Note::Kind::kWant,
+                    .item = {.object = index[0], .size_bytes = 2},
+                    .job = {.timeout_us = timeout_us, .optional = 1}};
     keeper.Receive(Instant{}, RankId{++rank}, std::span(&want, 1));
   }
   Random random(1);
