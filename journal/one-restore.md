@@ -24,3 +24,12 @@ An overloaded link would then carry each prompt eight times. So a refusal still 
 
 Calls first took turns to copy after each MiB. On busy cores, 14 restores of one 4 MiB chunk then all advanced together, and 4 ended in time. They now take turns by whole chunks.
 The keeper also takes no huge page while any slot is pinned. With both changes all ended in time, in six runs of six. We did not try them apart, and the cores were less busy by then.
+
+## What it cost
+
+Three ranks on four cores of a busy machine restored new prompts over loopback, through 256 MiB of buffers. The builds took turns, for three runs of four prompts each. The pool sent each prompt 1.000 times in all of them.
+
+| Milliseconds until every rank had it | Before | After |
+|---|--:|--:|
+| 48 chunks of 4 MiB | 42 to 73 | 45 to 82 |
+| 2,000 chunks of 64 KiB | 75 to 113 | 59 to 95 |

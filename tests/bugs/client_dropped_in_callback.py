@@ -31,7 +31,8 @@ int main(int count, char** argv) {
   auto client = std::make_shared<kvtarn::Client>(
       kvtarn::ClientOptions{.address = argv[1], .share_with = argv[2], .shared_bytes = 1 << 20});
   client->RestoreAsync(keys, buffers, [&](auto) { ended.set_value(); }, {.timeout = 1h});
-  if (count == 3) client->LookupAsync(keys, [&, client](auto) { dropped.get_future().get(); }, {.timeout = 50ms});
+  if (count == 3)
+    client->LookupAsync(keys, [&, client](auto) { dropped.get_future().get(); }, {.timeout = 50ms});
   client.reset();
   dropped.set_value();
   ended.get_future().get();
