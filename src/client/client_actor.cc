@@ -54,6 +54,8 @@ void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
     return TurnAway(start.id, std::bind_front(done, result));
   }
   if (terms.intent == wire::Lookup::LEASE) done = Remembering(keys, std::move(done));
+  if (terms.intent == wire::Lookup::KEEP && terms.keep_for == 0s && lone_wishes_.calls > 0)
+    DropLoneWishes(keys);
   Add(start.id, keys.size(),
       std::make_unique<LookupCall>(context_, lookup_line_, start.now, start.deadline, keys, terms,
                                    std::move(done)));
@@ -102,6 +104,14 @@ std::unique_ptr<ClientActor::Sequel> ClientActor::KeepAfter(
   const auto note = [results](std::vector<PutResult> puts) { *results = std::move(puts); };
   const auto report = [results, tell = std::exchange(done, note)] { tell(*results); };
   return std::make_unique<Sequel>(Sequel{request.keys, request.keep_for, deadline, report});
+}
+
+void ClientActor::DropLoneWishes(const std::vector<HashedKey>& keys) {
+  absl::flat_hash_set<Key> dropped;
+  for (const HashedKey& key : keys) dropped.insert(key.key);
+  for (const auto& [id, open] : calls_) {
+    if (open.load == &lone_wishes_) open.sequel->wish->Drop(dropped);
+  }
 }
 
 void ClientActor::Remove(CallStart start, const Key& key, std::function<void(bool)> done) {
@@ -163,7 +173,7 @@ void ClientActor::Cancel(CallId id) {
   if (it == calls_.end()) return;
   const OpenCall& open = it->second;
   if (open.sequel) open.sequel->report_by = Instant::min();
-  if (!open.sequel || !open.sequel->begun) open.call->GiveUp(StopReason::kTimeout);
+  if (!open.sequel || open.sequel->wish == nullptr) open.call->GiveUp(StopReason::kTimeout);
 }
 
 void ClientActor::CancelAll(StopReason why) {
@@ -190,17 +200,22 @@ void ClientActor::Disconnected(Instant now, const Address& peer) {
 Instant ClientActor::PollCall(Instant now, OpenCall& open) {
   Instant wake = open.call->Poll(now);
   Sequel* sequel = open.sequel.get();
-  if (sequel == nullptr || !(sequel->begun || open.call->ended())) return wake;
-  if (!std::exchange(sequel->begun, true)) {
+  if (sequel == nullptr || (sequel->wish == nullptr && !open.call->ended())) return wake;
+  if (sequel->wish == nullptr) {
     const Instant deadline = std::max(sequel->report_by, now + kLeastTimeForWish);
     const LookupTerms terms{.intent = wire::Lookup::KEEP, .keep_for = sequel->keep_for};
-    open.call = std::make_unique<LookupCall>(context_, lookup_line_, now, deadline, sequel->keys, terms,
+    auto wish = std::make_unique<LookupCall>(context_, lookup_line_, now, deadline, sequel->keys, terms,
                                              [](const ReadResult&) {});
+    sequel->wish = wish.get();
+    open.call = std::move(wish);
     if (open.abandoned) open.call->GiveUp(StopReason::kTimeout);
     wake = open.call->Poll(now);
   }
-  if (sequel->report && (open.call->ended() || now >= sequel->report_by))
+  if (sequel->report && (open.call->ended() || now >= sequel->report_by)) {
     std::exchange(sequel->report, nullptr)();
+    if (!lone_wishes_.HasRoomFor(open.keys)) open.call->GiveUp(StopReason::kOverloaded);
+    open.CountIn(&lone_wishes_);
+  }
   return sequel->report ? std::min(wake, sequel->report_by) : wake;
 }
 

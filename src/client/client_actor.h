@@ -47,13 +47,13 @@ class ClientActor final : public Actor {
 
  private:
   // The wish that takes a publish's place when that has ended. The caller waits for it only until its own
-  // deadline, which the publish may have used up. The wish then goes on alone.
+  // deadline, which the publish may have used up. The wish then goes on alone, if there is room.
   struct Sequel {
     std::vector<HashedKey> keys;
     Duration keep_for;
     Instant report_by;
     std::function<void()> report;  // Null once it has been called.
-    bool begun = false;
+    LookupCall* wish = nullptr;    // Once it has begun.
   };
 
   // Calls that are bounded together.
@@ -79,6 +79,7 @@ class ClientActor final : public Actor {
   // Takes over `done`, and leaves in its place what the publish is to call.
   static std::unique_ptr<Sequel> KeepAfter(const PublishRequest& request, Instant deadline,
                                            std::function<void(std::vector<PutResult>)>& done);
+  void DropLoneWishes(const std::vector<HashedKey>& keys);
   Instant PollCall(Instant now, OpenCall& open);
   void Add(CallId id, size_t keys, std::unique_ptr<Call> call);
   void TurnAway(CallId id, std::function<void()> report);
@@ -91,6 +92,7 @@ class ClientActor final : public Actor {
   absl::btree_map<CallId, OpenCall> calls_;
   Load own_;
   Load fetches_;
+  Load lone_wishes_;
 };
 
 }  // namespace kvtarn::client

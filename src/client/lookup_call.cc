@@ -31,16 +31,18 @@ LookupCall::LookupCall(Context& context, LookupLine& line, Instant now, Instant 
                        const std::vector<HashedKey>& keys, LookupTerms terms,
                        std::function<void(ReadResult)> done)
     : Call(context, deadline),
+      keys_(keys),
       terms_(terms),
       line_(line),
-      place_(line.Join(now, keys.size(), [this, keys](Instant then) { Ask(then, keys); })),
+      place_(line.Join(now, keys.size(), [this](Instant then) { Ask(then); })),
       outcomes_(keys.size()),
       open_(keys.size()),
       done_(std::move(done)) {}
 
-void LookupCall::Ask(Instant now, const std::vector<HashedKey>& keys) {
-  for (size_t i = 0; i < keys.size(); ++i) {
-    const Key key = keys[i].key;
+void LookupCall::Ask(Instant now) {
+  for (size_t i = 0; i < keys_.size(); ++i) {
+    if (settled_[i]) continue;
+    const Key key = keys_[i].key;
     const auto write = [this, i, key](uint64_t tag, wire::Message& batch) {
       wire::Lookup& lookup = *batch.add_lookups();
       lookup.set_tag(tag);
@@ -57,15 +59,19 @@ void LookupCall::Ask(Instant now, const std::vector<HashedKey>& keys) {
       Hear(then, i, key, answer);
       if (own_put && outcomes_[i] == StopReason::kMiss) being_written_[i] = true;
     };
-    tags_.push_back(context_.pending_requests.Ask(now, key, write, listen));
+    tags_[i] = context_.pending_requests.Ask(now, key, write, listen);
   }
 }
 
 void LookupCall::Hear(Instant now, size_t index, const Key& key, const Answer& answer) {
   const auto* found = std::get_if<const wire::LookupAnswer*>(&answer);
   if (found != nullptr && (*found)->wish() != 0) {
-    if (wishes_.emplace(index, (*found)->wish()).second)
+    // A taking back stays with the first wish that it learns of. A wish shows the leader's latest mark.
+    uint64_t& wish = wishes_[index];
+    if (wish == 0 || (terms_.keep_for > 0s && wish != (*found)->wish())) {
+      wish = (*found)->wish();
       context_.pending_requests.RepeatAt(tags_[index], now);
+    }
     return;
   }
   if (found != nullptr && (*found)->on_ssd()) on_ssd_.emplace(index, key);
@@ -80,6 +86,7 @@ void LookupCall::Hear(Instant now, size_t index, const Key& key, const Answer& a
 
 void LookupCall::Settle(size_t index, StopReason outcome) {
   context_.pending_requests.Withdraw(tags_[index]);
+  settled_[index] = true;
   outcomes_[index] = outcome;
   if (--open_ == 0) Wake();
 }
@@ -95,9 +102,14 @@ void LookupCall::Advise(size_t count) {
 }
 
 void LookupCall::Expire(StopReason why) {
-  if (tags_.empty()) outcomes_.assign(std::exchange(open_, 0), why);
-  for (size_t i = 0; i < tags_.size(); ++i) {
-    if (tags_[i] != Tag{}) Settle(i, why);
+  for (size_t i = 0; i < keys_.size(); ++i) {
+    if (!settled_[i]) Settle(i, why);
+  }
+}
+
+void LookupCall::Drop(const absl::flat_hash_set<Key>& keys) {
+  for (size_t i = 0; i < keys_.size(); ++i) {
+    if (!settled_[i] && keys.contains(keys_[i].key)) Settle(i, StopReason::kTimeout);
   }
 }
 

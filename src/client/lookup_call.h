@@ -2,6 +2,8 @@
 // that take no lease ask in the same way.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "client/call.h"
 #include "client/lookup_line.h"
 
@@ -25,23 +27,28 @@ class LookupCall final : public Call {
   LookupCall(Context& context, LookupLine& line, Instant now, Instant deadline,
              const std::vector<HashedKey>& keys, LookupTerms terms, std::function<void(ReadResult)> done);
 
+  // It asks no more about these keys.
+  void Drop(const absl::flat_hash_set<Key>& keys);
+
  private:
   void Expire(StopReason why) override;
   Instant Advance(Instant now) override;
-  void Ask(Instant now, const std::vector<HashedKey>& keys);
+  void Ask(Instant now);
   void Hear(Instant now, size_t index, const Key& key, const Answer& answer);
   void Settle(size_t index, StopReason outcome);
   void Advise(size_t count);
 
+  const std::vector<HashedKey> keys_;
   const LookupTerms terms_;
   LookupLine& line_;
   LookupLine::Place place_;
-  std::vector<Tag> tags_;  // Empty until it has asked.
+  std::vector<Tag> tags_ = std::vector<Tag>(keys_.size());
+  std::vector<bool> settled_ = std::vector<bool>(keys_.size());
   std::vector<StopReason> outcomes_;
   std::vector<uint64_t> versions_ = std::vector<uint64_t>(outcomes_.size());
   std::vector<bool> being_written_ = std::vector<bool>(outcomes_.size());
   absl::btree_map<size_t, Key> on_ssd_;       // By their places among the keys.
-  absl::btree_map<size_t, uint64_t> wishes_;  // Likewise: those that it is taking back.
+  absl::btree_map<size_t, uint64_t> wishes_;  // Likewise: what answers have told it to ask with.
   size_t open_;
   std::function<void(ReadResult)> done_;
 };

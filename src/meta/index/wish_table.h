@@ -13,7 +13,7 @@ struct Wish {
   Instant until;
   uint64_t payer = 0;  // Whose part of the room it takes: a quota's id, a tenant's digest, or zero.
   uint64_t bytes = 0;  // The space that its object takes.
-  uint64_t id = 0;     // Random, and never zero. It stays when the wish is lengthened.
+  uint64_t id = 0;     // Its key's mark (Wishes::MarkOf) when it was last wished. Never zero.
 };
 
 class WishTable {

@@ -6,9 +6,9 @@ namespace {
 
 class Keep : public Scenario {
  protected:
-  StopReason Wish(const Item& item, Duration term) {
+  StopReason Wish(const Item& item, Duration term, Duration timeout = 5s) {
     const auto result = std::make_shared<std::optional<StopReason>>();
-    client().Lookup({item}, 5s, [result](const ReadResult& answer) { *result = answer.stopped_by; },
+    client().Lookup({item}, timeout, [result](const ReadResult& answer) { *result = answer.stopped_by; },
                     {.intent = wire::Lookup::KEEP, .keep_for = term});
     RunUntil([&] { return result->has_value(); });
     return result->value_or(StopReason::kTimeout);
@@ -18,6 +18,13 @@ class Keep : public Scenario {
     EXPECT_EQ(Put(item), PutResult::kStored);
     EXPECT_EQ(Wish(item, term), StopReason::kNone);
     return item;
+  }
+  void HoldKeeps(const std::function<bool(const wire::Lookup&)>& match) {
+    Hold([match](const Packet& packet) {
+      return std::ranges::any_of(packet.message->lookups(), [&](const wire::Lookup& lookup) {
+        return lookup.intent() == wire::Lookup::KEEP && match(lookup);
+      });
+    });
   }
   // Ten times what two nodes of the default size hold.
   void Flood(NamespaceId name_space = NamespaceId{1}) {
@@ -46,6 +53,58 @@ TEST_F(Keep, AWishLastsUntilItEndsOrIsTakenBack) {
   EXPECT_FALSE(IsHeld(lasting));
   ASSERT_TRUE(world().ConfirmsRemove(client(), Kept(1h)));
   Kept(1h);
+}
+
+TEST_F(Keep, ATakingBackThatTimedOutEndsNoLaterWish) {
+  Boot({.nodes = 2});
+  for (const Duration later_term : {2h, 1h}) {
+    const Item item = Kept(90min);
+    HoldKeeps([](const wire::Lookup& keep) { return keep.term_us() == 0 && keep.wish() != 0; });
+    EXPECT_EQ(Wish(item, 0s, 50ms), StopReason::kTimeout);
+    EXPECT_EQ(Wish(item, later_term), StopReason::kNone);
+    ASSERT_FALSE(held_.empty());
+    Release();
+    Flood();
+    EXPECT_TRUE(IsHeld(item));
+  }
+}
+
+TEST_F(Keep, AWishThatTimedOutUndoesNoLaterTakingBack) {
+  Boot({.nodes = 2});
+  const Item item = Kept(1ms);
+  HoldKeeps([](const wire::Lookup& keep) { return keep.term_us() > 0; });
+  EXPECT_EQ(Wish(item, 1h, 50ms), StopReason::kTimeout);
+  EXPECT_EQ(Wish(item, 0s), StopReason::kNone);
+  Release();
+  Flood();
+  EXPECT_FALSE(IsHeld(item));
+}
+
+TEST_F(Keep, AWishThatOutlivesItsPublishIsTakenBackToo) {
+  Boot({.nodes = 2});
+  const Item taken_back = world().NewItem(), kept = world().NewItem();
+  HoldKeeps([](const wire::Lookup& keep) { return keep.term_us() > 0; });
+  client().keep_for = 1h;
+  for (const Item& item : {taken_back, kept}) EXPECT_EQ(Put(item, 50ms), PutResult::kStored);
+  client().keep_for = 0s;
+  EXPECT_EQ(Wish(taken_back, 0s), StopReason::kNone);
+  StopHolding();
+  RunFor(2s);
+  Flood();
+  EXPECT_FALSE(IsHeld(taken_back));
+  EXPECT_TRUE(IsHeld(kept));
+}
+
+TEST_F(Keep, WishesThatOutliveTheirPublishesLeaveRoomForCalls) {
+  Boot({.nodes = 2});
+  const Item item = Saved();
+  HoldKeeps([](const wire::Lookup&) { return true; });
+  client().keep_for = 1s;
+  for (int calls = 0; calls < 4096; ++calls) BeginPut(item, 20ms);
+  client().keep_for = 0s;
+  RunFor(30ms);
+  EXPECT_EQ(Lookup(item), StopReason::kNone);
+  StopHolding();
 }
 
 TEST_F(Keep, AWishOutlivesEveryServerThatHeardIt) {

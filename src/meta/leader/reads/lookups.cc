@@ -220,6 +220,8 @@ class Answering {
     if (request_.intent() == wire::Lookup::KEEP && request_.term_us() == 0)
       answer.set_wish(leader_.wishes.TakeBack(record.object.key, request_.wish()));
     if (request_.intent() == wire::Lookup::KEEP && request_.term_us() > 0)
+      answer.set_wish(leader_.wishes.MarkToShow(record.object.key, request_.wish()));
+    if (request_.intent() == wire::Lookup::KEEP && request_.term_us() > 0 && answer.wish() == 0)
       answer.set_wish_declined(
           !leader_.wishes.Keep(record.object, FromMicros(request_.term_us()), request_.tenant()));
     if (KVTARN_MUTANT("probe_counts_as_use")) leadership_.Commit(Lease{record.object.key, leadership_.now()});

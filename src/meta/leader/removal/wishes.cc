@@ -11,6 +11,7 @@ constexpr double kPartOfPool = 0.25;
 constexpr double kPartOfQuota = 0.5;
 
 constexpr int kMostEndedPerTurn = 64;
+constexpr uint64_t kMostMarks = 4096;
 
 }  // namespace
 
@@ -22,16 +23,26 @@ Wishes::~Wishes() {
   for (const auto& [key, wish] : table_.all()) space_.Subtract(wish);
 }
 
+uint64_t Wishes::MarkOf(const Key& key) const {
+  const auto count = takings_back_.find(key.low % kMostMarks);
+  return (uint64_t{Raw(leadership_.epoch())} << 32) + (count == takings_back_.end() ? 0 : count->second) + 1;
+}
+
+uint64_t Wishes::MarkToShow(const Key& key, uint64_t shown) const {
+  return takings_back_.contains(key.low % kMostMarks) && shown != MarkOf(key) ? MarkOf(key) : 0;
+}
+
 bool Wishes::Keep(const Object& object, Duration term, uint64_t tenant) {
   const Instant until = leadership_.now() + std::min<Duration>(term, kLongestKeep);
   const Wish* earlier = table_.Find(object.key);
+  const uint64_t id = MarkOf(object.key);
   if (earlier != nullptr) {
-    if (until > earlier->until) leadership_.Commit(SetWish{object.key, until, earlier->payer, earlier->id});
+    if (until > earlier->until || id != earlier->id)
+      leadership_.Commit(SetWish{object.key, std::max(until, earlier->until), earlier->payer, id});
     return true;
   }
   const Quota* quota = leadership_.namespaces().QuotaOf(object.key.name_space);
-  const Wish wish{until, quota != nullptr ? quota->id : tenant, object.stored_bytes(),
-                  leadership_.shared_state().random.Next() | 1};
+  const Wish wish{until, quota != nullptr ? quota->id : tenant, object.stored_bytes(), id};
   if ((quota != nullptr && !FitsUnder(*quota, wish.bytes)) ||
       !space_.TryAdd(wish, ShareOf(leadership_.fleet().capacity_bytes() * kPartOfPool))) {
     KVTARN_REACHED("wish_declined");
@@ -45,6 +56,7 @@ bool Wishes::Keep(const Object& object, Duration term, uint64_t tenant) {
 }
 
 uint64_t Wishes::TakeBack(const Key& key, uint64_t id) {
+  if (id == 0) ++takings_back_[key.low % kMostMarks];
   const Wish* wish = table_.Find(key);
   if (wish == nullptr) return 0;
   if (id == 0) return wish->id;

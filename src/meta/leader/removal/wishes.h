@@ -14,6 +14,9 @@ class Wishes {
   Wishes(const Wishes&) = delete;
   ~Wishes();
 
+  // A wish that was sent before a taking back must not undo it. So after one, a request must show the key's
+  // present mark. Returns the one to ask with, or zero if the request may go on to Keep.
+  uint64_t MarkToShow(const Key& key, uint64_t shown) const;
   // Returns false if there is no room for it. It never shortens an earlier wish.
   // `tenant` is as in wire::Lookup.
   bool Keep(const Object& object, Duration term, uint64_t tenant);
@@ -29,6 +32,9 @@ class Wishes {
   Instant Poll();
 
  private:
+  // Changes with each taking back of this key, and of some others. No two leaders of a shard have one in
+  // common.
+  uint64_t MarkOf(const Key& key) const;
   // The part of so many bytes that falls to the shards which this server leads.
   uint64_t ShareOf(double bytes) const;
   bool FitsUnder(const Quota& quota, uint64_t bytes) const;
@@ -36,6 +42,7 @@ class Wishes {
   Leadership& leadership_;
   const WishTable& table_ = leadership_.index().wishes();
   WishedSpace& space_ = leadership_.shared_state().server.wished_space;
+  absl::btree_map<uint64_t, uint32_t> takings_back_;  // How many, by a few bits of their keys.
 };
 
 }  // namespace kvtarn::meta
