@@ -27,9 +27,9 @@ std::optional<uint64_t> Stretches::Find(uint64_t hand, uint64_t bytes) const {
 void Stretches::Take(uint64_t begin, uint64_t end) {
   const auto around = begin_by_end_.lower_bound(end);
   KVTARN_CHECK(around != begin_by_end_.end() && around->second <= begin);
-  const uint64_t outer_end = around->first;
-  Insert(Erase(outer_end), begin);
-  Insert(end, outer_end);
+  const uint64_t limit = around->first;
+  Insert(Erase(limit), begin);
+  Insert(end, limit);
 }
 
 void Stretches::GiveBack(uint64_t begin, uint64_t end) {
