@@ -82,29 +82,43 @@ std::string Hint(const AdminFlags& flags, const net::Identity& identity) {
                       "' holds nothing at all. `kvtarn namespaces` lists those that do.\n");
 }
 
+struct Explained {
+  wire::Explanation explanation;
+  std::string shard;  // Its number, and who leads it.
+};
+
+// The shard may change hands meanwhile, so each attempt begins with the map.
+absl::StatusOr<Explained> AskLeader(const std::string& addresses, const net::Identity& identity, Key key) {
+  wire::Message question;
+  ToWire(key, question.mutable_explain()->mutable_key());
+  const Instant began = Now();
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    const absl::StatusOr<wire::ShardMap> map = launch::AskForMap(addresses, identity, 1s);
+    KVTARN_TRY(map.status());
+    const uint32_t shard = Raw(ShardOf(key, map->shards_size()));
+    const std::string& leader = map->shards(shard).leader();
+    const auto server = std::ranges::find(map->servers(), leader, &wire::ShardMap::Server::address);
+    const Duration patience = std::min<Duration>(1s + (Now() - began), kAskPatience);
+    const wire::Message answer = net::AskMeta(leader, identity, question, patience).value_or(wire::Message());
+    if (answer.has_explanation() && server != map->servers().end())
+      return Explained{answer.explanation(), absl::StrCat(shard, ", led by ", server->name())};
+    if (Now() >= began + kAskPatience)
+      return absl::UnavailableError(absl::StrCat("it misses: no leader answers for its shard, ", shard));
+  }
+}
+
 // It asks only what a tenant's token may ask.
 absl::Status Explain(AdminFlags& flags) {
   KVTARN_TRY(Resolve(flags.key));
   KVTARN_TRY(Resolve(flags.pool));
   net::Identity identity = flags.pool.identity();
   identity.name_space = flags.key.name_space;
-  const absl::StatusOr<wire::ShardMap> map = launch::AskForMap(flags.pool.address, identity, 1s);
-  KVTARN_TRY(map.status());
   const Key key = HashKey(flags.key.name_space, flags.key.bytes).key;
-  const uint32_t shard = Raw(ShardOf(key, map->shards_size()));
-  const std::string& leader = map->shards(shard).leader();
-  const auto server = std::ranges::find(map->servers(), leader, &wire::ShardMap::Server::address);
-  wire::Message question;
-  ToWire(key, question.mutable_explain()->mutable_key());
-  const wire::Message answer =
-      net::AskMeta(leader, identity, question, kAskPatience).value_or(wire::Message());
-  if (!answer.has_explanation() || server == map->servers().end()) {
-    return absl::UnavailableError(absl::StrCat("it misses: no leader answers for its shard, ", shard));
-  }
+  const absl::StatusOr<Explained> answer = AskLeader(flags.pool.address, identity, key);
+  KVTARN_TRY(answer.status());
 
-  const wire::Explanation& found = answer.explanation();
-  std::vector<std::vector<std::string>> rows = {
-      {"  digest", ToString(key)}, {"  shard", absl::StrCat(shard, ", led by ", server->name())}};
+  const wire::Explanation& found = answer->explanation;
+  std::vector<std::vector<std::string>> rows = {{"  digest", ToString(key)}, {"  shard", answer->shard}};
   if (found.replicas_size() > 0) {
     const Duration lease = FromMicros(found.leased_for_us());
     const Duration idle = FromMicros(found.idle_us());

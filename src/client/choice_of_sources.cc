@@ -10,7 +10,8 @@ namespace kvtarn::client {
 ChunkRead::Standing ChunkRead::StandingOf(Instant now, const Source* source) const {
   if (source == nullptr) return {true, kNever, true, sources_.size()};
   const bool relay = source->location.relay();
-  const bool late = !relay && context_.nodes.IsLate(now, *source->node);
+  // A relay may merely be waiting for its own source.
+  const bool late = relay ? source->node->unreachable : context_.nodes.IsLate(now, *source->node);
   const bool spared = given_relays_ && !relay && !source->location.local();
   const Instant late_at = late ? source->node->late_at : Instant::min();
   return {now < source->rest_until, source->in_doubt ? kNever : late_at, spared, source - sources_.data()};

@@ -92,6 +92,22 @@ absl::Status CheckNoOtherSecrets(const PoolFile& pool) {
   return absl::OkStatus();
 }
 
+// The paths to which `up` writes secrets for this pool.
+std::vector<std::string> OwnSecrets(const PoolFile& pool) {
+  std::vector<std::string> paths;
+  if (pool.wrote_token) paths.push_back(pool.token_file());
+  if (std::ranges::all_of(pool.processes, &std::string::empty, &Process::tls_dir)) return paths;
+  for (const char* file : kTlsFiles) paths.push_back(pool.tls_dir() + file);
+  return paths;
+}
+
+// It changes when the file is written or replaced, and gives nothing of a secret away.
+std::string StampOf(const fs::path& file) {
+  std::error_code missing;
+  return absl::StrCat(file.filename().string(), "@",
+                      fs::last_write_time(file, missing).time_since_epoch().count());
+}
+
 absl::StatusOr<PoolFile> NewPool(const std::string& dir, const PoolSpec& spec) {
   PoolFile pool = {.dir = fs::canonical(dir), .spec = spec, .has_token = !spec.token.empty()};
   KVTARN_TRY(Enrol(pool, Role::kEtcd, kEtcdMembers));
@@ -101,18 +117,23 @@ absl::StatusOr<PoolFile> NewPool(const std::string& dir, const PoolSpec& spec) {
   pool.wrote_token = pool.has_token && !fs::exists(pool.token_file());
   KVTARN_TRY(SavePoolFile(pool));  // First, since it says whose the secrets are.
   if (pool.wrote_token) KVTARN_TRY(ReplaceFile(pool.token_file(), spec.token, 0600));
-  std::error_code ignored;  // The operator's file may be read-only.
-  fs::permissions(pool.token_file(), fs::perms::group_all | fs::perms::others_all, fs::perm_options::remove,
-                  ignored);
+  // The operator's file may be read-only, or a link to one that others must read.
+  if (std::error_code ignored; !fs::is_symlink(pool.token_file(), ignored)) {
+    fs::permissions(pool.token_file(), fs::perms::group_all | fs::perms::others_all, fs::perm_options::remove,
+                    ignored);
+  }
   if (NeedsCertificates(spec)) KVTARN_TRY(MakeCertificates(pool.tls_dir(), spec.certified_ips));
+  for (const std::string& path : OwnSecrets(pool)) pool.secrets_stamps.push_back(StampOf(path));
+  KVTARN_TRY(SavePoolFile(pool));
   return pool;
 }
 
-// Those that `up` made for a pool that was never ready.
+// Those that `up` made for a pool that was never ready, and that nobody has replaced since.
 void RemoveSecrets(const PoolFile& pool) {
-  if (pool.wrote_token) fs::remove(pool.token_file());
-  if (std::ranges::all_of(pool.processes, &std::string::empty, &Process::tls_dir)) return;
-  for (const char* file : kTlsFiles) fs::remove(pool.tls_dir() + file);
+  for (const std::string& path : OwnSecrets(pool)) {
+    if (pool.secrets_stamps.empty() || std::ranges::count(pool.secrets_stamps, StampOf(path)) > 0)
+      fs::remove(path);
+  }
 }
 
 // For a pool that was never ready. Its nodes' drives hold no object, but may be labelled as that pool's.

@@ -50,6 +50,7 @@ void FromJson(const Json& json, PoolFile& pool) {
   const auto certified = [](const Process& process) { return !process.tls_dir.empty(); };
   pool.has_token = spec.value("token", std::ranges::any_of(pool.processes, certified));
   pool.wrote_token = spec.value("wrote_token", false);
+  pool.secrets_stamps = spec.value("secrets_stamps", std::vector<std::string>());
 }
 
 Json ToJson(const PoolFile& pool) {
@@ -70,7 +71,8 @@ Json ToJson(const PoolFile& pool) {
                       {"meta_flags", pool.spec.meta_flags},
                       {"node_flags", pool.spec.node_flags},
                       {"token", pool.has_token},
-                      {"wrote_token", pool.wrote_token}};
+                      {"wrote_token", pool.wrote_token},
+                      {"secrets_stamps", pool.secrets_stamps}};
   return json;
 }
 

@@ -47,6 +47,8 @@ struct PoolFile {
   std::string dir;  // Absolute.
   PoolSpec spec;
   bool wrote_token = false;  // DIR/token is not the operator's own file.
+  // Of each secret that `up` has written. Empty until it has written them all.
+  std::vector<std::string> secrets_stamps;
   std::vector<Process> processes;
   // Until then it holds nothing, and the next `up` makes it anew: perhaps a setting was wrong.
   bool was_ever_ready = false;  // Or may have been: its servers were started, and that was not undone.

@@ -27,10 +27,14 @@ std::string Naming(const std::vector<Server>& servers, const Test& test) {
   return absl::StrJoin(names, ", ") + (more > 0 ? absl::StrCat(" and ", more, " more") : "");
 }
 
-bool WaitsForRoom(const Survey::Meta& server) {
-  const auto found = server.status.counters().find("waits_for_room");
+bool Reports(const Survey::Meta& server, const std::string& gauge) {
+  const auto found = server.status.counters().find(gauge);
   return found != server.status.counters().end() && found->second > 0;
 }
+
+bool WaitsForRoom(const Survey::Meta& server) { return Reports(server, "waits_for_room"); }
+
+bool DrainLacksNode(const Survey::Meta& server) { return Reports(server, "drain_lacks_node"); }
 
 bool IsAttaching(const wire::NodeStatus& node) { return node.up() && node.unattached_shards() > 0; }
 
@@ -86,8 +90,7 @@ std::string Shortage(const Survey& survey) {
 }  // namespace
 
 bool NeedsDetours(const Survey::Meta& server) {
-  const auto found = server.status.counters().find("detoured_callers");
-  return server.indirect || (found != server.status.counters().end() && found->second > 0);
+  return server.indirect || Reports(server, "detoured_callers");
 }
 
 bool IsStuck(const wire::NodeStatus& node) { return node.up() && node.stats().payload_stuck() > 0; }
@@ -158,6 +161,16 @@ std::vector<std::string> Problems(const Survey& survey) {
                     FormatDuration(FromMicros(longest_wait_us)), " more, or until `kvtarn retire --dead`.")
            .c_str());
   name(Naming(survey.nodes, unanswering), "heard by the metadata servers, but not answering this machine.");
+  size_t namesakes = 0;
+  for (const wire::NodeStatus& node : survey.nodes) {
+    if (node.namesake().empty() || namesakes++ >= kMaxNamed) continue;
+    problems.push_back(absl::StrCat(node.name(), ": the nodes at ", node.address(), " and ", node.namesake(),
+                                    " both have this name, so only one can take part. Give each a --name."));
+  }
+  const char* const ignores_secrets =
+      "its token file or its certificates cannot be used, so the earlier ones stay in force; see its log.";
+  name(Naming(survey.meta, [](const auto& m) { return m.status.ignores_secrets(); }), ignores_secrets);
+  name(Naming(survey.nodes, [](const auto& n) { return n.ignores_secrets(); }), ignores_secrets);
   name(Naming(survey.nodes, IsStuck),
        "heard, but cannot move payload, so replicas there may be unreadable. Check that the network passes "
        "large packets both ways, and that no system call such as splice fails.");
@@ -196,6 +209,12 @@ std::vector<std::string> Problems(const Survey& survey) {
         "Repairs or a drain wait for room: the nodes that could take the replicas are full, and would have "
         "to "
         "evict saved objects. Give those nodes more space, or add a node beside them.");
+  }
+  if (drains && std::ranges::any_of(survey.meta, DrainLacksNode)) {
+    problems.emplace_back(
+        "A drain is stuck: each piece of an object needs a node of its own, and no other node can take "
+        "these. "
+        "Add a node, or run `kvtarn drain --cancel NODE`.");
   }
   if (DrainsIntoSharedRacks(survey))
     problems.emplace_back(

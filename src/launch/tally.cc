@@ -170,6 +170,7 @@ void TallyNode(wire::NodeStatus answer, wire::NodeStatus& node, Survey& survey) 
   CompareLives(node, answer, survey);
   // The node itself does not know these.
   answer.set_slow(node.slow());
+  answer.set_namesake(node.namesake());
   answer.set_unreachable_by(node.unreachable_by());
   node = std::move(answer);
   survey.awaiting_repair += node.stats().unconfirmed_repairs();

@@ -1,5 +1,6 @@
 #include "meta/meta_server.h"
 
+#include "base/ignored_secrets.h"
 #include "base/log.h"
 #include "base/release.h"
 #include "meta/leader/nodes/fleet.h"
@@ -198,6 +199,7 @@ void MetaServer::Redirect() {
 wire::MetaStatus MetaServer::Status(Instant now) const {
   wire::MetaStatus status;
   status.set_release(KVTARN_VERSION);
+  status.set_ignores_secrets(ignored_secrets.any());
   replicator_.FillStatus(status);
   leaves_.Report(now, status);
   if (shards_) shards_->FillStatus(now, status);

@@ -234,6 +234,7 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
     for (const auto& [replicas, when] : lane.state().unplaced) {
       if (now - when < 1min) status.set_refused_replicas(std::max(status.refused_replicas(), replicas));
     }
+    gauges["drain_lacks_node"] |= now < lane.state().drain_lacked_node_at + 5 * server_->timing.claim_term;
     gauges["waits_for_room"] |= now < lane.state().repairs_lacked_room_at + 5 * server_->timing.claim_term;
   }
   const auto leader_of = [&](uint32_t shard) {

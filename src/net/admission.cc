@@ -98,7 +98,7 @@ class Admission::Impl {
 
   Task<void> Greet(std::string host, uint64_t id, std::shared_ptr<Stream> stream) {
     wire::Hello hello;
-    const std::optional<Rights> rights = co_await Admit(*stream, identity_, hello);
+    const std::optional<Rights> rights = co_await Admit(*stream, identity_, listening_since_, hello);
     {
       const std::lock_guard lock(mutex_);
       Forget(host, id);
@@ -130,6 +130,7 @@ class Admission::Impl {
   }
 
   const Identity identity_;
+  const Instant listening_since_ = Now();
   asio::io_context& destination_;
   const Admitted admitted_;
   const std::shared_ptr<Seats> seats_ = std::make_shared<Seats>();

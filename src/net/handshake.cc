@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "kvtarn/limits.h"
+#include "net/clock.h"
 #include "net/rejections.h"
 #include "wire/outbox.h"
 #include "wire/version.h"
@@ -26,6 +27,8 @@ std::string Prove(const Stream& stream, std::string side, const std::string& sec
                       meant.address(), meant.server_end(), meant.caller_end()});
 }
 
+std::string CallersSide(const wire::Proof& proof) { return absl::StrCat("caller", proof.age_us(), ":"); }
+
 wire::Addressee AddresseeOf(const Stream& stream, const std::string& address) {
   wire::Addressee addressee;
   addressee.set_address(address);
@@ -36,13 +39,17 @@ wire::Addressee AddresseeOf(const Stream& stream, const std::string& address) {
 
 // Whether the login was made for another connection. Whoever binds a server's port gets its callers' proofs,
 // and could otherwise pass them on: to another server, or to that one when it is back.
-bool WasPassedOn(const Stream& stream, const Identity& identity, const wire::Hello& hello) {
+// `recent` says that this server was already listening when the caller dialled.
+bool WasPassedOn(const Stream& stream, const Identity& identity, const wire::Hello& hello, bool recent) {
   if (stream.tls() != nullptr) return false;  // A proof is tied to its TLS session already.
   const wire::Addressee& meant = hello.addressee();
   const Fd& socket = stream.socket();
   // The first holds under any name for this machine, and the second behind any translation of addresses.
   if (meant.server_end() != OwnEnd(socket) && meant.address() != identity.advertised) return true;
-  // Nothing comes between two processes of one machine, unless the server advertises a proxy's port.
+  // Nobody else can have had the port then. What stands in between is the caller's own network, such as that
+  // of a rootless container.
+  if (recent && meant.server_end() == OwnEnd(socket)) return false;
+  // Nothing else comes between two processes of one machine, unless the server advertises a proxy's port.
   const bool same_port = ParseAddress(meant.address()).value_or(HostPort{}).port == LocalPort(socket);
   return same_port && meant.caller_end() != PeerEnd(socket) && IsOwnAddress(PeerHost(socket));
 }
@@ -53,6 +60,7 @@ Task<absl::Status> Open(Stream& stream, const std::string& address, const Identi
   if (!tls.ok()) co_return tls.status();
   const bool connected = co_await stream.Connect(address);
   if (!connected) co_return absl::UnavailableError(absl::StrCat("cannot connect to ", address));
+  stream.BeginTrial();
   if (*tls == nullptr) co_return absl::OkStatus();
   const std::string host = ParseAddress(address)->host;
   const absl::Status started = co_await stream.StartTls(*tls, host);
@@ -102,7 +110,8 @@ std::optional<Rights> Judge(const Stream& stream, const std::vector<std::string>
   const std::optional<Scope> scope = Scope::FromText(hello.scope());
   for (const std::string& token : tokens) {
     const std::string secret = Credential::Derive(token, hello.scope()).secret;
-    if (!scope || !SameSecret(proof.mac(), Prove(stream, "caller", secret, hello, welcome))) continue;
+    if (!scope || !SameSecret(proof.mac(), Prove(stream, CallersSide(proof), secret, hello, welcome)))
+      continue;
     if (!scope->Covers(hello.name_space()) &&
         (scope->level != Scope::Level::kMonitor || !hello.name_space().empty())) {
       reply.set_rejection("this token is not for that namespace, or not for administration");
@@ -123,9 +132,8 @@ Task<bool> SendVerdict(Stream& stream, const google::protobuf::MessageLite& verd
   co_return rejection.empty() && sent;
 }
 
-}  // namespace
-
-Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& identity) {
+Task<absl::Status> DialOnce(Stream& stream, std::string address, const Identity& identity) {
+  const Instant began = Now();
   const Way way = SplitVia(address);
   if (!way.relay.empty()) address = way.relay;
   const auto silence = [&] {
@@ -160,7 +168,8 @@ Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& ide
   if (tokens.empty()) co_return absl::OkStatus();
 
   wire::Proof proof;
-  proof.set_mac(Prove(stream, "caller", credential.secret, hello, welcome));
+  proof.set_age_us(ToMicros(Now() - began));
+  proof.set_mac(Prove(stream, CallersSide(proof), credential.secret, hello, welcome));
   wire::Proof reply;
   const bool judged = co_await Exchange(stream, proof, reply);
   if (!judged) co_return silence();
@@ -171,6 +180,15 @@ Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& ide
   co_return absl::OkStatus();
 }
 
+}  // namespace
+
+Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& identity) {
+  while (true) {
+    const absl::Status outcome = co_await DialOnce(stream, address, identity);
+    if (!stream.EndTrial(/*passed=*/!absl::IsUnavailable(outcome))) co_return outcome;
+  }
+}
+
 Task<absl::Status> AcceptTls(Stream& stream, const Identity& identity) {
   const absl::StatusOr<TlsContext> tls = identity.Tls(TlsSide::kServer);
   if (!tls.ok() || *tls == nullptr) co_return tls.status();
@@ -178,7 +196,8 @@ Task<absl::Status> AcceptTls(Stream& stream, const Identity& identity) {
   co_return co_await stream.StartTls(*tls, no_host);
 }
 
-Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire::Hello& hello) {
+Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, Instant listening_since,
+                                  wire::Hello& hello) {
   const absl::Status secured = co_await AcceptTls(stream, identity);
   if (absl::IsInvalidArgument(secured)) co_await Protest(stream, kTlsWanted);
   if (!secured.ok()) co_return std::nullopt;
@@ -192,6 +211,7 @@ Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire
   welcome.set_rejection(ObjectionTo(hello, !tokens.empty()));
   if (!tokens.empty() && !KVTARN_MUTANT("login_has_no_challenge")) welcome.set_nonce(RandomSecret());
   if (!tokens.empty() && hello.nonce().empty()) ++rejections.connections;
+  const uint64_t listened_us = ToMicros(Now() - listening_since);  // Before the caller can make its proof.
   const bool welcomed = co_await SendVerdict(stream, welcome, welcome.rejection());
   if (!welcomed) co_return std::nullopt;
   if (tokens.empty()) co_return Rights(Scope(), hello.name_space(), "");
@@ -201,7 +221,7 @@ Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire
   if (!proved) co_return std::nullopt;
   wire::Proof reply;
   std::optional<Rights> rights = Judge(stream, tokens, hello, welcome, proof, reply);
-  if (rights && WasPassedOn(stream, identity, hello)) {
+  if (rights && WasPassedOn(stream, identity, hello, /*recent=*/proof.age_us() < listened_us / 2)) {
     rights.reset();
     reply.clear_mac();  // With it, whoever stands in between could pose as a server.
     reply.set_rejection(absl::StrCat("this login was passed on by another program; dial this server as ",

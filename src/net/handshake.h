@@ -24,6 +24,7 @@ Task<absl::Status> AcceptTls(Stream& stream, const Identity& identity);
 
 // The server's side, which begins with that. Returns what the peer may do, unless it must go, and
 // leaves its greeting in `hello`.
-Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, wire::Hello& hello);
+Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, Instant listening_since,
+                                  wire::Hello& hello);
 
 }  // namespace kvtarn::net

@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "base/files.h"
+#include "base/ignored_secrets.h"
 #include "base/log.h"
 #include "base/token.h"
 #include "net/clock.h"
@@ -89,8 +90,12 @@ TokenList FollowTokens(const std::shared_ptr<Followed<TokenList>>& last, const I
     if (const absl::Status afresh = now.ok() ? ParseTokens(*text).status() : absl::OkStatus(); !afresh.ok())
       KVTARN_LOG(kError, "no process would start on the token file", {"file", path},
                  {"error", std::string(afresh.message())});
-    if (now.ok() && !now->empty()) return std::optional(*now);
+    if (now.ok() && !now->empty()) {
+      ignored_secrets.token_file = false;
+      return std::optional(*now);
+    }
     if (!before && given.empty() && (now.ok() || !text.ok())) return before;  // No token stays in force.
+    ignored_secrets.token_file = true;
     KVTARN_LOG(kError, "ignoring the token file", {"file", path},
                {"error", now.ok() ? "it has no token" : std::string(now.status().message())});
     return before;
@@ -135,8 +140,8 @@ absl::StatusOr<TlsContext> Identity::Tls(TlsSide side) const {
   const auto read = [dir = tls_dir, side](const std::optional<LoadedTls>& before) {
     const TlsTimes times = TimesOf(dir);
     const bool had_one = before && before->context.ok();
-    if (had_one && times == before->times) return *before;
-    LoadedTls loaded{times, LoadTls(dir, side)};
+    LoadedTls loaded = had_one && times == before->times ? *before : LoadedTls{times, LoadTls(dir, side)};
+    if (side == TlsSide::kServer) ignored_secrets.certificates = !loaded.context.ok();
     if (loaded.context.ok() || !had_one) return loaded;
     KVTARN_LOG(kWarn, "keeping the earlier certificates",
                {"error", std::string(loaded.context.status().message())});

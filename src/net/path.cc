@@ -42,11 +42,14 @@ uint64_t BytesYetToLeave(const Fd& socket) {
   return uint64_t{memory[SK_MEMINFO_WMEM_ALLOC]} + unsent;
 }
 
-Duration QueueingDelay(const Fd& socket) {
+PathState StateOfPath(const Fd& socket) {
   tcp_info info{};
   socklen_t length = sizeof info;
   getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
-  return FromMicros(info.tcpi_rtt - std::min(info.tcpi_rtt, info.tcpi_min_rtt));
+  return {.round_trip = FromMicros(info.tcpi_rtt),
+          .quickest_round_trip = FromMicros(std::min(info.tcpi_rtt, info.tcpi_min_rtt)),
+          .acknowledged_bytes = info.tcpi_bytes_acked,
+          .repeated_packets = info.tcpi_total_retrans};
 }
 
 void LimitRate(const Fd& socket, uint64_t bytes_per_s) {

@@ -87,8 +87,14 @@ void GrowFileTable();
 bool PeerIsThisHost(const Fd& socket);
 // Of what a connection has taken, about how much is unsent or in the queue of a network card.
 uint64_t BytesYetToLeave(const Fd& socket);
-// How much longer its recent round trips have taken than its quickest.
-Duration QueueingDelay(const Fd& socket);
+struct PathState {
+  Duration round_trip{};  // Smoothed.
+  Duration quickest_round_trip{};
+  // Totals.
+  uint64_t acknowledged_bytes = 0;
+  uint32_t repeated_packets = 0;
+};
+PathState StateOfPath(const Fd& socket);
 // Also holds for what the socket has taken already. UINT64_MAX lifts the limit.
 void LimitRate(const Fd& socket, uint64_t bytes_per_s);
 

@@ -9,6 +9,7 @@
 
 #include "base/log.h"
 #include "base/memory_reserve.h"
+#include "net/clock.h"
 #include "net/connect_race.h"
 #include "wire/frame.h"
 
@@ -18,6 +19,10 @@ namespace {
 constexpr size_t kMaxPiecesPerCall = 256;
 constexpr size_t kScratchBytes = 256 * 1024;  // Well within any level-two cache.
 constexpr size_t kMaxReadAheadBytes = 64 * 1024;
+// Tools give a server a second, which must be enough to pass over one address.
+constexpr Duration kTrial = 500ms;
+constexpr int kRoundTripsOfATrial = 8;
+constexpr Duration kTrialPause = 1ms;
 
 void SetOption(int fd, int level, int option, int value) {
   setsockopt(fd, level, option, &value, sizeof value);
@@ -64,8 +69,11 @@ bool Stream::Adopt(Fd socket) {
 Task<bool> Stream::Connect(std::string address) {
   const auto parsed = ParseAddress(address);
   if (!parsed.ok()) co_return false;
-  const auto endpoints = co_await Resolve(watch_.get_executor().context(), *parsed, aborted_);
-  SetRace(std::make_unique<ConnectRace>(endpoints));
+  if (endpoints_.empty()) {
+    endpoints_ = co_await Resolve(watch_.get_executor().context(), *parsed, aborted_);
+    untried_ = std::ssize(endpoints_);
+  }
+  SetRace(std::make_unique<ConnectRace>(endpoints_));
   if (sparing_) race_->TryEachAddressOnce();
   std::optional<Fd> winner;
   // The race may begin an attempt, which would undo a Wake. So `aborted_` is read after it.
@@ -76,7 +84,31 @@ Task<bool> Stream::Connect(std::string address) {
     if (ready) ready = co_await Wait(watch_.wait_read);
   }
   SetRace(nullptr);
-  co_return winner && winner->get() >= 0 && Adopt(*std::move(winner));
+  if (!winner || winner->get() < 0 || !Adopt(*std::move(winner))) co_return false;
+  NoteWinner();
+  co_return true;
+}
+
+// It goes to the end of the list, behind the addresses that it has beaten.
+void Stream::NoteWinner() {
+  asio::ip::tcp::endpoint peer;
+  auto length = static_cast<socklen_t>(peer.capacity());
+  getpeername(socket_.get(), peer.data(), &length);
+  const auto next = std::find(endpoints_.begin(), endpoints_.end() - 1, peer) + 1;
+  untried_ -= next - endpoints_.begin();
+  std::ranges::rotate(endpoints_, next);
+}
+
+void Stream::BeginTrial() {
+  if (untried_ > 0) trial_ends_ = Now() + kTrial + kRoundTripsOfATrial * StateOfPath(socket_).round_trip;
+}
+
+bool Stream::EndTrial(bool passed) {
+  if (std::exchange(trial_ends_, kNever) == kNever || passed) return false;
+  tls_.reset();
+  input_.clear();
+  input_begin_ = 0;
+  return Adopt(Fd());
 }
 
 void Stream::SetRace(std::unique_ptr<ConnectRace> race) {
@@ -136,6 +168,12 @@ ssize_t Stream::ReadNow(std::span<std::byte> into) {
 }
 
 Task<bool> Stream::Wait(asio::posix::descriptor_base::wait_type readiness) {
+  // Every caller tries again. A timer's handler could run on another thread, after the stream has gone.
+  if (trial_ends_ != kNever) {
+    if (Now() >= trial_ends_) co_return false;
+    co_await Sleep(kTrialPause);
+    co_return !aborted_;
+  }
   asio::error_code error;
   if (!watch_.is_open()) watch_.assign(socket_.get(), error);
   if (error) co_return false;

@@ -13,6 +13,7 @@
 
 #include "base/pieces.h"
 #include "base/time.h"
+#include "net/resolve.h"
 #include "net/socket.h"
 #include "net/task.h"
 #include "net/tls.h"
@@ -36,6 +37,11 @@ class Stream {
   Task<bool> Connect(std::string address);
   // Before that, for a peer whose link may be swamped: it then makes only one attempt at each address.
   void ConnectSparingly() { sparing_ = true; }
+  // The kernel of a hung server still accepts connections. So if the name has addresses that are yet to be
+  // tried, operations fail once a trial has taken too long. If the peer has then not passed it, EndTrial is
+  // true: the stream is as new, and its next Connect begins at another address.
+  void BeginTrial();
+  bool EndTrial(bool passed);
   // Before anything else is sent. The arguments and errors are TlsSession's. After InvalidArgument the peer
   // may still be told, in the clear, what is wrong.
   Task<absl::Status> StartTls(TlsContext context, std::string host);
@@ -77,6 +83,7 @@ class Stream {
   Task<bool> Wait(asio::posix::descriptor_base::wait_type readiness);
   void Unwatch() { watch_.release(); }
   bool Adopt(Fd socket);
+  void NoteWinner();
   void SetRace(std::unique_ptr<ConnectRace> race);
   // These return a count, or minus the error.
   ssize_t ReceiveNow(std::span<std::byte> into);
@@ -85,6 +92,9 @@ class Stream {
   std::mutex adoption_mutex_;  // Orders Abort against a change of socket.
   Fd socket_;
   std::unique_ptr<ConnectRace> race_;  // While it connects.
+  Endpoints endpoints_;
+  ptrdiff_t untried_ = 0;  // So many of the first of those.
+  Instant trial_ends_ = kNever;
   bool sparing_ = false;
   std::unique_ptr<TlsSession> tls_;
   asio::posix::basic_stream_descriptor<asio::io_context::executor_type> watch_;  // Borrows the socket.

@@ -1,5 +1,6 @@
 #include "node/storage_node.h"
 
+#include "base/ignored_secrets.h"
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/release.h"
@@ -448,6 +449,7 @@ bool StorageNode::HearsEveryLeader(Instant now) const {
 wire::NodeStatus StorageNode::Status(Instant now) const {
   wire::NodeStatus status;
   status.set_release(KVTARN_VERSION);
+  status.set_ignores_secrets(ignored_secrets.any());
   status.set_name(config_.name);
   status.set_address(config_.address);
   status.set_rack(config_.rack);

@@ -11,7 +11,7 @@ namespace {
 net::Task<void> Greet(asio::io_context& io, net::Fd stranger, std::string impostor, net::Identity identity) {
   net::Stream inbound(io, std::move(stranger));
   wire::Hello hello;
-  const std::optional<Rights> rights = co_await net::Admit(inbound, identity, hello);
+  const std::optional<Rights> rights = co_await net::Admit(inbound, identity, Instant(), hello);
   net::Stream outbound(io);
   const absl::Status dialled = co_await net::Dial(outbound, impostor, identity);
   KVTARN_CHECK(identity.token.empty() || (!rights && !dialled.ok()));

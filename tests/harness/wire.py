@@ -171,7 +171,7 @@ class Line:
         if welcome.rejection or not token:
             return welcome.rejection
         meant = hello.addressee
-        proved = [b"caller", hello.name_space, scope, hello.nonce, welcome.nonce]
+        proved = [b"caller0:", hello.name_space, scope, hello.nonce, welcome.nonce]
         proved += [each.encode() for each in (meant.address, meant.server_end, meant.caller_end)]
         self.put(
             Proof(

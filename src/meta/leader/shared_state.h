@@ -67,6 +67,7 @@ struct SharedState {
   // When a Put for so many whole copies last found too few nodes or racks.
   absl::btree_map<uint32_t, Instant> unplaced{};
   Instant repairs_lacked_room_at = Instant::min();
+  Instant drain_lacked_node_at = Instant::min();
 };
 
 }  // namespace kvtarn::meta

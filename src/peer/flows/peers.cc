@@ -54,7 +54,13 @@ void Dialled::NoteCancel(Instant now, const Flow& flow) {
   if (flow.awaited_since() == kNever) return;
   const Duration silence = 2 * hub().settings.timing.ReminderAfter(heard_at() - flow.awaited_since());
   answer_due_ = std::min(answer_due_, std::max(flow.awaited_since(), heard_at()) + silence + respite_);
-  if (answer_due_ <= now) Retire();
+  if (answer_due_ > now || peer_ == nullptr) return;
+  // A firewall that has forgotten this one has forgotten the idle ones too, and each would cost as long.
+  for (Dialled* other : std::vector(peer_->connections)) {
+    if (other->connected() && other->flow_count() == 0 && other->heard_at() < flow.awaited_since())
+      other->Retire();
+  }
+  Retire();
 }
 
 void Dialled::Retire() {

@@ -10,7 +10,7 @@ TransferId Transfers::Start(Transfer transfer, Mover::Done done) {
   const size_t parts = transfer.result_count();
   auto errand = std::make_unique<Errand>(
       Errand{id, std::move(transfer), std::move(done), std::vector<PartResult>(parts), parts});
-  LineOf(*errand).push_back(errand.get());
+  LineOf(*errand).waiting.push_back(errand.get());
   errands_.emplace(id, std::move(errand));
   needs_poll_ = true;
   return id;
@@ -43,28 +43,44 @@ TransferProgress Transfers::ProgressOf(TransferId id) const {
   return progress;
 }
 
-// Reads go first. But a write is not kept waiting while none is under way, so neither kind starves.
 void Transfers::Poll(Instant now) {
   for (const TransferId id : std::exchange(cancelled_, {})) {
     if (const auto found = errands_.find(id); found != errands_.end()) Abort(now, *found->second);
   }
-  bool launched = true;
-  while (launched) {
-    launched = (written_peers_ == 0 && needed_connections_ > 0 && LaunchFirst(now, writes_)) ||
-               LaunchFirst(now, reads_) || (reads_.empty() && LaunchFirst(now, writes_));
+  while (LaunchNext(now)) {
   }
   needs_poll_ = false;
 }
 
-// A transfer that lacks a connection holds up those behind it, so that the busy connections fall idle. Writes
-// may wait long for space, so they never hold more than half.
-bool Transfers::LaunchFirst(Instant now, std::deque<Errand*>& line) {
-  if (line.empty()) return false;
-  Errand& errand = *line.front();
+// Reads go first, but only after any kind of which none is under way. A transfer that lacks a connection
+// holds up those behind it, so that the busy connections fall idle.
+bool Transfers::LaunchNext(Instant now) {
+  for (Line* line : {&reads_, &writes_, &probes_}) {
+    if (line->waiting.empty() || line->launched > 0) {
+      std::erase(starved_, line);
+    } else if (std::ranges::count(starved_, line) == 0) {
+      starved_.push_back(line);
+    }
+  }
+  if (!starved_.empty()) return LaunchFirst(now, *starved_.front());
+  if (!reads_.waiting.empty()) return LaunchFirst(now, reads_);
+  return LaunchFirst(now, writes_) || LaunchFirst(now, probes_);
+}
+
+bool Transfers::LaunchFirst(Instant now, Line& line) {
+  if (line.waiting.empty()) return false;
+  Errand& errand = *line.waiting.front();
+  if (!(errand.transfer.is_probe() ? LaunchProbe(now, errand) : LaunchParts(errand))) return false;
+  line.waiting.pop_front();
+  ++line.launched;
+  errand.launched_at = now;
+  return true;
+}
+
+// Writes may wait long for space, so they never hold more than half of the connections.
+bool Transfers::LaunchParts(Errand& errand) {
   const Transfer& transfer = errand.transfer;
   const size_t most = hub_.settings.most_connections;
-  if (transfer.is_probe()) return needed_connections_ < most && LaunchProbe(now, errand);
-
   Peer& peer = peers_.Of(transfer.node);
   peers_.Note(peer);
   const bool writes = !transfer.writes.empty();
@@ -72,8 +88,6 @@ bool Transfers::LaunchFirst(Instant now, std::deque<Errand*>& line) {
   if (writes && peer.writes == 0 && 2 * written_peers_ >= most) return false;
   if (peer.transfers++ == 0) ++needed_connections_;
   if (writes && peer.writes++ == 0) ++written_peers_;
-  line.pop_front();
-  errand.launched_at = now;
   errand.peer = &peer;
   errand.flows.reserve(errand.results.size());
   for (size_t part = 0; part < errand.results.size(); ++part) {
@@ -85,7 +99,10 @@ bool Transfers::LaunchFirst(Instant now, std::deque<Errand*>& line) {
   return true;
 }
 
+// A probe of a node that is cut off takes long, so probes never hold more than a quarter.
 bool Transfers::LaunchProbe(Instant now, Errand& errand) {
+  const size_t most = hub_.settings.most_connections;
+  if (needed_connections_ >= most || 4 * probes_.launched >= most) return false;
   errand.probe =
       peers_.Probe(now, errand.transfer.node, [this, &errand](wire::TransferStatus status, bool same_host) {
         errand.results.front().status = status;
@@ -93,14 +110,12 @@ bool Transfers::LaunchProbe(Instant now, Errand& errand) {
         Report(errand);
       });
   if (errand.probe == nullptr) return false;
-  reads_.pop_front();
-  errand.launched_at = now;
   ++needed_connections_;
   return true;
 }
 
 void Transfers::Abort(Instant now, Errand& errand) {
-  if (errand.launched_at == kNever) std::erase(LineOf(errand), &errand);
+  if (errand.launched_at == kNever) std::erase(LineOf(errand).waiting, &errand);
   if (errand.probe != nullptr) errand.probe->AbandonProbe();
   if (errand.flows.empty()) return Report(errand);
   for (Flow* flow : std::vector(errand.flows)) {
@@ -117,6 +132,7 @@ void Transfers::Finish(Errand& errand, size_t part) {
 }
 
 void Transfers::Report(Errand& errand) {
+  if (errand.launched_at != kNever) --LineOf(errand).launched;
   if (errand.probe != nullptr) --needed_connections_;
   if (Peer* peer = errand.peer) {
     if (!errand.transfer.writes.empty() && --peer->writes == 0) --written_peers_;

@@ -40,10 +40,18 @@ class Transfers {
   Peers& peers() const { return peers_; }
 
  private:
-  std::deque<Errand*>& LineOf(const Errand& errand) {
-    return errand.transfer.writes.empty() ? reads_ : writes_;
+  // The errands of one kind.
+  struct Line {
+    std::deque<Errand*> waiting;
+    size_t launched = 0;
+  };
+
+  Line& LineOf(const Errand& errand) {
+    return errand.transfer.is_probe() ? probes_ : errand.transfer.writes.empty() ? reads_ : writes_;
   }
-  bool LaunchFirst(Instant now, std::deque<Errand*>& line);
+  bool LaunchNext(Instant now);
+  bool LaunchFirst(Instant now, Line& line);
+  bool LaunchParts(Errand& errand);
   bool LaunchProbe(Instant now, Errand& errand);
   void Abort(Instant now, Errand& errand);
   void Report(Errand& errand);
@@ -51,9 +59,10 @@ class Transfers {
   Hub& hub_;
   Peers& peers_;
   absl::flat_hash_map<TransferId, std::unique_ptr<Errand>> errands_;
-  // Yet to be launched. Probes count as reads.
-  std::deque<Errand*> reads_;
-  std::deque<Errand*> writes_;
+  Line reads_;
+  Line writes_;
+  Line probes_;
+  std::vector<Line*> starved_;  // They have errands, and none is launched. The longest wait is first.
   std::vector<TransferId> cancelled_;
   bool needs_poll_ = false;
   // Each peer with a transfer under way needs a connection, and so does each probe.

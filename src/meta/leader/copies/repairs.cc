@@ -303,6 +303,7 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   if (!target) {
     KVTARN_REACHED("repair_finds_no_node");
     if (drain) KVTARN_LOG(kWarn, "a drain is stuck: no other node can take its replicas");
+    if (drain) leadership_.shared_state().drain_lacked_node_at = leadership_.now();
     return true;
   }
   SharedState& shared_state = leadership_.shared_state();

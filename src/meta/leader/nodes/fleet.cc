@@ -104,6 +104,8 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   if (!id) id = Add(heartbeat.name());
   Node& node = (*this)[*id];
 
+  if (node.present() && node.address != heartbeat.address())
+    node.namesake.Hear(listened_, node.address, heartbeat.address());
   const Incarnation incarnation{heartbeat.incarnation()};
   // Incarnations have no order. If the one that is believed falls silent, it was the stale one, and the other
   // must be heard before the node is called absent: a Remove does not wait for an absent node.
@@ -488,6 +490,7 @@ void Fleet::Report(wire::MetaStatus& status) const {
     out.set_draining(node.draining);
     out.set_emptied(node.emptied);
     out.set_slow(node.slow);
+    out.set_namesake(node.namesake.AddressBeside(listened_, node.address));
     out.set_incarnation(Raw(node.incarnation));
     out.set_heartbeat_stamp(node.heartbeats);
     if (node.restarting())

@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "base/timing.h"
 #include "meta/control/node_order.h"
+#include "meta/leader/nodes/namesake.h"
 #include "meta/leader/relaxed.h"
 #include "wire/actor.h"
 #include "wire/room.h"
@@ -89,6 +90,7 @@ struct alignas(64) Node {
   uint64_t rack_id = 0;
   Incarnation incarnation{};
   Incarnation former_incarnation{};
+  Namesake namesake{};
   // Until then, the restart gate's yes to that life of it may have been acted on unnoticed.
   Instant leave_until{};
   Incarnation incarnation_on_leave{};

@@ -1,0 +1,12 @@
+# One hung server hid the others that share its name
+
+**Found by** a tester who tried situations from public bug reports. Three metadata servers had one DNS name, and the first hung. A new client got 0 of 50 reads, and `status` called the pool down.
+
+**Cause.** The first TCP connection won a dial, and the kernel of a hung server still accepts.
+
+**Fix.** While a name has addresses that are yet to be tried, a handshake gets 0.5 s and eight round trips. Then the dial moves on. The last address has no such limit, so a slow pool is still reached.
+Remembering the silent address for the next dial lost, since a command dials only once.
+
+**Test.** `tests/bugs/one_name_hung_server.py`.
+
+**Cost.** Such a handshake is polled each millisecond. A server with two addresses that takes over 0.5 s to greet is dialled twice.
