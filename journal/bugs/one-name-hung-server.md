@@ -9,4 +9,4 @@ Remembering the silent address for the next dial lost, since a command dials onl
 
 **Test.** `tests/bugs/one_name_hung_server.py`.
 
-**Cost.** Such a handshake is polled each millisecond. A server with two addresses that takes over 0.5 s to greet is dialled twice.
+**Cost.** A server with two addresses that takes over 0.5 s to greet is dialled twice.

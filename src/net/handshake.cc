@@ -60,7 +60,7 @@ Task<absl::Status> Open(Stream& stream, const std::string& address, const Identi
   if (!tls.ok()) co_return tls.status();
   const bool connected = co_await stream.Connect(address);
   if (!connected) co_return absl::UnavailableError(absl::StrCat("cannot connect to ", address));
-  stream.BeginTrial();
+  stream.BeginTrial(kHandshakeTimeout);
   if (*tls == nullptr) co_return absl::OkStatus();
   const std::string host = ParseAddress(address)->host;
   const absl::Status started = co_await stream.StartTls(*tls, host);

@@ -9,8 +9,8 @@
 
 #include "base/log.h"
 #include "base/memory_reserve.h"
-#include "net/clock.h"
 #include "net/connect_race.h"
+#include "net/fuse.h"
 #include "wire/frame.h"
 
 namespace kvtarn::net {
@@ -22,7 +22,8 @@ constexpr size_t kMaxReadAheadBytes = 64 * 1024;
 // Tools give a server a second, which must be enough to pass over one address.
 constexpr Duration kTrial = 500ms;
 constexpr int kRoundTripsOfATrial = 8;
-constexpr Duration kTrialPause = 1ms;
+// As long as a transfer bears silence.
+constexpr Duration kTrialOfLastAddress = 1500ms;
 
 void SetOption(int fd, int level, int option, int value) {
   setsockopt(fd, level, option, &value, sizeof value);
@@ -99,12 +100,17 @@ void Stream::NoteWinner() {
   std::ranges::rotate(endpoints_, next);
 }
 
-void Stream::BeginTrial() {
-  if (untried_ > 0) trial_ends_ = Now() + kTrial + kRoundTripsOfATrial * StateOfPath(socket_).round_trip;
+void Stream::BeginTrial(Duration longest) {
+  if (untried_ <= 0 && !redials_) return;
+  const Duration limit = untried_ > 0 ? kTrial : has_another_trial() ? kTrialOfLastAddress : longest;
+  trial_ = std::make_unique<Fuse>(watch_.get_executor().context(), socket_,
+                                  limit + kRoundTripsOfATrial * StateOfPath(socket_).round_trip);
 }
 
 bool Stream::EndTrial(bool passed) {
-  if (std::exchange(trial_ends_, kNever) == kNever || passed) return false;
+  const bool was_silent = trial_ && trial_->Disarm();
+  trial_.reset();
+  if (!(was_silent || (!passed && untried_ > 0 && socket_.get() >= 0)) || !has_another_trial()) return false;
   tls_.reset();
   input_.clear();
   input_begin_ = 0;
@@ -168,12 +174,6 @@ ssize_t Stream::ReadNow(std::span<std::byte> into) {
 }
 
 Task<bool> Stream::Wait(asio::posix::descriptor_base::wait_type readiness) {
-  // Every caller tries again. A timer's handler could run on another thread, after the stream has gone.
-  if (trial_ends_ != kNever) {
-    if (Now() >= trial_ends_) co_return false;
-    co_await Sleep(kTrialPause);
-    co_return !aborted_;
-  }
   asio::error_code error;
   if (!watch_.is_open()) watch_.assign(socket_.get(), error);
   if (error) co_return false;

@@ -21,6 +21,7 @@
 namespace kvtarn::net {
 
 class ConnectRace;
+class Fuse;
 
 // One coroutine at a time uses a stream; on a single-threaded loop, one may read while another writes.
 // Operations have no time limit: whoever watches the stream calls Abort. After a failure, drop the stream.
@@ -40,8 +41,11 @@ class Stream {
   // The kernel of a hung server still accepts connections. So if the name has addresses that are yet to be
   // tried, operations fail once a trial has taken too long. If the peer has then not passed it, EndTrial is
   // true: the stream is as new, and its next Connect begins at another address.
-  void BeginTrial();
+  void BeginTrial(Duration longest);
   bool EndTrial(bool passed);
+  // For a stream that nobody watches: the last address has a trial too. Its peer may have lost the connection
+  // unheard, so it gets a second, unless it is spared. The last trial takes `longest`.
+  void RedialIfSilent() { redials_ = true; }
   // Before anything else is sent. The arguments and errors are TlsSession's. After InvalidArgument the peer
   // may still be told, in the clear, what is wrong.
   Task<absl::Status> StartTls(TlsContext context, std::string host);
@@ -84,6 +88,7 @@ class Stream {
   void Unwatch() { watch_.release(); }
   bool Adopt(Fd socket);
   void NoteWinner();
+  bool has_another_trial() const { return untried_ > 0 || (untried_ == 0 && redials_ && !sparing_); }
   void SetRace(std::unique_ptr<ConnectRace> race);
   // These return a count, or minus the error.
   ssize_t ReceiveNow(std::span<std::byte> into);
@@ -93,8 +98,9 @@ class Stream {
   Fd socket_;
   std::unique_ptr<ConnectRace> race_;  // While it connects.
   Endpoints endpoints_;
-  ptrdiff_t untried_ = 0;  // So many of the first of those.
-  Instant trial_ends_ = kNever;
+  ptrdiff_t untried_ = 0;  // So many of the first of those. Less than zero once one has been tried twice.
+  std::unique_ptr<Fuse> trial_;
+  bool redials_ = false;
   bool sparing_ = false;
   std::unique_ptr<TlsSession> tls_;
   asio::posix::basic_stream_descriptor<asio::io_context::executor_type> watch_;  // Borrows the socket.

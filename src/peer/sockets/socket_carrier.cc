@@ -80,6 +80,7 @@ void SocketCarrier::Dial(ConnectionId connection, const Address& node) {
   channel->id = connection;
   channel->stream = std::make_shared<net::Stream>(loops_.side());
   channel->taken = true;
+  channel->stream->RedialIfSilent();
   if (unanswered_.contains(node)) channel->stream->ConnectSparingly();
   // Posted, because Spawn might begin it on the spot, under the lock.
   asio::post(loops_.side(), [this, channel, node] { net::Spawn(loops_.side(), Connect(channel, node)); });
