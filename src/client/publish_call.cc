@@ -159,6 +159,7 @@ void PublishCall::Cancel(Offer& offer) {
 
 void PublishCall::Watch(Instant now) {
   watch_at_ = now + timing().resend / 2;
+  std::vector<Address> stalled;
   for (Offer& offer : offers_) {
     if (offer.transfer.cancelled) continue;
     KnownNode& node = *offer.node;
@@ -170,13 +171,17 @@ void PublishCall::Watch(Instant now) {
     if (Judge(now, offer.transfer.history, {.patience = patience}, timing()) != Lateness::kDead) continue;
     met_stall_ = true;
     context_.nodes.NoteFailure(now, node);
-    for (auto& [put, account] : accounts_) {
-      if (!account.opened || account.ended) continue;
-      account.put.Avoid(now, node.address);
-      agenda_.Add(put);
-    }
+    stalled.push_back(node.address);
     for (Offer& other : offers_) {
       if (other.node == &node) Cancel(other);
+    }
+  }
+  // Only now, so that a Put which gives up its claim can warn of them all.
+  for (const Address& node : stalled) {
+    for (auto& [put, account] : accounts_) {
+      if (!account.opened || account.ended) continue;
+      account.put.Avoid(now, node);
+      agenda_.Add(put);
     }
   }
 }

@@ -53,6 +53,14 @@ Instant Put::Poll(Instant now, bool advancing, Instant publish_by) {
   return kNever;
 }
 
+template <typename Request>
+void Put::ListFailedNodes(Request& request) const {
+  for (const Address& node : avoid_) request.add_avoid_nodes(node);
+  for (const KnownNode* node : context_.nodes.failed()) {
+    if (node->unreachable && !any_node_) request.add_unreachable_nodes(node->address);
+  }
+}
+
 void Put::AskForClaim(Instant now, bool renewal) {
   const auto write = [this, renewal](uint64_t tag, wire::Message& batch) {
     wire::Claim& claim = *batch.add_claims();
@@ -62,10 +70,7 @@ void Put::AskForClaim(Instant now, bool renewal) {
     claim.set_size_bytes(size_bytes());
     if (is_run()) claim.set_members(MembersToWire(Members()));
     claim.set_replicas(context_.settings.replicas);
-    for (const Address& node : avoid_) claim.add_avoid_nodes(node);
-    for (const KnownNode* node : context_.nodes.failed()) {
-      if (node->unreachable && !any_node_ && !renewal) claim.add_unreachable_nodes(node->address);
-    }
+    if (!renewal) ListFailedNodes(claim);
     claim.set_group(Raw(*group_));
     claim.set_machine(context_.settings.machine);
     claim.set_renewal(renewal);
@@ -316,6 +321,7 @@ void Put::DropAttempt() {
     wire::Abandon& abandon = *context_.pending_requests.ToLeaderOf(key_).add_abandons();
     ToWire(key_, abandon.mutable_key());
     abandon.set_attempt(attempt_);
+    if (phase_ == Phase::kCopying) ListFailedNodes(abandon);
   }
   context_.pending_requests.Withdraw(pending_request_);
   targets_.clear();

@@ -73,6 +73,8 @@ class Put {
     std::optional<PartResult> seal;
   };
 
+  template <typename Request>
+  void ListFailedNodes(Request& request) const;
   void AskForClaim(Instant now, bool renewal);
   void OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer);
   bool Divide(Instant now, const wire::ClaimAnswer& answer);

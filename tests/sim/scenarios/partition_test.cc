@@ -59,6 +59,29 @@ class Partition : public Scenario {
   std::vector<Epoch> epochs_;
 };
 
+TEST_F(Partition, HeirOfAClaimGoesRoundTheNodeThatFailedItsWriter) {
+  Boot({.nodes = 6, .memory_bytes = 1'000'000});
+  const Item item = NewItem();
+  world().network.filter = [this, cut = false](const Packet& packet) mutable {
+    for (const wire::ClaimAnswer& answer : packet.message->claim_answers()) {
+      if (answer.targets().empty()) continue;
+      if (std::exchange(cut, true)) continue;
+      for (NodeHost& node : world().nodes) {
+        if (node.name() == answer.targets(0).node()) Cut({&client(0), &client(1)}, node);
+      }
+    }
+    return true;
+  };
+  const auto& first = BeginPut(item, 2500ms, 0);
+  RunFor(50ms);
+  const auto& second = BeginPut(item, 2500ms, 1);
+  ASSERT_TRUE(RunUntil([&] { return first && second; }));
+  StopHolding();
+  EXPECT_TRUE(Reached("heir_sent_round_a_node"));
+  EXPECT_EQ(first, PutResult::kExists);
+  EXPECT_EQ(second, PutResult::kStored);
+}
+
 TEST_F(Partition, ServerLosesItsClients) {
   BootWithPrompt();
   for (const Ways ways : {Ways::kBoth, Ways::kToServer, Ways::kFromServer}) {

@@ -13,14 +13,36 @@ constexpr uint64_t kLeastRunsThatFit = 4;
 
 std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, const Quota* quota,
                                                       GroupId& group) {
-  const auto refuse = [&] {
-    Refuse(writer, leadership_.counters().claims_refused_placement);
-    return std::nullopt;
-  };
-  const auto await_heartbeats = [&] {
-    Answer(writer, wire::ClaimAnswer::WAIT);
-    return std::nullopt;
-  };
+  // A warning never costs a writer its claim, since the fault may have been the earlier writer's own.
+  if (const std::optional<Writer> warned = warnings_.Warn(writer)) {
+    auto found = FindLayout(*warned, quota, group);
+    if (auto* layout = std::get_if<Placement::Layout>(&found)) {
+      KVTARN_REACHED("heir_sent_round_a_node");
+      return std::move(*layout);
+    }
+    group = writer.group;
+  }
+  auto found = FindLayout(writer, quota, group);
+  if (auto* layout = std::get_if<Placement::Layout>(&found)) return std::move(*layout);
+  switch (std::get<NoLayout>(found)) {
+    case NoLayout::kAwaitsHeartbeats:
+      Answer(writer, wire::ClaimAnswer::WAIT);
+      break;
+    case NoLayout::kRunTooLong:
+      AskForShorterRuns(writer);
+      break;
+    case NoLayout::kTooFewNodes:
+      leadership_.shared_state().unplaced[writer.replicas] = leadership_.now();
+      if (PutOff(writer)) break;
+      [[fallthrough]];
+    case NoLayout::kRefused:
+      Refuse(writer, leadership_.counters().claims_refused_placement);
+  }
+  return std::nullopt;
+}
+
+std::variant<Placement::Layout, Claims::NoLayout> Claims::FindLayout(const Writer& writer, const Quota* quota,
+                                                                     GroupId& group) {
   const auto any_group = [&] { return static_cast<GroupId>(leadership_.shared_state().random.Next() | 1); };
   if (group == GroupId{}) group = any_group();
 
@@ -41,7 +63,7 @@ std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, cons
     patient.unreachable_nodes.clear();
     if (EvictsBesideAmpleRoom(leadership_.shared_state(), *layout, writer.wanted.size_bytes,
                               place_for(patient)))
-      return refuse();
+      return NoLayout::kRefused;
   }
 
   // A quota is for the whole pool, but it is a node that evicts. A long prompt goes to one group, and a
@@ -65,15 +87,15 @@ std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, cons
   // Fewer pieces would take more of the quota, for want of room that the tenant may have freed already.
   if (usual && layout && quota != nullptr && layout->data_pieces < usual->data_pieces &&
       !std::ranges::all_of(usual->nodes, has_room) && std::ranges::all_of(usual->nodes, may_have_room_soon))
-    return await_heartbeats();
+    return NoLayout::kAwaitsHeartbeats;
   if (layout && quota != nullptr && leadership_.fleet().most_have_room() &&
       !std::ranges::all_of(layout->nodes, has_room) && !KVTARN_MUTANT("quota_fills_one_group")) {
     if (std::optional<Placement::Layout> roomy = as_good_among(has_room, group)) {
       layout = std::move(roomy);
     } else if (as_good_among(may_have_room_soon, group)) {
-      return await_heartbeats();
+      return NoLayout::kAwaitsHeartbeats;
     } else if (rules_out) {
-      return refuse();
+      return NoLayout::kRefused;
     }
   }
   const auto may_take = [&](NodeId node) { return MayTake(node, writer, *quota); };
@@ -82,7 +104,7 @@ std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, cons
     std::optional<Placement::Layout> fair = as_good_among(may_take, group);
     // In a large pool, a group reaches only some of the nodes.
     if (const GroupId other = any_group(); !fair && (fair = as_good_among(may_take, other))) group = other;
-    if (!fair && rules_out) return refuse();
+    if (!fair && rules_out) return NoLayout::kRefused;
     if (fair) layout = std::move(fair);
   }
   // Quotas may sum to more than the seven eighths at which nodes count as full. The last of the room comes
@@ -104,15 +126,12 @@ std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, cons
     // A writer that waited for the very last of the room could write only that much in each heartbeat.
     if (brim == Brim::kNearlyEvicts && !leadership_.fleet().most_have_room() &&
         as_good_among(may_fit_soon, group))
-      return await_heartbeats();
+      return NoLayout::kAwaitsHeartbeats;
   }
-  if (writer.wanted.is_run() && (!layout || IsUnwieldy(writer.wanted, *layout, quota))) {
-    AskForShorterRuns(writer);
-    return std::nullopt;
-  }
-  if (layout) return layout;
-  leadership_.shared_state().unplaced[writer.replicas] = leadership_.now();
-  return PutOff(writer) ? std::nullopt : refuse();
+  if (writer.wanted.is_run() && (!layout || IsUnwieldy(writer.wanted, *layout, quota)))
+    return NoLayout::kRunTooLong;
+  if (!layout) return NoLayout::kTooFewNodes;
+  return *std::move(layout);
 }
 
 bool Claims::IsUnwieldy(const Object& run, const Placement::Layout& layout, const Quota* quota) const {

@@ -11,7 +11,8 @@ namespace {
 // Any more are told to wait, and learn the outcome when they ask again.
 constexpr size_t kMaxQuotaWaiters = 32'768;
 constexpr size_t kKeysCalledInATurn = 256;
-constexpr int kMaxAvoidedNodes = 32;
+// Longer than an heir takes to find that a further node is silent.
+constexpr int kTermsOfAWarning = 5;
 constexpr size_t kDeadTicketsRemembered = 256;
 // A writer in doubt asks again within a failover's time. Few shards are sent this many Removes in a second.
 constexpr size_t kCutoffsRemembered = 256;
@@ -41,7 +42,7 @@ void Claims::Claim(const Address& from, const wire::Claim& request, uint64_t sen
   Caller caller{from, request.tag()};
   const auto live = claims_.find(key);
   const bool holds_it = live != claims_.end() && live->second.attempt == request.attempt();
-  if (holds_it && !closed_) return Grant(live->second, caller);
+  if (holds_it && !closed_) return Grant(live->second, caller, leadership_.now());
   // A claim that is closed stays live until its writer abandons it, since a publish may cross this answer.
   if (holds_it || request.renewal()) {
     KVTARN_REACHED("renewal_of_lapsed_claim");
@@ -224,7 +225,7 @@ void Claims::PlaceAndGrant(const Writer& writer, Quota* quota) {
     for (const NodeId node : layout->nodes) claim.spread_on.push_back(leadership_.fleet()[node].name);
   }
   CountOnNodes(claim, +1);
-  Grant(claim, writer.caller);
+  Grant(claim, writer.caller, writer.heard_at);
 }
 
 // A writer that finds no place in the line is considered whenever it asks again.
@@ -310,9 +311,10 @@ Ticket Claims::Issue(const Writer& writer, GroupId group, const Placement::Layou
   return ticket;
 }
 
-void Claims::Grant(LiveClaim& claim, const Caller& caller) {
-  const Instant lapses_at = leadership_.now() + leadership_.timing().claim_term;
-  if (std::exchange(claim.lapses_at, lapses_at) != lapses_at) lapses_.Set(lapses_at, claim.ticket.object.key);
+void Claims::Grant(LiveClaim& claim, const Caller& caller, Instant heard_at) {
+  lapses_.erase({claim.lapses_at, claim.ticket.object.key});
+  claim.lapses_at = heard_at + leadership_.timing().claim_term;
+  lapses_.emplace(claim.lapses_at, claim.ticket.object.key);
   // At a renewal too, since the quota may be newer than the claim.
   Quota* quota = leadership_.namespaces().QuotaOf(claim.ticket.object.key.name_space);
   if (quota != nullptr) leadership_.ChargeTicket(*quota, claim.ticket.object);
@@ -360,7 +362,15 @@ void Claims::Abandon(const wire::Abandon& request) {
   quota_waiters_.erase({key, request.attempt()});
   waiters_.Take({key, request.attempt()});
   const auto live = claims_.find(key);
-  if (live != claims_.end() && live->second.attempt == request.attempt()) EndUnpublished(key);
+  if (live == claims_.end() || live->second.attempt != request.attempt()) return;
+  const Object& object = live->second.ticket.object;
+  const std::vector<NodeId> avoided = NodesAt(leadership_.fleet(), request.avoid_nodes());
+  const std::vector<NodeId> unreachable = NodesAt(leadership_.fleet(), request.unreachable_nodes());
+  const Instant until = leadership_.now() + kTermsOfAWarning * leadership_.timing().claim_term;
+  for (uint32_t place = 0; place < object.key_count(); ++place) {
+    if (waiters_.Await(object.KeyAt(place))) warnings_.Add(until, object.KeyAt(place), avoided, unreachable);
+  }
+  EndUnpublished(key);
 }
 
 const Ticket* Claims::Writing(const Key& key) const {
@@ -415,6 +425,7 @@ void Claims::EndPublished(const Key& key) {
 void Claims::End(const Key& key) {
   const auto ended = claims_.extract(key);
   if (!ended) return;
+  lapses_.erase({ended.mapped().lapses_at, ended.key()});
   CountOnNodes(ended.mapped(), -1);
   const Object& object = ended.mapped().ticket.object;
   for (const RunMember& member : object.members.list()) run_of_.erase(member.KeyIn(key.name_space));
@@ -461,12 +472,13 @@ void Claims::Reconsider(Writer waiter, bool called_up) {
 }
 
 Instant Claims::Poll() {
-  while (const std::optional<Key> key = lapses_.TakeDue(leadership_.now())) {
-    const auto live = claims_.find(*key);
-    if (live == claims_.end() || live->second.lapses_at > leadership_.now()) continue;
+  KVTARN_INVARIANT(lapses_.size() == claims_.size());
+  warnings_.Expire(leadership_.now());
+  while (!lapses_.empty() && lapses_.begin()->first <= leadership_.now()) {
+    const Key key = lapses_.begin()->second;
     KVTARN_REACHED("claim_lapsed");
     ++leadership_.counters().claims_lapsed;
-    EndUnpublished(*key);
+    EndUnpublished(key);
   }
   while (const std::optional<Attempt> attempt = quota_waiter_lapses_.TakeDue(leadership_.now())) {
     const auto waiter = quota_waiters_.find(*attempt);
@@ -481,7 +493,7 @@ Instant Claims::Poll() {
   CallWaiters();
   keys_called_ = 0;
   if (!vacated_.empty()) return leadership_.now();
-  return std::min(lapses_.next(), quota_waiter_lapses_.next());
+  return std::min(lapses_.empty() ? kNever : lapses_.begin()->first, quota_waiter_lapses_.next());
 }
 
 }  // namespace kvtarn::meta

@@ -5,10 +5,12 @@
 // (R2).
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "meta/leader/nodes/rebuild.h"
@@ -16,6 +18,7 @@
 #include "meta/leader/shares.h"
 #include "meta/leader/timers.h"
 #include "meta/leader/writes/waiters.h"
+#include "meta/leader/writes/warnings.h"
 
 namespace kvtarn::meta {
 
@@ -95,6 +98,8 @@ class Claims {
     absl::InlinedVector<Object, 1> objects;  // Of the readable ones.
   };
 
+  enum class NoLayout { kRefused, kAwaitsHeartbeats, kRunTooLong, kTooFewNodes };
+
   void Decide(Writer writer, bool called_up = false);
   // Each of these returns whether it has answered the writer.
   bool AnswerFromIndex(const Writer& writer);
@@ -105,6 +110,8 @@ class Claims {
   void PlaceAndGrant(const Writer& writer, Quota* quota);
   // If there is no layout, it has answered the writer. It may choose another group.
   std::optional<Placement::Layout> ChooseLayout(const Writer& writer, const Quota* quota, GroupId& group);
+  std::variant<Placement::Layout, NoLayout> FindLayout(const Writer& writer, const Quota* quota,
+                                                       GroupId& group);
   bool IsUnwieldy(const Object& run, const Placement::Layout& layout, const Quota* quota) const;
   void WaitForQuota(Quota& quota, Writer writer, bool in_line);
   bool MayHaveBeenErased(const Key& key, const Object& ticket) const;
@@ -115,7 +122,8 @@ class Claims {
   bool MayTake(NodeId node, const Writer& writer, const Quota& quota) const;
   // Adds the claim's replicas to its nodes' claimed_bytes and its quota's spread, or takes them off.
   void CountOnNodes(const LiveClaim& claim, int sign);
-  void Grant(LiveClaim& claim, const Caller& caller);
+  // The term runs from when the writer was last heard, which for an heir may be long ago.
+  void Grant(LiveClaim& claim, const Caller& caller, Instant heard_at);
   wire::ClaimAnswer& Answer(const Caller& caller, wire::ClaimAnswer::Outcome outcome);
   // These speak of some of the writer's keys, and by default of them all.
   wire::ClaimAnswer& Answer(const Writer& writer, wire::ClaimAnswer::Outcome outcome,
@@ -134,6 +142,7 @@ class Claims {
   absl::flat_hash_map<Key, LiveClaim> claims_;
   absl::flat_hash_map<Key, Key> run_of_;  // For each member of those that are runs.
   Waiters waiters_;
+  Warnings warnings_;
   std::deque<Key> vacated_;  // Keys whose claims have ended, and whose waiters have yet to hear.
   size_t keys_called_ = 0;   // Of waiters, since the last Poll.
   // A writer can choose the shard of its keys. A tenant may have many tokens, and a token may make up
@@ -141,7 +150,7 @@ class Claims {
   Shares tenants_shares_{32'768, 1'024};
   Shares tokens_shares_ = tenants_shares_;
   bool closed_ = false;
-  Timers<Key> lapses_;
+  absl::btree_set<std::pair<Instant, Key>> lapses_;     // One for each claim.
   absl::flat_hash_map<Attempt, Writer> quota_waiters_;  // Each has a place in its quota's line.
   Timers<Attempt> quota_waiter_lapses_;
   std::deque<Ticket> dead_;
