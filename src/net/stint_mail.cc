@@ -2,9 +2,23 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/check.h"
 #include "wire/frame.h"
 
 namespace kvtarn::net {
+namespace {
+
+// The end of a stall releases in one turn all the answers that were held.
+void SplitLastFrame(size_t begin, std::string& frames) {
+  wire::Message batch;
+  std::string_view last = std::string_view(frames).substr(begin);
+  const wire::FrameState state = wire::TakeFrame(last, UINT32_MAX, batch);
+  KVTARN_CHECK(state == wire::FrameState::kComplete);
+  frames.resize(begin);
+  wire::AppendFrames(batch, wire::kMaxFrameBytes / 8, frames);
+}
+
+}  // namespace
 
 void StintMail::Encode(size_t stint, Outbox& outbox, const absl::flat_hash_map<Address, LinePtr>& lines) {
   for (const auto& [peer, batch] : outbox.Take()) {
@@ -32,6 +46,7 @@ void StintMail::Join(absl::FunctionRef<Shipment&(size_t)> shipment_of) {
       encoded.push_back(std::string_view(bags_[part->stint].bytes).substr(part->begin, part->size_bytes));
     const size_t before = frames.size();
     wire::AppendFrame(encoded, frames);
+    if (frames.size() - before > wire::kMaxFrameBytes) SplitLastFrame(before, frames);
     parcels.push_back({line, frames.size() - before});
   }
   parts_.clear();
