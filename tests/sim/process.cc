@@ -27,6 +27,12 @@ Instant Process::Now() const {
          std::chrono::duration_cast<Duration>((scheduler_.now() - clock_set_at_) * clock_rate_);
 }
 
+void Process::KeepTrueTime() {
+  clock_origin_ = Now();
+  clock_set_at_ = scheduler_.now();
+  clock_rate_ = 1;
+}
+
 Duration Process::TrueLength(Duration duration) const {
   return std::chrono::duration_cast<Duration>(duration / clock_rate_);
 }

@@ -31,6 +31,8 @@ class Process {
   // A pause that its clock does not notice, as when a virtual machine is suspended.
   void Freeze();
   void Resume();
+  // From now on its clock does not drift.
+  void KeepTrueTime();
 
   // Runs the event as part of a turn: now, or when the process resumes.
   void Post(Life life, Event event);

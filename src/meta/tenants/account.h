@@ -53,6 +53,7 @@ class Account {
     return std::min(low_, earlier_low_);
   }
   void NoteGrant(Instant now) { granted_at_ = now; }
+  bool HasGrantedSince(Instant since) const { return granted_at_ >= since; }
   void NoteChange() { low_ = std::min(low_, taken_bytes()); }
 
  private:

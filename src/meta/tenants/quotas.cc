@@ -1,5 +1,7 @@
 #include "meta/tenants/quotas.h"
 
+#include <cmath>
+
 #include "base/check.h"
 #include "base/key.h"
 #include "base/namespaces.h"
@@ -22,6 +24,11 @@ constexpr uint64_t kLeastMarginGranules = 32;
 // groups.
 constexpr double kMostUneven = 2;
 constexpr uint64_t kLeastShareDivisor = 256;
+// A server's part of what is to stay differs from its share by chance, and hardly ever by this many standard
+// deviations.
+constexpr double kDeviationsOfAShare = 5;
+// Servers that take turns to evict keep up with claims that are further apart than this.
+constexpr Duration kWritingFor = 10 * kReportEvery;
 // As many as one call can have. Any more learn of room only when they ask again.
 constexpr size_t kLongestLine = kMaxKeysPerCall;
 constexpr size_t kMostCalledUpPerTurn = 256;
@@ -213,12 +220,17 @@ uint64_t Quotas::ExcessOf(const Quota& quota) const {
 
 // A report takes time to arrive, so each server sees the others' objects as a little warmer than they are.
 // Two servers may therefore both evict, but they never both wait for the other.
-bool Quotas::MustEvict(const Quota& quota, uint64_t stored_bytes) const {
+bool Quotas::MustEvict(Instant now, const Quota& quota, uint64_t stored_bytes) const {
   const uint64_t excess = ExcessOf(quota);
   if (excess == 0 || KVTARN_MUTANT("quota_not_enforced")) return false;
   if (quota.order.First().value().time <= peers_.Of(quota.id).coldest) return true;
+  const uint64_t share = ShareOf(quota.limit_bytes);
+  const bool writing = ClaimsWait(quota) || quota.account.HasGrantedSince(now - kWritingFor) ||
+                       KVTARN_MUTANT("idle_tenant_cut_by_shares");
+  const double deviation = std::sqrt(static_cast<double>(share) * static_cast<double>(stored_bytes));
+  const uint64_t slack = writing ? 0 : static_cast<uint64_t>(kDeviationsOfAShare * deviation);
   const bool over_share =
-      excess > 2 * stored_bytes && quota.account.kept_bytes() >= ShareOf(quota.limit_bytes) + stored_bytes;
+      excess > 2 * stored_bytes && quota.account.kept_bytes() >= share + slack + stored_bytes;
   if (over_share) KVTARN_REACHED("quota_evicts_beyond_share");
   return over_share;
 }

@@ -8,6 +8,8 @@
 //   1. No other server has a colder one. This is exact, but costs a report whenever the turn passes on.
 //   2. The excess is several objects, and this server has more than its shards' share of the limit. All the
 //      servers can do this at once, at any rate. Keys are hashed, so their coldest objects are about as cold.
+//      But that leaves holes in the last prompts that it reaches. So unless the tenant is writing, a server
+//      stops well above its share, and the first rule does the rest.
 //
 // Neither a ticket nor an object under lease is evicted, and one that has only just been published only if
 // claims are waiting. They wait in line while the tenant takes more than the limit and a margin. Of the room
@@ -113,7 +115,7 @@ class Quotas {
   // ---- Decisions ----
 
   // Whether the first object in the order, which takes so much space, is to be evicted.
-  bool MustEvict(const Quota& quota, uint64_t stored_bytes) const;
+  bool MustEvict(Instant now, const Quota& quota, uint64_t stored_bytes) const;
   // What is kept by wish in the whole pool. In doubt, it is too little.
   uint64_t WishedUnder(const Quota& quota) const {
     return wished_.Of(quota.id) + peers_.Of(quota.id).wished_bytes;

@@ -131,6 +131,19 @@ TEST_F(Quota, APromptGoesFromItsTailAfterALookupAndAFailover) {
   EXPECT_EQ(Held(prompt), "############........");
 }
 
+TEST_F(Quota, ALowerLimitCutsAPromptOnThreeServersAtOnePoint) {
+  BootWithLimit(100);
+  for (MetaHost& server : world().metas) server.KeepTrueTime();
+  const Items prompt = NewItems(48);
+  client().Publish(prompt, 5s, [](const auto&) {});
+  RunFor(300ms);
+  for (const size_t limit : {36, 24, 12}) {
+    Limit(limit * kStoredBytes);
+    RunFor(500ms);
+    EXPECT_EQ(Held(prompt), std::string(limit, '#') + std::string(48 - limit, '.'));
+  }
+}
+
 TEST_F(Quota, RenewingTheLeasesOfATailDoesNotMakeItOutlastItsHead) {
   BootWithLimit(20, {.memory_bytes = 100'000});
   const Items prompt = NewItems(20);

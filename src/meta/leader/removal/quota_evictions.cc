@@ -30,7 +30,7 @@ Quotas::Review ReviewForQuota(Leader& leader, Quota& quota, const EvictionOrder:
   if (record.leased_until > now || leadership.rebuilding()) return Quotas::Review::kLater;
   if (leadership.EvictableAt(record) > now && !leadership.quotas().ClaimsWait(quota))
     return Quotas::Review::kLater;
-  if (!leadership.quotas().MustEvict(quota, object.stored_bytes())) return Quotas::Review::kSpared;
+  if (!leadership.quotas().MustEvict(now, quota, object.stored_bytes())) return Quotas::Review::kSpared;
 
   KVTARN_REACHED("evicted_for_quota");
   quota.evictions += record.live_keys();
