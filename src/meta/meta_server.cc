@@ -45,9 +45,14 @@ std::optional<absl::Status> MetaServer::outcome() const {
 
 void MetaServer::Receive(Instant now, const Address& from, const wire::Message& message) {
   if (replicator_.outcome()) return;
-  if (message.has_quota_report() && shards_) shards_->HearQuotaReport(now, message.quota_report());
-  for (const wire::AwaitedNode& report : message.awaited_nodes()) {
-    if (shards_) shards_->HearOfAwaitedNode(report);
+  const auto hear_reports = [&](const auto& reports) {
+    if (!shards_) return;
+    if (reports.has_quota_report()) shards_->HearQuotaReport(now, reports.quota_report());
+    for (const wire::AwaitedNode& report : reports.awaited_nodes()) shards_->HearOfAwaitedNode(report);
+  };
+  hear_reports(message);
+  for (const wire::Relayed& relayed : message.replication().relayed()) {
+    if (Incarnation{relayed.to()} == replicator_.self()) hear_reports(relayed);
   }
   if (message.has_replication()) return replicator_.Receive(now, message.replication());
   if (message.has_status_request()) AnswerStatus(now, from, message.status_request());
@@ -61,6 +66,7 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (message.detoured()) detoured_at_[from] = now;
   const PoolId nodes_pool{message.heartbeat().pool()};
   if (nodes_pool == record().id) replicator_.witnesses().Hear(now, from, message.heartbeat());
+  if (message.has_heartbeat()) have_map_from_here_.insert(from);
   if (message.has_notebook()) replicator_.witnesses().Hear(message.notebook());
   if (nodes_pool == PoolId{} || nodes_pool == record().id) PassToShards(now, from, message);
   if (message.has_map_request()) AnswerMapRequest(from, message.map_request());
@@ -179,8 +185,8 @@ void MetaServer::FollowWrites(Instant now) {
 // it is sent the new one as soon as there is one.
 void MetaServer::Redirect() {
   const bool news = std::exchange(redirected_in_, record().version) != record().version;
-  // An idle client may be in touch with no server but this one. So it is told of each new address, while the
-  // old ones still work.
+  // A node or an idle client may be in touch with no server but this one. So it is told of each new address,
+  // while the old ones still work.
   bool has_newcomer = false;
   if (news) {
     absl::btree_set<Address> addresses;

@@ -18,6 +18,9 @@ namespace kvtarn::meta {
 // Numbers the rounds of one shard under one leader (R9).
 enum class Round : uint64_t {};
 
+// Of a snapshot, at most.
+inline constexpr uint32_t kItemsPerPart = 512;
+
 // How a new leader came by its copy of the shard.
 enum class Succession {
   kFirst,      // Nobody has led the shard before.
@@ -54,11 +57,12 @@ class Replicated {
   // Empties the copy, without visiting its records.
   virtual void Discard(ShardId shard) = 0;
 
-  // Appends to `entries` the next part, of bounded size, of a snapshot of a shard that this server leads.
+  // Appends to `entries` the next part, of so many items, of a snapshot of a shard that this server leads.
   // `cursor` starts at zero. Returns false after the last part. The shard goes on changing meanwhile: an
   // empty copy becomes equal to this one if it applies the parts and all entries appended since the first
   // part, in the order in which they were made.
-  virtual bool Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries) = 0;
+  virtual bool Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries,
+                        uint32_t items) = 0;
 
   // This server may now act as leader: it is fenced in, and has applied its whole log.
   virtual void StartLeading(Instant now, ShardId shard, Epoch epoch, Succession succession) = 0;

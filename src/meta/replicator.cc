@@ -57,7 +57,8 @@ void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
   peers_.AdvanceClock(now);
   peers_.Track(record());
   membership_.Follow(previous, record());
-  witnesses_.FollowRecord(previous);
+  // What a server saw before it joined is no evidence of a loss: its first glance may be of any age.
+  witnesses_.FollowRecord(copies_ ? previous : record());
   review_due_ = true;
   if (!membership_.enrolled()) return;
   if (!copies_) {
@@ -101,6 +102,9 @@ void Replicator::Receive(Instant now, const wire::Replication& frame) {
   peers_.AdvanceClock(now);
   if (frame.record_version() > record().version && !frame.record().empty())
     record_store_.Overhear(now, frame.record());
+  const bool waited = swap_turns_.MustWait(record_store_.overtaken());
+  swap_turns_.Hear(Incarnation{frame.from()}, frame.overtaken());
+  review_due_ |= waited && !swap_turns_.MustWait(record_store_.overtaken());
   const bool was_stopping = peers_.Stopping(Incarnation{frame.from()});
   if (!peers_.Hear(frame)) return;
   review_due_ |= frame.stopping() && !was_stopping;
@@ -132,7 +136,12 @@ Instant Replicator::Flush(Instant now) {
   if (!record_store_.reachable()) membership_.EtcdFailed();
   bool more = copies_ && copies_->Flush(now, heartbeat);
   if (!record_store_.busy()) more |= TalkToEtcd(now);
-  if (copies_) peers_.Send({record(), record_store_.bytes(), !record_store_.can_swap(), stop_by_ != kNever});
+  const bool starved = record_store_.overtaken() >= SwapTurns::kStarved;
+  if (std::exchange(starved_, starved) != starved) peers_.GreetAll();
+  if (copies_ || starved) {
+    peers_.Send({record(), record_store_.bytes(), !record_store_.can_swap(), stop_by_ != kNever,
+                 record_store_.overtaken()});
+  }
   if (stop_by_ != kNever) stopped_ = now >= stop_by_ || HasHandedOver();
   return more ? now : peers_.next_beat();
 }
@@ -169,9 +178,13 @@ bool Replicator::TalkToEtcd(Instant now) {
     PlanEra(next);
     if (copies_ && !membership_.Listening(record(), witnesses_.AllHeard(now)))
       Planner(next, *copies_, peers_, membership_, stop_by_ != kNever).Plan();
-    clears_.Plan(next);
-    quota_changes_.Plan(next);
-    order_changes_.Plan(next);
+    if (swap_turns_.MustWait(record_store_.overtaken())) {
+      KVTARN_REACHED("requests_wait_for_a_starved_server");
+    } else {
+      clears_.Plan(next);
+      quota_changes_.Plan(next);
+      order_changes_.Plan(next);
+    }
     releases_.Plan(next);
     retirements_.Plan(next);
     membership_.Plan(next);

@@ -10,6 +10,7 @@
 #include "meta/control/record_store.h"
 #include "meta/control/releases.h"
 #include "meta/control/retirements.h"
+#include "meta/control/swap_turns.h"
 #include "meta/control/witnesses.h"
 #include "meta/replication/copies.h"
 
@@ -88,6 +89,7 @@ class Replicator {
   Random& random_;
   MakeIndex make_index_;
   Peers peers_;
+  SwapTurns swap_turns_{peers_, config_.timing};
   RecordStore record_store_;
   Membership membership_;
   Clears clears_;
@@ -100,6 +102,7 @@ class Replicator {
   std::vector<Address> retire_askers_;
   bool review_due_ = true;
   bool probe_wanted_ = false;
+  bool starved_ = false;  // As the others were last told.
   Instant next_probe_{};
   Instant next_mark_{};
   Instant stop_by_ = kNever;

@@ -264,9 +264,9 @@ void Shards::Discard(ShardId shard) {
   indexes_[Raw(shard)] = std::make_unique<Index>(server_->pages);
 }
 
-bool Shards::Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries) {
+bool Shards::Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries, uint32_t items) {
   if (lanes_->Of(shard).Find(shard) == nullptr) UnappliedOf(shard).Flush();
-  return indexes_[Raw(shard)]->Snapshot(now, cursor, entries);
+  return indexes_[Raw(shard)]->Snapshot(now, cursor, entries, items);
 }
 
 void Shards::StartLeading(Instant now, ShardId shard, Epoch epoch, Succession succession) {

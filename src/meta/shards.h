@@ -80,7 +80,7 @@ class Shards : public Replicated {
 
   bool Apply(Instant learned_at, ShardId shard, std::string_view entries) override;
   void Discard(ShardId shard) override;
-  bool Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries) override;
+  bool Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string& entries, uint32_t items) override;
   void StartLeading(Instant now, ShardId shard, Epoch epoch, Succession succession) override;
   bool WindDown(ShardId shard) override;
   void StopLeading(Instant now, ShardId shard) override;

@@ -36,7 +36,8 @@ void EtcdCluster::Call(Process& server, Landing landing, bool glance, meta::Etcd
     return server.PostAfter(scheduler_.Spread(latency, timeout),
                             [done](Instant now) { done(now, std::nullopt); });
   }
-  const Duration there = scheduler_.Between(latency / 4, latency) + network_.Latency();
+  const Duration there =
+      scheduler_.Between(latency / 4, latency) + network_.Latency() + distance[server.index()];
   scheduler_.After(std::min(there, timeout), [this, &server, life = server.life(), landing, glance, done,
                                               shows, restarts = restarts_] {
     if (landing) landing();

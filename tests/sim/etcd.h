@@ -45,6 +45,7 @@ class EtcdCluster {
   // server cannot tell from a fresh one.
   double staleness = 0;
   Duration latency = 2ms;
+  absl::btree_map<size_t, Duration> distance;  // By process: what its calls take on top of that.
   Duration timeout = 300ms;
   // Returns true to make the call fail, and to keep `landing` for later.
   std::function<bool(Process& server, const meta::PoolRecord& desired, Landing landing)> intercept;

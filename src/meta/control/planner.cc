@@ -153,12 +153,15 @@ void Planner::RecruitHeir() {
 
 void Planner::Watch(ShardRecord& record, BackupLog& log) {
   const auto failed = [&](Incarnation id) { return peers_.Failed(id); };
-  // A leader that has lost etcd cannot remove a dead backup, so it is as stuck as if it had died itself.
-  const bool stuck = peers_.EtcdLost(record.leader) && std::ranges::any_of(record.backups, failed);
-  if (!failed(record.leader) && !stuck) return;
+  // A leader that has lost etcd confirms no Remove or Clear. Nor can it drop a backup that it does not hear,
+  // and then it is as stuck as if it had died itself.
+  const auto lost = [&](Incarnation id) { return failed(id) || peers_.Misses(record.leader, id); };
+  const bool stuck = peers_.EtcdLost(record.leader) && std::ranges::any_of(record.backups, lost);
+  if (!failed(record.leader) && !stuck && !peers_.CutOffFromEtcd(record.leader)) return;
+  const std::string loss =
+      stuck ? "it has lost both etcd and a backup" : "it has lost etcd, and this server has not";
   KVTARN_REACHED("backup_takes_over");
-  Explain(kFailingOver, record.leader,
-          failed(record.leader) ? peers_.WhyFailed(record.leader) : "it has lost both etcd and a backup");
+  Explain(kFailingOver, record.leader, failed(record.leader) ? peers_.WhyFailed(record.leader) : loss);
   log.set_resigned(true);
   std::erase_if(record.backups, failed);
   if (KVTARN_MUTANT("stale_backup_promoted") && !record.HasBackup(self_)) record.backups = {self_};

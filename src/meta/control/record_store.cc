@@ -41,7 +41,10 @@ void RecordStore::Glance() {
 }
 
 void RecordStore::Propose(PoolRecord next) {
-  if (next == record_ && !undecided_) return;
+  if (next == record_ && !undecided_) {
+    overtaken_ = 0;
+    return;
+  }
   if (undecided_) KVTARN_REACHED("swap_outcome_unknown");
   const bool only_one = !std::exchange(undecided_, true);
   const bool begins_era = Eras::BaseOf(next.version) != Eras::BaseOf(record_.version);
@@ -50,7 +53,11 @@ void RecordStore::Propose(PoolRecord next) {
   const std::string desired = Serialize(next);
   const auto heard = [=, this, lapses = lapses_,
                       mark = Mark{writes_, next.version, next.stamp}](const std::string& value) {
-    if (value != desired) return;
+    if (value != desired) {
+      overtaken_ += !overheard_;  // Otherwise it has been counted.
+      return;
+    }
+    overtaken_ = 0;
     if (begins_era) lapses_before_era_ = lapses;
     if (marks && lapses == lapses_) mark_ = mark;
   };
@@ -78,8 +85,10 @@ Etcd::Done RecordStore::BeginCall(bool logged, std::function<void(const std::str
     call_ended_ = now;
     if (!value) {
       ++failed_calls_;
+      overtaken_ = 0;
       return;
     }
+    overtaken_ += overheard_;
     logged_calls_ += logged;
     if (heard) heard(*value);
     Learn(now, *value, version_when_asked);

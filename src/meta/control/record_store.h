@@ -61,6 +61,8 @@ class RecordStore {
   bool can_swap() const { return reachable_ && !full(); }
   // Whether a swap that this server has sent may yet take effect.
   bool undecided() const { return undecided_; }
+  // How many calls in a row have been overtaken by another server's swap (swap_turns.h).
+  uint32_t overtaken() const { return can_swap() ? overtaken_ : 0; }
   // Reads and swaps that have ended well.
   uint64_t logged_calls() const { return logged_calls_; }
   uint64_t failed_calls() const { return failed_calls_; }
@@ -95,6 +97,7 @@ class RecordStore {
   bool undecided_ = false;  // A swap from the present version has been sent.
   bool overheard_ =
       false;  // A peer has brought a record since the last call began. It may be a restored etcd's.
+  uint32_t overtaken_ = 0;
   uint64_t failed_calls_ = 0;
   uint64_t logged_calls_ = 0;
   uint64_t lapses_ = 1;

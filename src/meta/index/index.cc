@@ -9,7 +9,6 @@ namespace {
 enum Phase : uint64_t { kSessions, kTombstones, kRecords, kBars, kNames };
 constexpr int kPhaseShift = 61;
 constexpr int kPhaseBits = 64 - kPhaseShift;
-constexpr uint32_t kItemsPerPart = 512;
 constexpr uint32_t kMembersPerItem = 4;  // They are about as long as a record.
 
 uint64_t CursorAt(Phase phase, uint64_t position) { return phase << kPhaseShift | position; }
@@ -33,12 +32,11 @@ Object Index::WithList(Object object) const {
   return object;
 }
 
-bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries) const {
+bool Index::Snapshot(Instant now, uint64_t& cursor, std::string& entries, uint32_t room) const {
   if (cursor == 0 && grace_until_) Encode(now, SetGrace{now + grace_left_}, entries);
   if (cursor == 0) Encode(now, SetCutoff{cutoff_}, entries);
   if (cursor == 0 && bar_state_) Encode(now, *bar_state_, entries);
   uint64_t position = cursor & ((uint64_t{1} << kPhaseShift) - 1);
-  uint32_t room = kItemsPerPart;
 
   if (cursor >> kPhaseShift == kSessions) {
     for (; position < sessions_.size() && room > 0; ++position, --room) {

@@ -16,6 +16,7 @@
 #include "meta/index/lease_census.h"
 #include "meta/index/record_table.h"
 #include "meta/index/wish_table.h"
+#include "meta/replicated.h"
 
 namespace kvtarn::meta {
 
@@ -26,7 +27,7 @@ class Index {
   void Apply(Instant now, const Entry& entry);
 
   // As Replicated::Snapshot.
-  bool Snapshot(Instant now, uint64_t& cursor, std::string& entries) const;
+  bool Snapshot(Instant now, uint64_t& cursor, std::string& entries, uint32_t room = kItemsPerPart) const;
 
   std::optional<Record> Find(const Key& key) const {
     const auto position = records_.Locate(key);

@@ -62,7 +62,8 @@ bool LeaderLog::AddSnapshotPart(Instant now, Replicated& index, bool may_begin) 
     follower.acked = follower.sent = last();
   }
   Batch part{.made_in = epoch_, .is_part = true, .sealed_at = peers_.awake()};
-  const bool more = index.Snapshot(now, shard_, follower.cursor, part.entries);
+  const bool more =
+      index.Snapshot(now, shard_, follower.cursor, part.entries, peers_.ItemsPerPart(follower.id));
   tail_.Push(std::move(part));
   follower.last_part = last();
   if (!more) follower.snapshot_end = last();
@@ -137,6 +138,8 @@ bool LeaderLog::Acknowledge(Instant now, Incarnation from, const wire::LogAck& a
     KVTARN_LOG(kDebug, "a shard was copied", {"shard", shard_},
                {"took_us", ToMicros(now - follower->snapshot_began)});
   }
+  if (follower->acked < follower->last_part && ack.matched() >= follower->last_part)
+    peers_.NotePart(from, Lag(follower->last_part - 1));
   if (ack.matched() > follower->acked) {
     follower->acked = ack.matched();
     follower->sent = std::max(follower->sent, follower->acked);

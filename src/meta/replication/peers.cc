@@ -52,7 +52,8 @@ bool Peers::Hear(const wire::Replication& frame) {
   if (peer.beat == 0) peer.frame_due = true;
   if (frame.beat() >= peer.beat) {
     peer.beat = frame.beat();
-    peer.etcd_lost = frame.etcd_lost();
+    if (!std::exchange(peer.etcd_lost, frame.etcd_lost())) peer.lacks_etcd_since = awake_;
+    peer.unheard.assign(frame.unheard().begin(), frame.unheard().end());
     peer.nodes_heard = frame.nodes_heard();
   }
   peer.stopping |= frame.stopping();
@@ -71,7 +72,18 @@ bool Peers::Hear(const wire::Replication& frame) {
     peer.echoed_at = awake_;
     peer.failed_connections = 0;
   }
+  for (const wire::Relayed& relayed : frame.relayed()) HearRelayed(relayed);
   return true;
+}
+
+void Peers::HearRelayed(const wire::Relayed& relayed) {
+  const Incarnation to{relayed.to()};
+  if (to != self_) {
+    if (Responsive(to)) peers_.at(to).to_relay.push_back(relayed);
+  } else if (const auto from = peers_.find(Incarnation{relayed.from()}); from != peers_.end()) {
+    KVTARN_REACHED("heard_through_another_server");
+    from->second.record_version = std::max(from->second.record_version, relayed.record_version());
+  }
 }
 
 // One that is catching up after an outage of its own says nothing about the network.
@@ -131,9 +143,31 @@ wire::Replication& Peers::FrameTo(Incarnation id) {
   return *peer.frame;
 }
 
+void Peers::SendThroughAnother(const Greeting& greeting, Incarnation id, const Peer& peer) {
+  const auto relay = std::ranges::find_if(
+      peers_, [&](const auto& other) { return Responsive(other.first) && !Misses(other.first, id); });
+  const bool has_batch =
+      std::ranges::any_of(outbox_.batches(), [&](const auto& batch) { return batch.first == peer.address; });
+  const bool news = peer.record_version_sent < greeting.record.version;
+  if (relay == peers_.end() || !(peer.frame_due || news || has_batch)) return;
+  wire::Relayed& relayed = *FrameTo(relay->first).add_relayed();
+  relayed.set_from(Raw(self_));
+  relayed.set_to(Raw(id));
+  relayed.set_record_version(greeting.record.version);
+  const wire::Message& batch = outbox_.To(peer.address);
+  if (batch.has_quota_report()) *relayed.mutable_quota_report() = batch.quota_report();
+  *relayed.mutable_awaited_nodes() = batch.awaited_nodes();
+}
+
 void Peers::Send(const Greeting& greeting) {
+  for (auto& [id, peer] : peers_) {
+    if (Silent(id)) SendThroughAnother(greeting, id, peer);
+    for (wire::Relayed& relayed : std::exchange(peer.to_relay, {}))
+      *FrameTo(id).add_relayed() = std::move(relayed);
+  }
   const uint64_t version = greeting.record.version;
   for (auto& [id, peer] : peers_) {
+    if (greeting.etcd_lost) peer.lacks_etcd_since = awake_;
     const bool news = peer.record_version_sent < version;
     if (!peer.frame_due && !news && peer.frame == nullptr) continue;
     wire::Replication& frame = FrameTo(id);
@@ -159,6 +193,15 @@ void Peers::Greet(const Greeting& greeting, Incarnation id, wire::Replication& f
   frame.set_etcd_lost(greeting.etcd_lost);
   frame.set_nodes_heard(nodes_heard_);
   frame.set_stopping(greeting.stopping);
+  frame.set_overtaken(greeting.overtaken);
+  for (const auto& [other, peer] : peers_) {
+    if (Silent(other)) frame.add_unheard(Raw(other));
+  }
+}
+
+// When etcd returns from an outage, one server may find that out a call's timeout later than another.
+bool Peers::CutOffFromEtcd(Incarnation id) const {
+  return EtcdLost(id) && awake_ - Of(id).lacks_etcd_since >= 10 * timing_.copy_silence;
 }
 
 bool Peers::Responsive(Incarnation id) const { return id == self_ || (Of(id).echo != 0 && !Silent(id)); }
@@ -224,6 +267,12 @@ void Peers::Shun(Incarnation id) {
   const bool relapse = awake_ - peer.shunned_until < 16 * unit;
   peer.penalty = relapse ? std::clamp(2 * peer.penalty, unit, 16 * unit) : unit;
   peer.shunned_until = awake_ + peer.penalty;
+}
+
+void Peers::NotePart(Incarnation id, Duration took) {
+  uint32_t& items = peers_.at(id).items_per_part;
+  if (took < timing_.copy_silence / 6) items = std::min(2 * items, kItemsPerPart);
+  if (took > timing_.copy_silence / 2) items = std::max(items / 2, kLeastItemsPerPart);
 }
 
 const Peers::Peer& Peers::Of(Incarnation id) const {

@@ -6,6 +6,9 @@
 // time that it is lost again. On one connection that looks just like a death. So while an echo is overdue,
 // each heartbeat is also sent on one of a few spare connections, in turn. Their losses are independent, and
 // they carry so little that they can afford to retransmit promptly (journal/busy-is-not-dead.md).
+//
+// Two servers whose link is broken both go on leading, with a third as their backup. What each must know of
+// the other then goes through that one (wire::Relayed). Heartbeats and the log do not.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -24,6 +27,7 @@ class Peers {
     const std::string& record_bytes;
     bool etcd_lost;
     bool stopping;
+    uint32_t overtaken;
   };
 
   Peers(Incarnation self, const Timing& timing, Outbox& outbox)
@@ -46,9 +50,14 @@ class Peers {
   bool Beat(Instant now);
   Instant next_beat() const { return next_beat_; }
   void BeatNow() { next_beat_ = {}; }
+  // Sends everyone a frame in this turn, which counts as no heartbeat.
+  void GreetAll() {
+    for (auto& [id, peer] : peers_) peer.frame_due = true;
+  }
 
   // Only between Beat and Send, and only for a server that is not gone.
   wire::Replication& FrameTo(Incarnation id);
+  // After all else that this turn has for the other servers is in the outbox.
   void Send(const Greeting& greeting);
 
   bool Gone(Incarnation id) const { return id != self_ && !peers_.contains(id); }
@@ -75,8 +84,19 @@ class Peers {
   void Shun(Incarnation id);
   bool Shunned(Incarnation id) const { return awake_ < Of(id).shunned_until || Slow(id); }
 
+  // Rounds and heartbeats wait behind a snapshot's parts. So these start small, and grow only while the peer
+  // acknowledges them well within the silence that is allowed.
+  uint32_t ItemsPerPart(Incarnation id) const { return Of(id).items_per_part; }
+  void NotePart(Incarnation id, Duration took);
+
   bool Stopping(Incarnation id) const { return Of(id).stopping; }
   bool EtcdLost(Incarnation id) const { return Of(id).etcd_lost; }
+  // For a long time, in all of which this server has had etcd.
+  bool CutOffFromEtcd(Incarnation id) const;
+  // Whether `id` has said that it finds `other` silent.
+  bool Misses(Incarnation id, Incarnation other) const {
+    return std::ranges::count(Of(id).unheard, Raw(other)) > 0;
+  }
   // It hears fewer storage nodes than this server does, as one that has just started is bound to.
   bool HearsFewerNodes(Incarnation id) const { return id != self_ && Of(id).nodes_heard < nodes_heard_; }
   void set_nodes_heard(uint32_t count) { nodes_heard_ = count; }
@@ -87,6 +107,8 @@ class Peers {
   bool LeadersHave(const PoolRecord& record, uint64_t version) const;
 
  private:
+  static constexpr uint32_t kLeastItemsPerPart = kItemsPerPart / 8;
+
   struct Peer {
     Address address;
     bool holds_copies = false;
@@ -101,6 +123,10 @@ class Peers {
     uint64_t record_version = 0;
     uint64_t record_version_sent = 0;
     uint32_t nodes_heard = 0;
+    uint32_t items_per_part = kLeastItemsPerPart;
+    std::vector<uint64_t> unheard = {};
+    std::vector<wire::Relayed> to_relay = {};  // To it, in this turn.
+    Duration lacks_etcd_since{};               // While this server has it.
     bool etcd_lost = false;
     bool stopping = false;
     Duration shunned_until{};
@@ -114,6 +140,8 @@ class Peers {
   // A blank for this server itself, or one that is gone.
   const Peer& Of(Incarnation id) const;
   void Greet(const Greeting& greeting, Incarnation id, wire::Replication& frame) const;
+  void HearRelayed(const wire::Relayed& relayed);
+  void SendThroughAnother(const Greeting& greeting, Incarnation id, const Peer& peer);
   bool OneIsPrompt() const;
   void NoteLateness(Peer& peer);
   void ReviewPatience();

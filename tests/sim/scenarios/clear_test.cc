@@ -74,5 +74,38 @@ TEST_F(Clear, OneLeaderIsSlowToHearOfIt) {
   EXPECT_EQ(Get(item), StopReason::kMiss);
 }
 
+TEST_F(Clear, AStreamOfThemLetsAFarServerDropADeadBackup) {
+  Boot({.shards = 3});
+  RunFor(5s);
+  MetaHost& far = backup(0);
+  MetaHost& dead = backup(1);
+  Item item = NewItem();
+  while (world().LeaderOf(ShardOf(item.key.key, 3)) != &far) item = NewItem();
+  world().etcd.distance[far.index()] = 50ms;
+  const auto clear_for = [&](Duration duration) {
+    for (const Time end = world().scheduler.now() + duration; world().scheduler.now() < end;)
+      ASSERT_TRUE(Cleared(item));
+  };
+  clear_for(500ms);
+  Separate({&dead}, MetasBut({&dead}));
+  world().etcd.Cut(dead);
+  clear_for(1s);
+  for (const meta::ShardRecord& each : world().etcd.record().shards) EXPECT_EQ(each.backups.size(), 1);
+}
+
+TEST_F(Clear, IsConfirmedAcrossABrokenLinkBetweenTwoLeaders) {
+  Boot({.shards = 6});
+  RunFor(5s);
+  const Item item = Saved();
+  for (size_t i = 0; i < 3; ++i) {
+    Separate({Metas()[i]}, {Metas()[(i + 1) % 3]});
+    RunFor(5s);
+    ASSERT_TRUE(Cleared(item, 200ms));
+    EXPECT_EQ(Put(item), PutResult::kStored);
+    world().network.MendAll();
+    RunFor(10s);
+  }
+}
+
 }  // namespace
 }  // namespace kvtarn::sim

@@ -84,6 +84,7 @@ TEST_F(Reclaim, PromotionIsRequestedAgainAfterItHasHappened) {
   ASSERT_TRUE(world().Await(5s, [&] { return Get(item) == StopReason::kNone && !ReplicasOf(item).empty(); }));
   RunFor(5ms);
   world().network.Deliver(held_.front());
+  RunFor(1ms);  // The leader's turn may not end at once.
   EXPECT_TRUE(Reached("copy_requested_of_tier_already_held"));
   Release();
   RunFor(100ms);

@@ -28,7 +28,7 @@ void LeaderTest::Lead(Succession succession) {
   uint64_t cursor = 0;
   for (bool more = true; more;) {
     std::string part;
-    more = leader_->Snapshot(now_, kShard, cursor, part);
+    more = leader_->Snapshot(now_, kShard, cursor, part, kItemsPerPart);
     Append(kShard, part);
   }
   if (archive_ != nullptr) leader_->UseArchive(*archive_, PoolId{1});

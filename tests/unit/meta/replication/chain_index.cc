@@ -38,7 +38,7 @@ bool ChainIndex::Apply(Instant, ShardId shard, std::string_view entries) {
   return true;
 }
 
-bool ChainIndex::Snapshot(Instant, ShardId shard, uint64_t& cursor, std::string& entries) {
+bool ChainIndex::Snapshot(Instant, ShardId shard, uint64_t& cursor, std::string& entries, uint32_t) {
   const std::vector<Link>& links = shards_[Raw(shard)].links;
   const size_t count = std::min<size_t>(links.size() - cursor, 200);
   entries.append(reinterpret_cast<const char*>(links.data() + cursor), count * sizeof(Link));

@@ -45,7 +45,7 @@ class ChainIndex : public Replicated {
 
   bool Apply(Instant, ShardId shard, std::string_view entries) override;
   void Discard(ShardId shard) override { shards_[Raw(shard)].links.clear(); }
-  bool Snapshot(Instant, ShardId shard, uint64_t& cursor, std::string& entries) override;
+  bool Snapshot(Instant, ShardId shard, uint64_t& cursor, std::string& entries, uint32_t) override;
   void StartLeading(Instant, ShardId shard, Epoch epoch, Succession succession) override;
   void StopLeading(Instant, ShardId shard) override;
   void RoundDone(Instant, ShardId shard, Round round) override;
