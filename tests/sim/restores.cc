@@ -60,6 +60,7 @@ class Restorer {
   std::vector<KeyFacts> keys_;
   uint64_t quota_bytes_ = 0;
   std::set<NamespaceId> cleared_since_backup_;
+  std::set<uint64_t> tags_;  // Of the latest read. The network may repeat the lookups of earlier ones.
   uint64_t last_hit_ = 0;
   Time restored_at_{};
   bool leader_slept_ = false;
@@ -79,9 +80,13 @@ Restorer::Restorer(World& world, bool forgetful)
     meta::simulated_memory_bounds = {
         .eras = dice_.Between(4, 16), .eras_per_volume = 2, .written_bytes = dice_.Between(0, 400)};
   for (uint64_t i = 0; i < 6; ++i) keys_.push_back({world.NewItem(NamespaceId{1 + i % 3})});
+  world.network.on_sent.push_back([this](const Packet& packet) {
+    for (const wire::Lookup& lookup : packet.message->lookups()) tags_.insert(lookup.tag());
+  });
   world.network.on_received.push_back([this](const Packet& packet) {
     for (const auto& answer : packet.message->lookup_answers()) {
-      if (answer.outcome() == wire::LookupAnswer::HIT) last_hit_ = answer.object().id();
+      if (answer.outcome() == wire::LookupAnswer::HIT && tags_.contains(answer.tag()))
+        last_hit_ = answer.object().id();
     }
   });
 }
@@ -125,6 +130,7 @@ void Restorer::SetQuota(uint64_t limit_bytes) {
 
 std::optional<Time> Restorer::Read(const KeyFacts& key) {
   last_hit_ = 0;
+  tags_.clear();
   const bool read = world_.Get(client(), key.item, 1s) == StopReason::kNone;
   if (last_hit_ == 0 || world_.ledger.object(last_hit_).key != key.item.key.key) return std::nullopt;
   const Time put_at = world_.ledger.object(last_hit_).puts.front()->began_at;
