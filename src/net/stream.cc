@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "base/memory_reserve.h"
 #include "net/connect_race.h"
+#include "net/fuse.h"
 #include "wire/frame.h"
 
 namespace kvtarn::net {
@@ -18,6 +19,11 @@ namespace {
 constexpr size_t kMaxPiecesPerCall = 256;
 constexpr size_t kScratchBytes = 256 * 1024;  // Well within any level-two cache.
 constexpr size_t kMaxReadAheadBytes = 64 * 1024;
+// Tools give a server a second, which must be enough to pass over one address.
+constexpr Duration kTrial = 500ms;
+constexpr int kRoundTripsOfATrial = 8;
+// As long as a transfer bears silence.
+constexpr Duration kTrialOfLastAddress = 1500ms;
 
 void SetOption(int fd, int level, int option, int value) {
   setsockopt(fd, level, option, &value, sizeof value);
@@ -64,8 +70,11 @@ bool Stream::Adopt(Fd socket) {
 Task<bool> Stream::Connect(std::string address) {
   const auto parsed = ParseAddress(address);
   if (!parsed.ok()) co_return false;
-  const auto endpoints = co_await Resolve(watch_.get_executor().context(), *parsed, aborted_);
-  SetRace(std::make_unique<ConnectRace>(endpoints));
+  if (endpoints_.empty()) {
+    endpoints_ = co_await Resolve(watch_.get_executor().context(), *parsed, aborted_);
+    untried_ = std::ssize(endpoints_);
+  }
+  SetRace(std::make_unique<ConnectRace>(endpoints_));
   if (sparing_) race_->TryEachAddressOnce();
   std::optional<Fd> winner;
   // The race may begin an attempt, which would undo a Wake. So `aborted_` is read after it.
@@ -76,7 +85,36 @@ Task<bool> Stream::Connect(std::string address) {
     if (ready) ready = co_await Wait(watch_.wait_read);
   }
   SetRace(nullptr);
-  co_return winner && winner->get() >= 0 && Adopt(*std::move(winner));
+  if (!winner || winner->get() < 0 || !Adopt(*std::move(winner))) co_return false;
+  NoteWinner();
+  co_return true;
+}
+
+// It goes to the end of the list, behind the addresses that it has beaten.
+void Stream::NoteWinner() {
+  asio::ip::tcp::endpoint peer;
+  auto length = static_cast<socklen_t>(peer.capacity());
+  getpeername(socket_.get(), peer.data(), &length);
+  const auto next = std::find(endpoints_.begin(), endpoints_.end() - 1, peer) + 1;
+  untried_ -= next - endpoints_.begin();
+  std::ranges::rotate(endpoints_, next);
+}
+
+void Stream::BeginTrial(Duration longest) {
+  if (untried_ <= 0 && !redials_) return;
+  const Duration limit = untried_ > 0 ? kTrial : has_another_trial() ? kTrialOfLastAddress : longest;
+  trial_ = std::make_unique<Fuse>(watch_.get_executor().context(), socket_,
+                                  limit + kRoundTripsOfATrial * StateOfPath(socket_).round_trip);
+}
+
+bool Stream::EndTrial(bool passed) {
+  const bool was_silent = trial_ && trial_->Disarm();
+  trial_.reset();
+  if (!(was_silent || (!passed && untried_ > 0 && socket_.get() >= 0)) || !has_another_trial()) return false;
+  tls_.reset();
+  input_.clear();
+  input_begin_ = 0;
+  return Adopt(Fd());
 }
 
 void Stream::SetRace(std::unique_ptr<ConnectRace> race) {
