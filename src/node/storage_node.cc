@@ -315,10 +315,6 @@ Instant StorageNode::Poll(Instant now) {
     next_tick_ = now + config_.timing.resend / 2;
     reservation_queue_.Tick(now);
     verdict_poller_.Tick(now);
-    for (size_t i = 0; i < ssd_.drive_count(); ++i) {
-      if (drive(i).evacuating() && !(HearsEveryLeader(now) && sessions_.Unattached().empty()))
-        ssd_.store(static_cast<DriveId>(i)).ExcuseEvacuation(now);
-    }
     ssd_.Tick(now, reservation_queue_);
     evictor_.Tick(now, [this](DriveId drive) { return ssd_.IsHeldUp(drive); });
     relays_.Tick(now, counters_.link().sent_bytes_per_s());

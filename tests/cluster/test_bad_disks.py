@@ -174,10 +174,11 @@ def test_a_node_whose_writes_fail_goes_on_from_memory(lone):
     def write_until_failed() -> bool:
         key = f"new-{next(batches)}"
         client.put(key, bytes(MIB))
-        return "SSD has failed" in (lone[NODE].dir / "log").read_text()
+        return "SSD takes no writes" in (lone[NODE].dir / "log").read_text()
 
-    wait_until(write_until_failed, "the disk to be given up")
-    heal(client, objects)
+    wait_until(write_until_failed, "the disk's writes to be given up")
+    heal(client, {f"later-{i}": payload(f"later-{i}", MIB) for i in range(20)})
+    assert not missing(client, objects)
 
 
 def test_a_folder_in_use_or_of_another_pool_is_refused_untouched(lone, make_pool):

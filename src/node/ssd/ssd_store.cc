@@ -277,7 +277,7 @@ void SsdStore::Tick(Instant now) {
     health_.Tick(now);
     if (!health_.failure().ok()) Fail(health_.failure());
   }
-  if (evacuating()) ReviewEvacuation(now);
+  if (evacuating()) ReviewEvacuation();
   if (takes_writes()) {
     for (size_t step = 0; step < kReplicasPerStep && !erase_again_.empty(); ++step, erase_again_.pop_back())
       Erase(erase_again_.back());
@@ -286,27 +286,17 @@ void SsdStore::Tick(Instant now) {
   }
 }
 
-// There may be no other place for the replicas, and the gate allows no restart beside a drive in doubt.
-void SsdStore::ReviewEvacuation(Instant now) {
+void SsdStore::ReviewEvacuation() {
   const uint64_t left = table_.drive(drive_).replicas;
-  if (!left_to_evacuate_) {
+  if (!std::exchange(evacuation_logged_, true)) {
     KVTARN_LOG(kError, "SSD takes no writes; moving its replicas to other nodes", {"folder", disk_.name()},
                {"replicas", left});
-  } else if (now - evacuation_reviewed_ > timing_.node_absent) {
-    ExcuseEvacuation(now);  // The node was paused.
   }
-  evacuation_reviewed_ = now;
-  if (std::exchange(left_to_evacuate_, left) != left)
-    evacuate_until_ = std::max(evacuate_until_, now + timing_.grace + timing_.max_lease);
-  if (left == 0 || now >= evacuate_until_) Fail(health_.write_failure());
-}
-
-// The first grace is for the rebuild that may follow, in which no replica moves.
-void SsdStore::ExcuseEvacuation(Instant now) {
-  evacuate_until_ = now + 2 * timing_.grace + timing_.max_lease;
+  if (left == 0) Fail(health_.write_failure());
 }
 
 void SsdStore::Fail(const absl::Status& why) {
+  KVTARN_INVARIANT(!health_.failure().ok() || table_.drive(drive_).replicas == 0);  // R7
   KVTARN_REACHED("disk_failed");
   LogSsdFailure(disk_.name(), why);
   restoring_ = {};

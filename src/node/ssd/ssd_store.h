@@ -40,11 +40,11 @@ class SsdStore {
   bool opening() const { return state_ == State::kOpening || state_ == State::kRestoring; }
   bool usable() const { return state_ == State::kOpen; }
   bool failed() const { return state_ == State::kFailed; }
-  // Whether its writes have failed for good, so that its replicas are to move to other nodes before it is
-  // given up.
+  // Whether its writes have failed for good. Its replicas are then to move to other nodes, and it is given up
+  // only once they all have, however long that takes (R7).
   bool evacuating() const { return usable() && !health_.write_failure().ok(); }
-  // The pool can move nothing just now, which says nothing of whether it has a place for the replicas.
-  void ExcuseEvacuation(Instant now);
+  // Whether it takes writes, or may again.
+  bool in_service() const { return usable() && !evacuating(); }
   bool takes_writes() const { return usable() && health_.takes_writes(); }
   // Whether the disk takes no writes through a fault of its own, for now or for good.
   bool ailing() const { return usable() ? health_.ailing() : failed(); }
@@ -126,7 +126,7 @@ class SsdStore {
   void Verified(Replica& replica, bool sound);
   void Erase(ReplicaId id);
   void StoreHorizons(ReplicaId entry);
-  void ReviewEvacuation(Instant now);
+  void ReviewEvacuation();
   void Fail(const absl::Status& why);
 
   ReplicaTable& table_;
@@ -138,9 +138,7 @@ class SsdStore {
   uint64_t open_progress_ = 0;
   Restoring restoring_;
   std::optional<ReplicaId> walked_;  // How far, in a walk over the table to restore the drive or give it up.
-  std::optional<uint64_t> left_to_evacuate_;
-  Instant evacuation_reviewed_{};
-  Instant evacuate_until_{};  // Unless another replica leaves by then.
+  bool evacuation_logged_ = false;
   DiskHealth health_;
   SsdReads reads_;
   Scrubber scrubber_;

@@ -80,12 +80,12 @@ bool SsdTier::IsHeldUp(DriveId drive) const {
 }
 
 bool SsdTier::prompt() const {
-  const auto stalls = [&](const Drive& drive) { return drive.store.usable() && IsHeldUp(drive.id); };
+  const auto stalls = [&](const Drive& drive) { return drive.store.in_service() && IsHeldUp(drive.id); };
   return takes_writes() && std::ranges::none_of(drives_, stalls);
 }
 
 bool SsdTier::stalled() const {
-  const auto in_doubt = [](const Drive& drive) { return drive.store.usable() && drive.store.ailing(); };
+  const auto in_doubt = [](const Drive& drive) { return drive.store.in_service() && drive.store.ailing(); };
   return !takes_writes() && std::ranges::any_of(drives_, in_doubt);
 }
 
@@ -415,10 +415,11 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool write
     const uint64_t headroom =
         draining || !inflow_.flowing() ? 0 : capacity / (routine_waits ? kLeastFreeShare : kFreeShare);
     const uint64_t waiting = drive.reservation_queue.waiting_bytes();
+    const bool makes_room = may_evict && drive.store.in_service();
     next = std::min(next,
-                    drive.evictor.Poll(now, may_evict ? ShortfallOf(room, waiting, headroom) : Shortfall{}));
+                    drive.evictor.Poll(now, makes_room ? ShortfallOf(room, waiting, headroom) : Shortfall{}));
   }
-  promoter_.Poll(now, usable() && !draining && !routine_waits, RoomForPromotions());
+  promoter_.Poll(now, in_service() && !draining && !routine_waits, RoomForPromotions());
   return next;
 }
 
@@ -426,7 +427,7 @@ void SsdTier::Tick(Instant now, const ReservationQueue& writers) {
   const bool crowded = writers.IsCrowded(policy_.lone_puts) && memory_evictor_.demotions() > 0;
   // Only sound drives can be outrun. Any other holds writers up by itself, whatever the rest could take.
   const auto at_fault = [&](const Drive& drive) {
-    return drive.store.usable() && (drive.store.ailing() || Trails(drive));
+    return drive.store.in_service() && (drive.store.ailing() || Trails(drive));
   };
   std::ranges::any_of(drives_, at_fault) ? pace_.Excuse() : pace_.Tick(now, crowded, Busy(1));
   for (Drive& drive : drives_) {
@@ -478,7 +479,7 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
     stats.set_ssd_drives_in_doubt(stats.ssd_drives_in_doubt() + in_doubt);
     if (!store.usable()) continue;
     stats.set_ssd_drives_full(stats.ssd_drives_full() + store.full());
-    const uint64_t can_hold = store.full() ? held.bytes : table_.CapacityOf(drive.id);
+    const uint64_t can_hold = drive.HasItsSpace() ? table_.CapacityOf(drive.id) : held.bytes;
     stats.set_ssd_denied_bytes(stats.ssd_denied_bytes() + held.space.capacity_bytes() - can_hold);
     stats.set_ssd_loan_bytes(stats.ssd_loan_bytes() + Budget(drive.id, now).LoanBytes(now));
     stats.set_ssd_behind(stats.ssd_behind() || behind() || store.read_queue().behind());

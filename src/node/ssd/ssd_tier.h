@@ -35,7 +35,7 @@ class SsdTier {
   void Open(PoolId pool, Standings standings);
   // Whether that is so of any drive.
   bool opening() const { return Any(&SsdStore::opening); }
-  bool usable() const { return Any(&SsdStore::usable); }
+  bool in_service() const { return Any(&SsdStore::in_service); }
   bool takes_writes() const { return Any(&SsdStore::takes_writes); }
   // Whether demotions to the drive cannot be expected to end soon: it lags, rests or trails the others.
   bool IsHeldUp(DriveId drive) const;
@@ -120,7 +120,7 @@ class SsdTier {
     Drive(ReplicaTable& table, Sessions& sessions, DriveId drive_id, Disk& disk, const SsdPolicy& policy,
           const Timing& timing, SsdStore::Events events, const Evictor::WishFor& wish_for);
 
-    bool HasItsSpace() const { return store.usable() && !store.full(); }
+    bool HasItsSpace() const { return store.in_service() && !store.full(); }
 
     const DriveId id;
     ReservationQueue reservation_queue;

@@ -510,6 +510,31 @@ TEST_F(SsdTest, ErasuresThatADiskDiedOfHoldUpNoDrain) {
   EXPECT_EQ(Stats().replicas(), 0);
 }
 
+// Its leader answers as in a rebuild, and then not at all.
+TEST_F(SsdTest, ADriveThatCanBeReadIsGivenUpOnlyOnceItIsEmpty) {
+  PutOnSsd(1);
+  PutOnSsd(2);
+  disk_.error = absl::UnavailableError("broken");
+  RuleOn(101, wire::Verdict::FREE);
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    Crank();
+    Pass(timing_.claim_term + timing_.resend);
+  }
+  ASSERT_TRUE(node_.drive(0).evacuating());
+  disk_.error = absl::OkStatus();
+  for (int second = 0; second < 120; ++second) {
+    RuleOn(102, wire::Verdict::KEEP);
+    Pass(1s);
+  }
+  Pass(120s);
+  ASSERT_EQ(Stats().ssd_failed(), 0);
+  EXPECT_EQ(Stats().ssd_denied_bytes(), kSlotBytes);
+  EXPECT_TRUE(Serves(102));
+  RuleOn(102, wire::Verdict::FREE);
+  Pass(1s);
+  EXPECT_EQ(Stats().ssd_failed(), 1);
+}
+
 TEST_F(SsdTest, WorkThatADiskHungOnHoldsUpNoDrain) {
   PutOnSsd(1);
   RuleOn(101, wire::Verdict::FREE);
