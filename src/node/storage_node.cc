@@ -269,7 +269,7 @@ void StorageNode::Rechecked(Instant now, Replica& replica, bool sound, const Str
 void StorageNode::ReportOn(const Key& key, ReplicaId id, const StrideSums* verified) {
   if (!sessions_.IsOpen(key)) return;
   // On MISSING a leader forgets that it condemned the replica, and would adopt it again. It will ask anew.
-  if (table_.Lingers(id)) return;
+  if (table_.LingersOn(id)) return;
   const Replica* replica = table_.Find(key, id);
   if (replica == nullptr || replica->state < ReplicaState::kSealed) {
     sessions_.Report(key, id, wire::ReplicaReport::MISSING);
@@ -287,18 +287,25 @@ void StorageNode::ReportOn(const Key& key, ReplicaId id, const StrideSums* verif
 // A leader waits for these only if they are many, so a few share a heartbeat's frame.
 void StorageNode::ReportFreed() {
   for (const auto& [key, id] : freed_) {
-    if (table_.Lingers(id)) lingering_.emplace(id, key);
-    ReportOn(key, id);
+    if (!AnswerFree(key, id)) lingering_.emplace(id, key);
   }
   freed_.clear();
 }
 
 void StorageNode::ReportErased() {
-  absl::erase_if(lingering_, [&](const auto& each) {
-    if (table_.Lingers(each.first)) return false;
-    ReportOn(each.second, each.first);
-    return true;
-  });
+  absl::erase_if(lingering_, [&](const auto& each) { return AnswerFree(each.second, each.first); });
+}
+
+// A drive that is erasing sets the pace of FREEs. Any other must not hold up those of the rest of the node.
+bool StorageNode::AnswerFree(const Key& key, ReplicaId id) {
+  const std::optional<DriveId> drive = table_.LingersOn(id);
+  if (drive && ssd_.store(*drive).erases_promptly()) return false;
+  if (!drive) {
+    ReportOn(key, id);
+  } else if (sessions_.IsOpen(key)) {
+    sessions_.Report(key, id, wire::ReplicaReport::LINGERING);
+  }
+  return true;
 }
 
 void StorageNode::Disconnected(Instant, const Address& peer) {

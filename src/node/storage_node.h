@@ -133,6 +133,8 @@ class StorageNode final : public Actor, private Store {
   void ReportOn(const Key& key, ReplicaId id, const StrideSums* verified = nullptr);
   void ReportFreed();
   void ReportErased();
+  // False if the answer is to wait for the replica's erasure.
+  bool AnswerFree(const Key& key, ReplicaId id);
   void DriveFailed(DriveId drive);
   void OfferNewInventories();
   void TendNotebooks(Instant now);

@@ -60,6 +60,7 @@ bool Evictor::EndProposal(ReplicaId id) {
   const auto it = proposals_.find(id);
   if (it == proposals_.end()) return false;
   expected_bytes_ -= it->second.expected_bytes;
+  held_up_ -= it->second.held_up;
   SetDemoting(it->second, 0);
   proposals_.erase(it);
   return true;
@@ -88,7 +89,7 @@ Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
     if (replica != nullptr && replica->state == ReplicaState::kPublished) recency_.Insert(*replica);
   }
 
-  for (; steps > 0 && proposals_.size() < shortfall.most_proposals; --steps) {
+  for (; steps > 0 && proposals_.size() - held_up_ < shortfall.most_proposals; --steps) {
     Replica* replica = recency_.Coldest();
     if (replica == nullptr) break;
     const uint64_t bytes = FootprintOf(*replica);
@@ -126,10 +127,11 @@ void Evictor::Tick(Instant now, const std::function<bool(DriveId)>& held_up) {
   std::vector<const Replica*> staying;
   for (auto& [id, proposal] : proposals_) {
     Replica& replica = *table_.Find(id);
+    const bool waits = BeingCopied(replica) && held_up && held_up(table_.Find(replica.counterpart)->drive);
+    held_up_ += waits - std::exchange(proposal.held_up, waits);
     if (BeingCopied(replica)) {  // That was the leader's answer.
       proposal.sent = now;
-      if (held_up && held_up(table_.Find(replica.counterpart)->drive))
-        expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
+      if (waits) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
       continue;
     }
     if (OutlivesCounterpart(replica)) {

@@ -79,6 +79,7 @@ class Evictor {
     // Zero once it is overdue: then others are proposed in its place.
     uint64_t expected_bytes = 0;
     uint64_t demoting_bytes = 0;
+    bool held_up = false;  // By its drive, as of the last Tick.
   };
 
   void Propose(Replica& replica, Instant now);
@@ -105,6 +106,7 @@ class Evictor {
   std::vector<ReplicaId> demoted_;
   std::vector<ReplicaId> offered_;
   uint64_t expected_bytes_ = 0;
+  size_t held_up_ = 0;         // These proposals do not count toward Shortfall::most_proposals.
   bool writers_wait_ = false;  // At the last Poll.
   // Since a replica was last freed: for how long leaders have been declining by wish, and when one last did.
   Duration held_by_wishes_{};

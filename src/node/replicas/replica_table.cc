@@ -175,9 +175,11 @@ void ReplicaTable::AbandonEntry(Replica& replica) {
   if (replica.state == ReplicaState::kFreeing && replica.pins == 0) Erase(replica);
 }
 
-bool ReplicaTable::Lingers(ReplicaId id) const {
+std::optional<DriveId> ReplicaTable::LingersOn(ReplicaId id) const {
   const auto it = replicas_.find(id);
-  return it != replicas_.end() && it->second->state == ReplicaState::kFreeing && it->second->catalogued;
+  if (it == replicas_.end() || it->second->state != ReplicaState::kFreeing || !it->second->catalogued)
+    return std::nullopt;
+  return it->second->drive;
 }
 
 void ReplicaTable::CountRecords(const Replica& replica, int64_t count) {

@@ -120,8 +120,8 @@ class ReplicaTable {
   // The replica's drive has failed: its entry will not be erased, nor its space used again. If it had been
   // dropped, the record may be gone after this.
   void AbandonEntry(Replica& replica);
-  // Whether the replica has been dropped, but a restart could still bring it back.
-  bool Lingers(ReplicaId id) const;
+  // The drive, if any, from which a restart could still bring back a replica that has been dropped.
+  std::optional<DriveId> LingersOn(ReplicaId id) const;
 
   // Also one that has been dropped, while a pin keeps its space.
   const Replica* FindEvenIfPinned(ReplicaId id) const;

@@ -46,6 +46,7 @@ class SsdStore {
   // Whether it takes writes, or may again.
   bool in_service() const { return usable() && !evacuating(); }
   bool takes_writes() const { return usable() && health_.takes_writes(); }
+  bool erases_promptly() const { return takes_writes() && longest_wait() <= timing_.claim_term / 4; }
   // Whether the disk takes no writes through a fault of its own, for now or for good.
   bool ailing() const { return usable() ? health_.ailing() : failed(); }
   bool idle() const { return !opening() && !evacuating() && health_.idle(); }

@@ -48,5 +48,23 @@ TEST_F(FreeWindowsTest, ASilentNodeIsAskedAboutOneAndGetsTheRestOnlyIfTheyWereLo
   EXPECT_EQ(Offer({2, 3, 4}), (Ids{2, 3, 4}));
 }
 
+TEST_F(FreeWindowsTest, ThoseThatLingerTakeNoPlaceAndOneIsAskedAboutForAll) {
+  Offer({1, 2, 3, 4, 5});
+  for (const uint64_t id : {1, 2, 3, 4}) windows_.Lingers(now_, "a", ReplicaId{id});
+  EXPECT_EQ(windows_.TakeNext(), ReplicaId{5});
+  now_ += 1min;
+  EXPECT_EQ(Offer({1, 2, 3, 4, 5}), (Ids{1, 5}));
+  windows_.Lingers(now_, "a", ReplicaId{1});
+  windows_.Answered(now_, "a", ReplicaId{5});
+  EXPECT_FALSE(windows_.TakeNext());
+
+  EXPECT_EQ(Offer({1, 2, 3, 4}), Ids{1});
+  windows_.Answered(now_, "a", ReplicaId{3});
+  windows_.Answered(now_, "a", ReplicaId{1});
+  EXPECT_EQ(windows_.TakeNext(), ReplicaId{2});
+  EXPECT_EQ(windows_.TakeNext(), ReplicaId{4});
+  EXPECT_EQ(Offer({2, 4}), (Ids{2, 4}));
+}
+
 }  // namespace
 }  // namespace kvtarn::meta

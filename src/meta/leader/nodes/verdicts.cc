@@ -36,12 +36,13 @@ void GiveVerdict(Leader& leader, Slot from, const Key& key, ReplicaId replica) {
 void Report(Leader& leader, Slot from, const wire::ReplicaReport& report) {
   const Key key = FromWire(report.key());
   const ReplicaId id{report.replica()};
+  const std::string& node = leader.sessions.NodeOf(from).name;
+  if (report.state() == wire::ReplicaReport::LINGERING) return leader.removals.Lingers(id, node);
   for (Rechecks* rechecks : {&leader.rechecks, &leader.readers_rechecks}) rechecks->Hear(key, id, report);
   if (report.state() == wire::ReplicaReport::HELD) return leader.confirmations.Held(key, id);
   const bool seal_was_false = leader.confirmations.NotHeld(key, id);
 
   const bool damaged = report.state() == wire::ReplicaReport::DAMAGED;
-  const std::string& node = leader.sessions.NodeOf(from).name;
   if (!damaged && leader.removals.Freed(id, node)) return;
   std::optional<Record> record = leader.removals.Find(key);
   const Replica* replica = record ? record->Find(id) : nullptr;

@@ -17,7 +17,8 @@ FreeWindows::FreeWindows(uint32_t shard_count, Duration patience)
 
 bool FreeWindows::Admit(Instant now, const std::string& node, ReplicaId replica) {
   Window& window = windows_[node];
-  KVTARN_INVARIANT(window.unanswered.size() <= width_);
+  KVTARN_INVARIANT(window.unanswered.size() <= width_ && (window.watched || window.aside.empty()));
+  if (window.aside.contains(replica)) return false;
   if (const auto sent = window.unanswered.find(replica); sent != window.unanswered.end()) {
     if (!MayRepeat(now, window, sent->second)) return false;
     sent->second.last = ++sendings_;
@@ -44,29 +45,48 @@ bool FreeWindows::MayRepeat(Instant now, Window& window, const Sendings& sending
 
 bool FreeWindows::IsWaiting(const std::string& node, ReplicaId replica) const {
   const auto found = windows_.find(node);
-  return found != windows_.end() && found->second.waiting.contains(replica);
+  return found != windows_.end() &&
+         (found->second.waiting.contains(replica) || found->second.aside.contains(replica));
+}
+
+bool FreeWindows::TakeAnswer(Instant now, const std::string& node, Window& window, ReplicaId replica) {
+  const auto sent = window.unanswered.find(replica);
+  if (sent == window.unanswered.end()) return false;
+  window.answered = {std::max(window.answered.first, sent->second.first),
+                     std::max(window.answered.last, sent->second.last)};
+  window.answered_at = now;
+  window.unanswered.erase(sent);
+  if (!window.waiting.empty()) with_room_.insert(node);
+  return true;
 }
 
 void FreeWindows::Answered(Instant now, const std::string& node, ReplicaId replica) {
   const auto found = windows_.find(node);
   if (found == windows_.end()) return;
-  Window& window = found->second;
-  const auto sent = window.unanswered.find(replica);
-  if (sent == window.unanswered.end()) return;
-  window.answered = {std::max(window.answered.first, sent->second.first),
-                     std::max(window.answered.last, sent->second.last)};
-  window.answered_at = now;
+  TakeAnswer(now, node, found->second, replica);
   Forget(node, replica);
+}
+
+void FreeWindows::Lingers(Instant now, const std::string& node, ReplicaId replica) {
+  const auto found = windows_.find(node);
+  if (found == windows_.end() || !TakeAnswer(now, node, found->second, replica)) return;
+  Window& window = found->second;
+  if (!window.watched) window.watched = replica;
+  if (window.watched != replica) window.aside.insert(replica);
 }
 
 void FreeWindows::Forget(const std::string& node, ReplicaId replica) {
   const auto found = windows_.find(node);
-  if (found == windows_.end() || found->second.unanswered.erase(replica) == 0) return;
-  if (!found->second.waiting.empty()) {
-    with_room_.insert(node);
-  } else if (found->second.unanswered.empty()) {
-    windows_.erase(found);
+  if (found == windows_.end()) return;
+  Window& window = found->second;
+  window.unanswered.erase(replica);
+  window.aside.erase(replica);
+  if (window.watched == replica) {
+    window.watched.reset();
+    window.waiting.merge(window.aside);
   }
+  if (!window.waiting.empty() && window.unanswered.size() < width_) with_room_.insert(node);
+  if (window.empty()) windows_.erase(found);
 }
 
 std::optional<ReplicaId> FreeWindows::TakeNext() {
@@ -77,7 +97,7 @@ std::optional<ReplicaId> FreeWindows::TakeNext() {
     if (window.waiting.empty() || window.unanswered.size() == width_) continue;
     const ReplicaId replica = *window.waiting.begin();
     window.waiting.erase(window.waiting.begin());
-    if (window.waiting.empty() && window.unanswered.empty()) windows_.erase(found);
+    if (window.empty()) windows_.erase(found);
     return replica;
   }
   return std::nullopt;

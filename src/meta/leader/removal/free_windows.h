@@ -2,6 +2,9 @@
 //
 // Only a window of them is unanswered at a time. One is repeated when a later one has been answered, since it
 // was then lost. A node that answers nothing is asked about one at a time.
+//
+// A replica that its drive is not erasing takes no place. The node is asked again about one of those, and
+// about the rest once that has gone.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -26,6 +29,8 @@ class FreeWindows {
   bool Admit(Instant now, const std::string& node, ReplicaId replica);
   bool IsWaiting(const std::string& node, ReplicaId replica) const;
   void Answered(Instant now, const std::string& node, ReplicaId replica);
+  // The answer is wire::ReplicaReport::LINGERING.
+  void Lingers(Instant now, const std::string& node, ReplicaId replica);
   // No answer is expected any more.
   void Forget(const std::string& node, ReplicaId replica);
 
@@ -40,13 +45,19 @@ class FreeWindows {
     uint64_t last = 0;
   };
   struct Window {
+    bool empty() const { return unanswered.empty() && waiting.empty() && !watched; }
+
     absl::flat_hash_map<ReplicaId, Sendings> unanswered;
     absl::btree_set<ReplicaId> waiting;
-    Sendings answered;  // The greatest of each.
+    std::optional<ReplicaId> watched;  // It lingers.
+    absl::btree_set<ReplicaId> aside;  // So do these, which wait for that one.
+    Sendings answered;                 // The greatest of each.
     Instant answered_at = Instant::min();
     Instant probed_at = Instant::min();
   };
 
+  // Returns whether the replica had a place.
+  bool TakeAnswer(Instant now, const std::string& node, Window& window, ReplicaId replica);
   bool MayRepeat(Instant now, Window& window, const Sendings& sendings) const;
 
   size_t width_;

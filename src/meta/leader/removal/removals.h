@@ -71,6 +71,10 @@ class Removals {
   // Its node says that it does not have the replica. Returns whether it was condemned, and so is not listed
   // there.
   bool Freed(ReplicaId replica, const std::string& node);
+  // Its node has heard the FREE, and cannot erase the replica for now. It stays condemned.
+  void Lingers(ReplicaId replica, const std::string& node) {
+    windows_.Lingers(leadership_.now(), node, replica);
+  }
 
   // From when a replica that is not in the index is clear of every lease.
   Instant FreeAt(ReplicaId replica) const;
