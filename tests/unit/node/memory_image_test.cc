@@ -6,6 +6,7 @@
 
 #include <future>
 
+#include "base/files.h"
 #include "base/random.h"
 #include "node/shell/memory/arena.h"
 #include "node/shell/memory/memory_image.pb.h"
@@ -165,6 +166,31 @@ TEST_F(MemoryImageTest, BytesThatWereChangedToMatchTheirChecksumAreRefused) {
   bytes[kOffset - 4 * kMiB] = before_[kOffset];
   munmap(bytes, size);
   EXPECT_THAT(Load(), ElementsAre(1, 3));
+}
+
+// Whoever has a key can make other bytes with the same tag.
+TEST_F(MemoryImageTest, NoSignerLearnsTheKeyOfAnother) {
+  tokens_ = {"leaked", "new"};
+  Save();
+  std::string text = ReadFile(folder_ / "table").value();
+  text.resize(text.size() - sizeof(uint64_t));
+  ImageTable table, ending;
+  ASSERT_TRUE(table.ParseFromString(text));
+  *ending.mutable_signatures() = table.signatures();
+  text.resize(text.size() - ending.ByteSizeLong());
+  const std::optional<ImageKey> leaked = ImageKey::Verify("leaked", text, table.signatures(0));
+  const std::optional<ImageKey> sound = ImageKey::Verify("new", text, table.signatures(1));
+  ASSERT_TRUE(leaked && sound);
+  EXPECT_NE(leaked.value().Tag(0, {before_}), sound.value().Tag(0, {before_}));
+  EXPECT_FALSE(ImageKey::Verify("leaked", text, table.signatures(1)));
+  tokens_ = {"new"};
+  EXPECT_THAT(Load(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(MemoryImageTest, ANarrowTokenVouchesForNothing) {
+  tokens_ = {Credential::Derive("token", Scope{.level = Scope::Level::kMonitor}.ToText()).ToToken()};
+  Save();
+  EXPECT_THAT(Load(), IsEmpty());
 }
 
 TEST_F(MemoryImageTest, WhatOthersCouldHaveWrittenIsLoadedOnlyWithTheNodesSignature) {

@@ -13,7 +13,6 @@ namespace {
 
 // Of a key, and of an HMAC.
 constexpr size_t kSecretBytes = 32;
-constexpr int kTagBytes = 16;
 constexpr size_t kNonceBytes = 12;
 
 // Hides the key, or uncovers it. `mac` depends on the key, so no pad is used for two.

@@ -1,8 +1,9 @@
 // Proves that a memory image was written by a holder of the pool's token.
 //
-// Each image has a random key. That tags each replica's bytes, since anybody can make other bytes with the
-// same checksum. The table lists the tags, and is signed together with the key under each of the node's
-// tokens. So a successor needs any one of them, and a token can be replaced across a restart.
+// An image has a random key for each token that signs it. That tags each replica's bytes, since anybody can
+// make other bytes with the same checksum. The table lists the tags, and each token signs it together with
+// its own key. So a successor needs any one of the tokens. Whoever has a key can make other bytes with the
+// same tag, which is why no two tokens share one.
 #pragma once
 
 #include <optional>
@@ -16,6 +17,8 @@ namespace kvtarn::node {
 
 class ImageKey {
  public:
+  static constexpr int kTagBytes = 16;
+
   static ImageKey Random() { return ImageKey(RandomSecret()); }
   // The key, if `signature` was made for this table under this token.
   static std::optional<ImageKey> Verify(std::string_view token, std::string_view table,

@@ -1,8 +1,7 @@
-// Chooses the tokens with which a stopping node signs its image.
+// The tokens with which a stopping node signs its image: every pool token that it has had.
 //
-// Its token file may have gone wrong since the pool let it in. But whoever has a token that signed an image
-// can forge that image. So a token that has left the file signs only if the pool, asked at the stop, refuses
-// the node's present tokens and takes that one. It then signs alone.
+// It cannot know which of them its successor will have. A token that is wrong or withdrawn does no harm: a
+// node trusts only a token that it has now, and no signature helps to forge another (image_key.h).
 #pragma once
 
 #include <string>
@@ -15,20 +14,14 @@ namespace kvtarn::node {
 // For one thread at a time.
 class ImageSigners {
  public:
-  ImageSigners(const net::Identity& identity, const std::vector<std::string>& servers)
-      : identity_(identity), servers_(servers) {
-    Note();
-  }
+  explicit ImageSigners(const net::Identity& identity) : identity_(identity) { Note(); }
 
-  // Remembers the token that the node presents now.
-  void Note();
-  // Waits for the metadata servers, for a few seconds at most, if one of those has left the file.
-  std::vector<std::string> Choose() const;
+  // Remembers the tokens that the node has now. Returns all, with those first.
+  const std::vector<std::string>& Note();
 
  private:
   const net::Identity& identity_;
-  const std::vector<std::string>& servers_;
-  std::vector<std::string> presented_;  // The latest first.
+  std::vector<std::string> tokens_;
 };
 
 }  // namespace kvtarn::node

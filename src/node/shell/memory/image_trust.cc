@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <cinttypes>
+#include <map>
 
 #include "base/files.h"
 #include "base/probe.h"
@@ -18,8 +19,6 @@ namespace {
 
 // The releases that numbered no format gave an image two minutes, in which no fleet stops and starts.
 constexpr Duration kLongerIfUnnumbered = 1h;
-// A node has two tokens while one is being replaced. Checking a signature takes a pass over the table.
-constexpr int kMostSignatures = 8;
 
 std::string Boot() { return ReadFile("/proc/sys/kernel/random/boot_id").value_or(""); }
 
@@ -46,20 +45,23 @@ bool WasWrittenHere(const std::filesystem::path& folder, const std::string& orig
   return std::ranges::all_of(parts, [&](const std::string& line) { return IsSameFile(folder, line); });
 }
 
-// The image's key, if one of these tokens has signed `text`, which is `table` as it was written.
-std::optional<ImageKey> Authenticate(const ImageTable& table, std::string_view text,
+// The keys of the signatures that these tokens have made, by their numbers. `text` is `table` as it was
+// written.
+std::map<int, ImageKey> Authenticate(const ImageTable& table, std::string_view text,
                                      const std::vector<std::string>& tokens) {
   ImageTable ending;
   *ending.mutable_signatures() = table.signatures();
-  if (table.signatures_size() > kMostSignatures || !text.ends_with(ending.SerializeAsString()))
-    return std::nullopt;
+  if (table.signatures_size() > kMostSignatures || !text.ends_with(ending.SerializeAsString())) return {};
   text.remove_suffix(ending.ByteSizeLong());
+  std::map<int, ImageKey> keys;
   for (const std::string& token : tokens) {
-    for (const std::string& signature : table.signatures()) {
-      if (std::optional<ImageKey> key = ImageKey::Verify(token, text, signature)) return key;
+    for (int i = 0; i < table.signatures_size() && MaySignImages(token); ++i) {
+      if (keys.contains(i)) continue;
+      if (std::optional<ImageKey> key = ImageKey::Verify(token, text, table.signatures(i)))
+        keys.emplace(i, *std::move(key));
     }
   }
-  return std::nullopt;
+  return keys;
 }
 
 // The releases that numbered no format took a file's byte order mark for part of its first token.
@@ -83,13 +85,11 @@ std::string ImageOrigin(const std::string& node, const std::filesystem::path& fo
   return absl::StrCat(node, "\n", Boot(), Fingerprint(folder, {kImagePartPrefix}));
 }
 
-std::string SignedTable(const ImageTable& table, const ImageKey& key,
+std::string SignedTable(const ImageTable& table, const std::vector<ImageKey>& keys,
                         const std::vector<std::string>& tokens) {
   std::string text = table.SerializeAsString();
   ImageTable ending;
-  for (const std::string& token : tokens) {
-    if (ending.signatures_size() < kMostSignatures) ending.add_signatures(key.Sign(token, text));
-  }
+  for (size_t i = 0; i < keys.size(); ++i) ending.add_signatures(keys[i].Sign(tokens[i], text));
   ending.AppendToString(&text);
   return text;
 }
@@ -106,14 +106,19 @@ ImageVerdict JudgeImage(const ImageTable& table, std::string_view text, const st
   ImageVerdict verdict{.kind = ImageVerdict::kUsable,
                        .pool = PoolId{table.pool()},
                        .expires = expires,
-                       .key = Authenticate(table, text, SignersOf(table, owner)),
                        .unproven = table.unproven()};
   const auto but = [&](ImageVerdict::Kind kind, const char* why) {
     verdict.kind = kind;
     verdict.why = why;
     return verdict;
   };
-  if (verdict.key) return verdict;
+  if (const std::map<int, ImageKey> keys = Authenticate(table, text, SignersOf(table, owner));
+      !keys.empty()) {
+    std::tie(verdict.signature, verdict.key) = *keys.begin();
+    // The releases that numbered no format signed with comments too.
+    if (std::ssize(keys) == table.signatures_size() || table.format() == 0) return verdict;
+    return but(ImageVerdict::kUsableInItsPool, "this node has only some of the tokens that have signed it");
+  }
   if (!is_private)
     return but(ImageVerdict::kRefused, "other users may write it, and it lacks this node's signature");
   if (owner.tokens.empty()) {

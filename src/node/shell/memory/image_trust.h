@@ -12,6 +12,11 @@ namespace kvtarn::node {
 class ImageTable;
 
 inline constexpr char kImagePartPrefix[] = "part-";
+// Checking a signature takes a pass over the table.
+inline constexpr int kMostSignatures = 8;
+
+// A narrow token may be put in a running node's file by mistake.
+inline bool MaySignImages(std::string_view token) { return Credential::Parse(token).scope.empty(); }
 
 // The node whose image it is.
 struct ImageOwner {
@@ -22,7 +27,7 @@ struct ImageOwner {
 struct ImageVerdict {
   enum Kind {
     kUsable,
-    kUsableInItsPool,  // It is signed, and this node has no token with which to sign it again.
+    kUsableInItsPool,  // This node lacks a token that has signed it, and so could not write it again.
     kRefused,          // A start with other tokens or permissions might use it.
     kAnotherNodes,
     kWorthless,  // No start ever could.
@@ -33,13 +38,15 @@ struct ImageVerdict {
   PoolId pool{};
   Instant expires{};
   std::optional<ImageKey> key = {};  // If one of the node's tokens has signed it.
+  int signature = 0;                 // Which has that key.
   bool unproven = false;             // As in KeptMemory.
 };
 
 // For ImageTable::origin, once the parts have been written.
 std::string ImageOrigin(const std::string& node, const std::filesystem::path& folder);
-// The table, with a signature by each token.
-std::string SignedTable(const ImageTable& table, const ImageKey& key, const std::vector<std::string>& tokens);
+// The table, with a signature by each token, of which each has its key.
+std::string SignedTable(const ImageTable& table, const std::vector<ImageKey>& keys,
+                        const std::vector<std::string>& tokens);
 // `text` is `table` as it was written. `is_private` says that no other user can write the image's files.
 ImageVerdict JudgeImage(const ImageTable& table, std::string_view text, const std::filesystem::path& folder,
                         bool is_private, const ImageOwner& owner);

@@ -192,8 +192,15 @@ uint64_t TakePages(const Extents& extents, std::vector<bool>& taken) {
   return bytes;
 }
 
+std::string_view TagOf(const ImageTable::Replica& replica, int signature) {
+  const std::string_view further = replica.further_tags();
+  if (signature == 0 || further.empty()) return replica.tag();
+  return further.substr(std::min((signature - 1) * size_t{ImageKey::kTagBytes}, further.size()),
+                        ImageKey::kTagBytes);
+}
+
 std::vector<KeptReplica> LoadReplicas(const fs::path& folder, const ImageTable& table,
-                                      const std::optional<ImageKey>& key, std::span<std::byte> memory,
+                                      const ImageVerdict& verdict, std::span<std::byte> memory,
                                       uint64_t granule_bytes) {
   std::vector<net::Fd> parts;
   for (uint64_t index = 0; index < kMostParts; ++index) {
@@ -220,9 +227,11 @@ std::vector<KeptReplica> LoadReplicas(const fs::path& folder, const ImageTable& 
     CatalogueEntry& entry = replicas[i].entry;
     const auto into = memory.subspan(places[i].offset, entry.object.piece_bytes());
     // The tag is checked on this process's own copy, which nobody can change afterwards.
-    const bool sound = LoadReplica(parts, table.part_bytes(), entry, into) &&
-                       (!key || SameSecret(key->Tag(rows[i], {into}), table.replicas(rows[i]).tag()) ||
-                        KVTARN_MUTANT("image_tags_unchecked"));
+    const bool sound =
+        LoadReplica(parts, table.part_bytes(), entry, into) &&
+        (!verdict.key ||
+         SameSecret(verdict.key->Tag(rows[i], {into}), TagOf(table.replicas(rows[i]), verdict.signature)) ||
+         KVTARN_MUTANT("image_tags_unchecked"));
     entry.extents = sound ? Extents{places[i]} : Extents{};
   });
   if (const size_t bad =
@@ -362,6 +371,10 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
   if (kept.horizons) ToRow(*kept.horizons, table.mutable_horizons());
   table.set_notebook(kept.notebook);
 
+  std::vector<ImageKey> keys;
+  while (keys.size() < std::min<size_t>(owner.tokens.size(), kMostSignatures))
+    keys.push_back(ImageKey::Random());
+
   std::vector<Extent> extents;
   std::vector<bool> pages(memory.size() / kSectorBytes + 1);
   uint64_t table_bytes = kHeadBytes + table.ByteSizeLong(), payload_bytes = 0;
@@ -383,9 +396,12 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
   // Others may take the room meanwhile. That must cost only some replicas, and not the table.
   fallocate(table_.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(table_bytes));
 
-  const ImageKey key = ImageKey::Random();
-  InParallel(owner.tokens.empty() ? 0 : table.replicas_size(), Threads(), [&](size_t i) {
-    table.mutable_replicas(static_cast<int>(i))->set_tag(key.Tag(i, BytesOf(kept.replicas[i].entry, memory)));
+  InParallel(keys.empty() ? 0 : table.replicas_size(), Threads(), [&](size_t i) {
+    ImageTable::Replica& row = *table.mutable_replicas(static_cast<int>(i));
+    for (const ImageKey& key : keys) {
+      (row.tag().empty() ? row.mutable_tag() : row.mutable_further_tags())
+          ->append(key.Tag(i, BytesOf(kept.replicas[i].entry, memory)));
+    }
   });
 
   const uint64_t part_bytes = (memory.size() / kMostParts / kStretchBytes + 1) * kStretchBytes;
@@ -401,7 +417,7 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
   table.set_expires_us(ToMicros((Now() + keep_for).time_since_epoch()));
   table.set_pool(Raw(kept.pool));
   table.set_part_bytes(part_bytes);
-  absl::Status status = WriteTable(table_, folder_ / kTable, SignedTable(table, key, owner.tokens));
+  absl::Status status = WriteTable(table_, folder_ / kTable, SignedTable(table, keys, owner.tokens));
   if (!status.ok()) Delete();
   for (const absl::Status& result : results) status.Update(result);
   if (!status.ok()) {
@@ -424,7 +440,7 @@ KeptMemory MemoryImage::Load(const ImageOwner& owner, std::span<std::byte> memor
     return {};
   }
 
-  KeptMemory kept{PoolId{table.pool()}, LoadReplicas(folder_, table, verdict.key, memory, granule_bytes)};
+  KeptMemory kept{PoolId{table.pool()}, LoadReplicas(folder_, table, verdict, memory, granule_bytes)};
   for (const ImageTable::Standing& stored : table.on_ssd()) {
     kept.on_ssd[ReplicaId{stored.id()}] = {FromMicros(stored.idle_us()), FromMicros(stored.rank_us()),
                                            static_cast<uint8_t>(stored.merit())};

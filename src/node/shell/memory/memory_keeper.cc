@@ -161,12 +161,9 @@ bool MemoryKeeper::BeginKeeping() {
 
 void MemoryKeeper::Keep(KeptMemory kept) {
   if (!next_) return;
-  ImageOwner owner = Owner();
-  if (!kept.replicas.empty()) {
-    on_keeping_();
-    owner.tokens = signers_.Choose();
-  }
-  std::move(*next_).Save(owner, std::move(kept), arena_->bytes(), options_.keep_memory);
+  if (!kept.replicas.empty()) on_keeping_();
+  std::move(*next_).Save({options_.name, signers_.Note()}, std::move(kept), arena_->bytes(),
+                         options_.keep_memory);
   next_.reset();
 }
 

@@ -57,7 +57,7 @@ class MemoryKeeper {
   const NodeOptions& options_;
   const size_t drives_;
   const std::function<void()> on_keeping_;
-  ImageSigners signers_{options_.identity, options_.meta_servers};
+  ImageSigners signers_{options_.identity};
   std::unique_ptr<Arena> arena_;
   bool touched_ = false;
   std::vector<Found> waiting_;
