@@ -96,10 +96,10 @@ void StorageNode::TakeUpKept(Instant now) {
 
 KeptMemory StorageNode::KeepMemory(Instant now) const {
   if (pool_ == PoolId{}) return kept_;
-  KeptMemory kept{pool_, kept_.replicas, taking_up() ? kept_.on_ssd : StandingsOnSsd(table_, now),
+  KeptMemory kept{pool_, ListToKeep(table_, now), taking_up() ? kept_.on_ssd : StandingsOnSsd(table_, now),
                   vetting_.memory_horizons()};
   kept.unproven = vetting_.memory_unproven();
-  std::ranges::move(ListToKeep(table_, now), std::back_inserter(kept.replicas));
+  kept.replicas.insert(kept.replicas.begin(), kept_.replicas.begin(), kept_.replicas.end());
   kept.notebook = notebooks_.ToKeep();
   return kept;
 }

@@ -81,6 +81,8 @@ class StorageNode final : public Actor, private Store {
     next_heartbeat_ = {};
   }
   KeptMemory KeepMemory(Instant now) const;
+  // Undoes RestoreMemory, before the node has joined a pool.
+  KeptMemory TakeBackMemory() { return std::exchange(kept_, {}); }
   // The node joins a pool only once this agrees, and leaves its memory alone until then.
   void AskBeforeJoining(std::function<bool(PoolId)> may_join) { may_join_ = std::move(may_join); }
 

@@ -3,9 +3,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <vector>
 
 #include "node/replicas/replica.h"
 
@@ -13,11 +13,12 @@ namespace kvtarn::node {
 
 // A replica's place in the order, in a form that outlasts the process: how long ago its two times were.
 struct Standing {
+  ReplicaId replica{};
   Duration idle{};
   Duration rank{};
   uint8_t merit = 0;
 };
-using Standings = absl::flat_hash_map<ReplicaId, Standing>;
+using Standings = std::vector<Standing>;  // In the order of their replicas' ids.
 
 // Holds the replicas of one tier that may be proposed now. Remove one before it is dropped.
 class Recency {

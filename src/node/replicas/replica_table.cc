@@ -8,19 +8,10 @@
 namespace kvtarn::node {
 namespace {
 
-// A record with its share of every index, and of the allocator's and malloc's own tables.
-constexpr uint64_t kTableBytesPerGranule = 320;
-static_assert(kTableBytesPerGranule * 1000 / 15 < kLargestGranuleBytes);  // See LimitsFor.
+static_assert(kRecordBytes * 1000 / 15 < kLargestGranuleBytes);  // See LimitsFor.
 
 constexpr uint64_t kLoanBytes = 2 << 20;
-
-// How many records its list is worth.
-uint64_t RecordsOfList(const Object& object) {
-  constexpr uint64_t kHeadBytes = 64;
-  if (!object.is_run()) return 0;
-  return (kHeadBytes + object.member_count * sizeof(RunMember) + kTableBytesPerGranule - 1) /
-         kTableBytesPerGranule;
-}
+constexpr int kLoansAtOnce = 64;
 
 // The deliberate bugs that reuse space from under a reader or a writer.
 bool FreesUnderPins([[maybe_unused]] const Replica& replica) {
@@ -30,13 +21,19 @@ bool FreesUnderPins([[maybe_unused]] const Replica& replica) {
 
 }  // namespace
 
+uint64_t RecordsOfList(const Object& object) {
+  constexpr uint64_t kHeadBytes = 64;
+  if (!object.is_run()) return 0;
+  return (kHeadBytes + object.member_count * sizeof(RunMember) + kRecordBytes - 1) / kRecordBytes;
+}
+
 TableLimits LimitsFor(uint64_t memory_bytes, size_t drives) {
   const auto records = [&](uint64_t per_thousand, uint64_t mebibytes) {
-    return (memory_bytes / 1000 * per_thousand + (mebibytes << 20)) / kTableBytesPerGranule;
+    return (memory_bytes / 1000 * per_thousand + (mebibytes << 20)) / kRecordBytes;
   };
   const uint64_t most_granules = drives > 0 ? records(15, 6) : records(25, 48);
   return {std::bit_ceil(memory_bytes / most_granules + 1), drives, drives > 0 ? records(10, 38) : 0,
-          drives > 0 ? records(375, 0) : 0};
+          drives > 0 ? records(375, 0) : 0, records(0, drives > 0 ? 10 : 24)};
 }
 
 Pin::~Pin() {
@@ -61,7 +58,8 @@ ReplicaTable::ReplicaTable(std::span<std::byte> memory, TableLimits limits, uint
       allocator_(memory.size(), limits.granule_bytes),
       drives_(limits.drives),
       spare_ssd_replicas_(static_cast<int64_t>(limits.ssd_replicas + limits.lendable_replicas)),
-      lendable_replicas_(static_cast<int64_t>(limits.lendable_replicas)) {
+      lendable_replicas_(static_cast<int64_t>(limits.lendable_replicas)),
+      unpaid_at_stop_(limits.unpaid_at_stop) {
   KVTARN_CHECK(limits.drives <= kMaxDrives);
 }
 
@@ -184,6 +182,7 @@ std::optional<DriveId> ReplicaTable::LingersOn(ReplicaId id) const {
 
 void ReplicaTable::CountRecords(const Replica& replica, int64_t count) {
   if (replica.tier != wire::SSD) {
+    replicas_in_memory_ += count;
     lists_in_memory_ += count * RecordsOfList(replica.object);
     return;
   }
@@ -195,20 +194,31 @@ void ReplicaTable::CountRecords(const Replica& replica, int64_t count) {
   drive.bytes += count * drive.space.Footprint(replica.object.piece_bytes());
 }
 
+uint64_t ReplicaTable::RecordsOnLoan() const {
+  int64_t of_drives = lendable_replicas_ - spare_ssd_replicas_;
+  uint64_t at_stop = replicas_in_memory_;
+  for (const Drive& drive : drives_) {
+    of_drives += static_cast<int64_t>(drive.coming);
+    at_stop += (drive.replicas + drive.coming) / kStandingsPerRecord;
+  }
+  return lists_in_memory_ + std::clamp<int64_t>(of_drives, 0, lendable_replicas_) + at_stop -
+         std::min(at_stop, unpaid_at_stop_);
+}
+
 void ReplicaTable::SettleLoan() {
-  const uint64_t records =
-      lists_in_memory_ + std::clamp<int64_t>(lendable_replicas_ - spare_ssd_replicas_, 0, lendable_replicas_);
-  const uint64_t wanted = records * kTableBytesPerGranule / kLoanBytes;
+  const uint64_t records = RecordsOnLoan();
+  const uint64_t wanted = records * kRecordBytes / kLoanBytes;
   const bool was_lending = !loans_.empty();
   // One is kept over, so that a count which wavers does not cost page faults.
   for (; loans_.size() > wanted + (records > 0 ? 1 : 0); loans_.pop_back()) allocator_.Free(loans_.back());
   if (was_lending && loans_.empty()) lending_(false);
-  if (loans_.size() >= wanted) return;
-  std::optional<Extents> loan = allocator_.Allocate(kLoanBytes);
-  if (!loan) return;
-  if (loans_.empty()) lending_(true);
-  for (const Extent& extent : *loan) replace_(memory_.subspan(extent.offset, extent.length));
-  loans_.push_back(*std::move(loan));
+  for (int i = 0; i < kLoansAtOnce && loans_.size() < wanted; ++i) {
+    std::optional<Extents> loan = allocator_.Allocate(kLoanBytes);
+    if (!loan) return;
+    if (loans_.empty()) lending_(true);
+    for (const Extent& extent : *loan) replace_(memory_.subspan(extent.offset, extent.length));
+    loans_.push_back(*std::move(loan));
+  }
 }
 
 // Each drive evicts to keep a share of its own capacity free. So when the records run short, the drive that

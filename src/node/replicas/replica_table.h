@@ -55,14 +55,23 @@ class [[nodiscard]] Pin {
   Replica* replica_;
 };
 
+// A record with its share of every index, and of the allocator's and malloc's own tables.
+inline constexpr uint64_t kRecordBytes = 320;
+// At a stop, so many replicas on SSD need as much again. So does one in memory.
+inline constexpr uint64_t kStandingsPerRecord = 10;
+// How many records a run's list is worth.
+uint64_t RecordsOfList(const Object& object);
+
 // A node's records must fit in 2.5% of its memory plus a few tens of MiB, however small its objects are. The
 // memory tier keeps to its share by the size of its granule, a power of two, and the SSD by counting.
 // Records beyond that, and runs' lists, take the place of payload: the memory tier lends them its pages.
+// So do the lists that a stop makes beside the records (warm_restart.h), since no memory can be found then.
 struct TableLimits {
   uint64_t granule_bytes = 1;
   size_t drives = 0;
   uint64_t ssd_replicas = 0;  // The drives share them, so that a new drive takes nothing from a full one.
-  uint64_t lendable_replicas = 0;  // So many more, on loan. In both, a run's list counts as several.
+  uint64_t lendable_replicas = 0;        // So many more, on loan. In both, a run's list counts as several.
+  uint64_t unpaid_at_stop = UINT64_MAX;  // The part of a stop's lists that needs no loan, as records.
 };
 TableLimits LimitsFor(uint64_t memory_bytes, size_t drives);
 
@@ -74,6 +83,7 @@ class ReplicaTable {
     uint64_t replicas = 0;  // That have space, and have not been dropped.
     uint64_t bytes = 0;     // Their footprint.
     uint64_t records = 0;   // What they count as, with their lists.
+    uint64_t coming = 0;    // Likewise for the entries of its catalogue that have yet to be restored.
     uint64_t unchecked_replicas = 0;
     uint64_t unchecked_bytes = 0;
     std::vector<ReplicaId> erasable;
@@ -109,6 +119,7 @@ class ReplicaTable {
   void OpenDrive(DriveId drive, uint64_t capacity_bytes, uint64_t granule_bytes) {
     drives_[Raw(drive)].space = {capacity_bytes, granule_bytes};
   }
+  void ExpectRecords(DriveId drive, uint64_t records) { drives_[Raw(drive)].coming = records; }
   // Dropped replicas that only their entries still hold. Call Uncatalogued for each.
   std::vector<ReplicaId> TakeErasable(DriveId drive) {
     return std::exchange(drives_[Raw(drive)].erasable, {});
@@ -177,6 +188,7 @@ class ReplicaTable {
   }
   uint64_t HashOfGroup(const Key& key) const { return hasher_(Key{key.name_space, key.high & kShardBits}); }
   Position PositionOf(const Replica& replica) const;
+  uint64_t RecordsOnLoan() const;
   void CountRecords(const Replica& replica, int64_t count);
   void Erase(Replica& replica);
 
@@ -193,6 +205,8 @@ class ReplicaTable {
   // Negative if the drives hold more than the limit, as after a start with less memory.
   int64_t spare_ssd_replicas_;
   int64_t lendable_replicas_;
+  uint64_t unpaid_at_stop_;
+  uint64_t replicas_in_memory_ = 0;
   uint64_t lists_in_memory_ = 0;  // As so many records.
   std::vector<Extents> loans_;
 };

@@ -3,8 +3,11 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "node/replicas/long_lists.h"
 
 namespace kvtarn::node {
+
+static_assert(sizeof(KeptReplica) < kRecordBytes && kStandingsPerRecord * sizeof(Standing) <= kRecordBytes);
 
 std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now) {
   std::vector<const Replica*> keep;
@@ -34,9 +37,10 @@ std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now) {
 
 Standings StandingsOnSsd(const ReplicaTable& table, Instant now) {
   Standings standings;
+  standings.reserve(table.size());
   for (const Replica* replica = table.FirstAfter({}); replica; replica = table.FirstAfter(replica->id)) {
     if (replica->tier == wire::SSD && replica->state == ReplicaState::kPublished)
-      standings[replica->id] = {now - replica->last_used, now - replica->rank, replica->merit};
+      standings.push_back({replica->id, now - replica->last_used, now - replica->rank, replica->merit});
   }
   return standings;
 }
@@ -45,7 +49,7 @@ void TakeUpSome(std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor
   KVTARN_INVARIANT(table.reserved_bytes() == 0);
   if (KVTARN_MUTANT("memory_not_taken_up")) return replicas.clear();
   // Coldest first, since a replica's rank depends on the age of the coldest.
-  for (size_t step = 0; step < kReplicasPerStep && !replicas.empty(); ++step, replicas.pop_back()) {
+  for (size_t step = 0; step < kReplicasPerStep && !replicas.empty(); ++step, PopAndRelease(replicas)) {
     const KeptReplica* kept = &replicas.back();
     const CatalogueEntry& entry = kept->entry;
     Replica* replica =

@@ -133,7 +133,7 @@ class Joiner {
 
  private:
   void Prepare(PoolId pool) {
-    KeptMemory kept = node_.With([](StorageNode& logic, Instant now) { return logic.KeepMemory(now); });
+    KeptMemory kept = node_.With([](StorageNode& logic, Instant) { return logic.TakeBackMemory(); });
     status_ = keeper_.PrepareFor(pool, kept);
     node_.With([&](StorageNode& logic, Instant) {
       logic.RestoreMemory(std::move(kept));
@@ -241,6 +241,7 @@ absl::Status RunNode(const NodeOptions& options, net::Fd listener, net::Window<w
       Serve(options, *std::move(folders), drives, keeper, kept, std::move(listener), window, hooks);
   drives.BeginClosing();
   drives.AwaitClosed(kTimeToCloseFirst);
+  malloc_trim(0);  // The image's table takes the place of the records.
   // Only now, with every connection closed, so that no peer waits for the node while it copies.
   keeper.Keep(std::move(kept));
   if (drives.AwaitClosed(kTimeToClose)) return served;

@@ -55,6 +55,7 @@ struct CatalogueEntry {
   std::string name_space = {};  // The name of the object's, or empty (replicas/owners.h).
   Horizons horizons{};
   std::string notebook = {};  // Only in entries that a Disk makes for itself, and does not list.
+  uint64_t sequence = 0;      // For a Disk, to put what it has read in order.
 };
 
 struct DiskContents {
@@ -101,6 +102,9 @@ class Disk {
   virtual void Open(PoolId pool, Opened opened) = 0;
   // Grows while Open is getting on, which with millions of entries takes longer than any other call may.
   virtual uint64_t progress() const { return 0; }
+  // What the entries that Open is reading count as (replica_table.h), so far as it knows yet. The node pays
+  // for them out of its memory meanwhile.
+  virtual uint64_t listed_records() const { return 0; }
   // Once open: whether a write has found its files deleted. It still works, but will not outlive the process.
   virtual bool deleted() const { return false; }
 

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "node/replicas/long_lists.h"
 
 namespace kvtarn::node {
 namespace {
@@ -65,10 +66,12 @@ void SsdStore::Restore(const CatalogueEntry& entry) {
   }
   table_.owners().Learn(entry.object.key.name_space, entry.name_space);
   replica->last_used = replica->rank = restoring_.used -= 1us;
-  if (const auto kept = restoring_.standings->find(replica->id); kept != restoring_.standings->end()) {
-    replica->last_used = restoring_.began - kept->second.idle;
-    replica->rank = restoring_.began - kept->second.rank;
-    replica->merit = std::min(kept->second.merit, Recency::kMostMerit);
+  const Standings& standings = *restoring_.standings;
+  if (const auto kept = std::ranges::lower_bound(standings, replica->id, {}, &Standing::replica);
+      kept != standings.end() && kept->replica == replica->id) {
+    replica->last_used = restoring_.began - kept->idle;
+    replica->rank = restoring_.began - kept->rank;
+    replica->merit = std::min(kept->merit, Recency::kMostMerit);
   }
   scrubber_.Restored(*replica, restoring_.contents.closed_cleanly);
   events_.restored(*replica);
@@ -77,8 +80,10 @@ void SsdStore::Restore(const CatalogueEntry& entry) {
 void SsdStore::RestoreSome() {
   // Newest first, since of two entries that claim one sector it is the newer that is right.
   std::vector<CatalogueEntry>& entries = restoring_.contents.entries;
-  for (size_t step = 0; step < kReplicasPerStep && !entries.empty(); ++step, entries.pop_back())
+  for (size_t step = 0; step < kReplicasPerStep && !entries.empty(); ++step, PopAndRelease(entries)) {
+    restoring_.records += 1 + RecordsOfList(entries.back().object);
     Restore(entries.back());
+  }
   if (!entries.empty()) return;
 
   // Replicas that were kept in memory remember their counterparts, which the catalogue does not.
@@ -239,6 +244,8 @@ void SsdStore::StoreHorizons(ReplicaId entry) {
 
 Instant SsdStore::Poll(Instant now) {
   if (state_ == State::kRestoring) RestoreSome();
+  const uint64_t listed = opening() ? disk_.listed_records() : 0;
+  table_.ExpectRecords(drive_, listed - std::min(listed, restoring_.records));
   if (giving_up()) GiveUpSome();
   for (const ReplicaId id : table_.TakeErasable(drive_)) {
     if (!failed()) Erase(id);

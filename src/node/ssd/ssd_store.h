@@ -113,6 +113,7 @@ class SsdStore {
     Instant began;
     Instant used;  // Of the last replica that had no standing.
     uint64_t rejected = 0;
+    uint64_t records = 0;  // What the entries so far count as.
   };
 
   void Opened(Instant now, absl::StatusOr<DiskContents> contents, std::shared_ptr<const Standings> standings);

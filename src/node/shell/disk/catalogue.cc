@@ -12,6 +12,7 @@
 
 #include "base/log.h"
 #include "base/status.h"
+#include "node/replicas/replica_table.h"
 #include "node/shell/disk/folder.h"
 #include "node/shell/disk/row.h"
 #include "node/shell/disk/salvage.h"
@@ -37,7 +38,7 @@ bool RunAndReset(const Statement& statement) {
 }
 
 int CountProgress(void* progress) {
-  ++*static_cast<std::atomic<uint64_t>*>(progress);
+  ++static_cast<Catalogue::Progress*>(progress)->steps;
   return 0;
 }
 
@@ -52,34 +53,28 @@ std::string Encode(const CatalogueEntry& entry, uint64_t sequence) {
   return row.SerializeAsString();
 }
 
-struct SequencedEntry {
-  uint64_t sequence;
-  CatalogueEntry entry;
-};
-
-std::optional<SequencedEntry> Decode(int64_t id, std::string_view bytes, int64_t sum) {
+std::optional<CatalogueEntry> Decode(int64_t id, std::string_view bytes, int64_t sum) {
   const auto replica = static_cast<ReplicaId>(id);
   CatalogueRow row;
   if (bytes.empty() || RowSum(replica, bytes.data(), bytes.size()) != sum ||
       !row.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return std::nullopt;
   }
-  return SequencedEntry{row.sequence(), FromRow(replica, row)};
+  CatalogueEntry entry = FromRow(replica, row);
+  entry.sequence = row.sequence();
+  return entry;
 }
 
-std::optional<SequencedEntry> Decode(const Statement& select) {
+std::optional<CatalogueEntry> Decode(const Statement& select) {
   const auto* bytes = static_cast<const char*>(sqlite3_column_blob(select.get(), 1));
   const size_t size = bytes != nullptr ? sqlite3_column_bytes(select.get(), 1) : 0;
   return Decode(sqlite3_column_int64(select.get(), 0), {bytes, size}, sqlite3_column_int64(select.get(), 2));
 }
 
 // Returns the last sequence number.
-uint64_t PutInOrder(std::vector<SequencedEntry> rows, std::vector<CatalogueEntry>& entries) {
-  std::ranges::sort(rows, {}, &SequencedEntry::sequence);
-  entries.clear();
-  entries.reserve(rows.size());
-  for (SequencedEntry& row : rows) entries.push_back(std::move(row.entry));
-  return rows.empty() ? 0 : rows.back().sequence;
+uint64_t PutInOrder(std::vector<CatalogueEntry>& entries) {
+  std::ranges::sort(entries, {}, &CatalogueEntry::sequence);
+  return entries.empty() ? 0 : entries.back().sequence;
 }
 
 std::filesystem::path LogOf(const std::filesystem::path& file) { return file.string() + "-wal"; }
@@ -111,11 +106,11 @@ void Delete(const std::filesystem::path& file) {
 // SQLite's own scan, which found `entries`, ends at the first bad page, and may have strayed among erased
 // rows.
 void Salvage(const std::filesystem::path& file, std::vector<CatalogueEntry>& entries) {
-  std::vector<SequencedEntry> rows;
+  entries.clear();
   ForEachIntactRow(file, [&](int64_t id, std::string_view bytes, int64_t sum) {
-    if (std::optional<SequencedEntry> row = Decode(id, bytes, sum)) rows.push_back(*std::move(row));
+    if (std::optional<CatalogueEntry> row = Decode(id, bytes, sum)) entries.push_back(*std::move(row));
   });
-  PutInOrder(std::move(rows), entries);
+  PutInOrder(entries);
 }
 
 // A row holds a key's digest, against which a reader could test guesses at a prompt. SQLite would make the
@@ -134,12 +129,11 @@ absl::Status MakePrivate(const std::filesystem::path& file) {
 }  // namespace
 
 absl::StatusOr<Catalogue> Catalogue::Open(const std::filesystem::path& folder,
-                                          std::vector<CatalogueEntry>& entries,
-                                          std::atomic<uint64_t>* progress) {
+                                          std::vector<CatalogueEntry>& entries, Progress* progress) {
   const std::filesystem::path file = folder / kCatalogueFile;
   Catalogue catalogue;
   absl::Status status = catalogue.Connect(file, progress);
-  if (status.ok()) status = catalogue.Scan(entries);
+  if (status.ok()) status = catalogue.Scan(entries, progress);
   const auto put_to_use = [&] {
     ReserveLog(file);
     catalogue.database_.get_deleter() = CloseAndReserveLog;
@@ -167,7 +161,7 @@ absl::StatusOr<Catalogue> Catalogue::Open(const std::filesystem::path& folder,
 
 // The new file is finished under another name, so that a crash or a full disk leaves the old one.
 absl::Status Catalogue::Replace(const std::filesystem::path& file, const std::vector<CatalogueEntry>& entries,
-                                std::atomic<uint64_t>* progress) {
+                                Progress* progress) {
   const std::filesystem::path draft = file.string() + ".new";
   Delete(draft);
   const absl::Cleanup tidy = [&] { Delete(draft); };
@@ -224,7 +218,7 @@ absl::Status Catalogue::ReserveForPages() {
 
 bool Catalogue::deleted() const { return IsDeleted(file_); }
 
-absl::Status Catalogue::Connect(const std::filesystem::path& file, std::atomic<uint64_t>* progress) {
+absl::Status Catalogue::Connect(const std::filesystem::path& file, Progress* progress) {
   KVTARN_TRY(MakePrivate(file));
   sqlite3* database = nullptr;
   const int opened = sqlite3_open_v2(
@@ -249,20 +243,33 @@ absl::Status Catalogue::Connect(const std::filesystem::path& file, std::atomic<u
   return file_.get() >= 0 ? absl::OkStatus() : FileError("open", file);
 }
 
-absl::Status Catalogue::Scan(std::vector<CatalogueEntry>& entries) {
-  std::vector<SequencedEntry> rows;
+// Only a hint, since the file may be damaged. SQLite reports no progress in a count(*).
+uint64_t Catalogue::CountRows() {
+  constexpr off_t kLeastRowBytes = 32;
+  const Statement count = Prepare(database_.get(), "SELECT sum(1) FROM replicas");
+  if (sqlite3_step(count.get()) != SQLITE_ROW) return 0;
+  const off_t most = (lseek(file_.get(), 0, SEEK_END) + 4 * kLogBytes) / kLeastRowBytes;
+  return std::min<int64_t>(sqlite3_column_int64(count.get(), 0), most);
+}
+
+absl::Status Catalogue::Scan(std::vector<CatalogueEntry>& entries, Progress* progress) {
+  const uint64_t expected = CountRows();
+  if (progress != nullptr) progress->records = expected;
+  entries.clear();
+  entries.reserve(expected);
   bool garbled = false;
   const Statement select = Prepare(database_.get(), "SELECT id, row, sum FROM replicas");
   if (!select) return LastError();
   int step;
   while ((step = sqlite3_step(select.get())) == SQLITE_ROW) {
-    std::optional<SequencedEntry> row = Decode(select);
+    std::optional<CatalogueEntry> row = Decode(select);
     garbled |= !row;
-    if (row) rows.push_back(std::move(*row));
+    if (row && progress != nullptr) progress->records += RecordsOfList(row->object);
+    if (row) entries.push_back(std::move(*row));
   }
   const absl::Status scanned = step == SQLITE_DONE ? absl::OkStatus() : LastError();
 
-  last_sequence_ = PutInOrder(std::move(rows), entries);
+  last_sequence_ = PutInOrder(entries);
   if (!scanned.ok()) return scanned;
   if (garbled) return absl::DataLossError("a row does not match its checksum");
 

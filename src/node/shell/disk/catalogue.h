@@ -20,12 +20,16 @@ class Catalogue {
     std::vector<CatalogueEntry> added;
   };
 
+  struct Progress {
+    std::atomic<uint64_t> steps = 0;
+    std::atomic<uint64_t> records = 0;  // As Disk::listed_records.
+  };
+
   // Fills `entries` with those that are stored, oldest first. A damaged file is replaced by one with the rows
   // that are intact. If those cannot be got at, this fails with DataLoss, and the file stays. `progress` is
   // counted up as the work goes on, and must outlive the catalogue.
   static absl::StatusOr<Catalogue> Open(const std::filesystem::path& folder,
-                                        std::vector<CatalogueEntry>& entries,
-                                        std::atomic<uint64_t>* progress = nullptr);
+                                        std::vector<CatalogueEntry>& entries, Progress* progress = nullptr);
 
   // Durable on success. All or nothing, unless it only erases. Never DataLoss, which Disk keeps for payloads.
   //
@@ -39,9 +43,10 @@ class Catalogue {
   Catalogue() = default;
 
   static absl::Status Replace(const std::filesystem::path& file, const std::vector<CatalogueEntry>& entries,
-                              std::atomic<uint64_t>* progress);
-  absl::Status Connect(const std::filesystem::path& file, std::atomic<uint64_t>* progress);
-  absl::Status Scan(std::vector<CatalogueEntry>& entries);
+                              Progress* progress);
+  absl::Status Connect(const std::filesystem::path& file, Progress* progress);
+  absl::Status Scan(std::vector<CatalogueEntry>& entries, Progress* progress);
+  uint64_t CountRows();
   absl::Status Transact(const Changes& changes);
   absl::Status EraseInParts(std::vector<ReplicaId> replicas);
   absl::Status ReserveForPages();

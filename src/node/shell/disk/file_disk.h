@@ -31,7 +31,8 @@ class FileDisk final : public Disk {
 
   std::string name() const override { return folder_.path().string(); }
   void Open(PoolId pool, Opened opened) override;
-  uint64_t progress() const override { return progress_; }
+  uint64_t progress() const override { return progress_.steps; }
+  uint64_t listed_records() const override { return progress_.records; }
   bool deleted() const override { return segments_deleted_ || committer_->deleted(); }
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
   void StoreNotebook(std::string notebook, Done done) override;
@@ -67,7 +68,7 @@ class FileDisk final : public Disk {
   std::mutex fetched_mutex_;
   std::vector<Event> fetched_;  // Until the end of their burst.
   const std::shared_ptr<Staging> serving_buffers_;
-  std::atomic<uint64_t> progress_ = 0;
+  Catalogue::Progress progress_;
   std::atomic<bool> segments_deleted_ = false;
   std::unique_ptr<Segments> segments_;
   std::unique_ptr<Committer> committer_;

@@ -9,8 +9,9 @@
 namespace kvtarn::node {
 
 absl::Status CheckMemoryFits(uint64_t memory_bytes, uint64_t held_bytes, const std::filesystem::path& root) {
-  // The least that a node needs beside its donation, for its tables, buffers and sockets.
-  const uint64_t own_bytes = memory_bytes / 100 + (64 << 20);
+  // The most that a node takes beside its donation, for its tables (LimitsFor), buffers (BuffersFor) and
+  // program. docs/restarts.md and the chart have the same figures.
+  const uint64_t own_bytes = memory_bytes / 100 * 3 + (128 << 20);
   const std::string asked =
       absl::StrFormat("--memory asks for %s, and the node needs %s more for itself, but ",
                       FormatSize(memory_bytes), FormatSize(own_bytes));

@@ -1,5 +1,6 @@
 #include "node/shell/memory/image_key.h"
 
+#include <absl/strings/str_cat.h>
 #include <openssl/evp.h>
 
 #include <array>
@@ -26,16 +27,40 @@ const unsigned char* Unsigned(const void* bytes) { return static_cast<const unsi
 
 }  // namespace
 
-std::string ImageKey::Sign(std::string_view token, std::string_view table) const {
-  const std::string mac = Mac(token, {"memory image", secret_, table});
-  return mac + Mask(token, mac, secret_);
+// It comes to Mac(token, {"memory image", secret, table}), which would need the whole table, and copy it.
+ImageKey::Signer::Signer(const ImageKey& key, std::string_view token, uint64_t table_bytes)
+    : secret_(key.secret_), token_(token), mac_(nullptr, EVP_MAC_CTX_free) {
+  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> hmac(EVP_MAC_fetch(nullptr, "HMAC", nullptr),
+                                                               EVP_MAC_free);
+  KVTARN_CHECK(hmac != nullptr);
+  mac_.reset(EVP_MAC_CTX_new(hmac.get()));
+  std::string digest = "SHA256";
+  const std::array parameters = {OSSL_PARAM_construct_utf8_string("digest", digest.data(), 0),
+                                 OSSL_PARAM_construct_end()};
+  KVTARN_CHECK(mac_ &&
+               EVP_MAC_init(mac_.get(), Unsigned(token_.data()), token_.size(), parameters.data()) == 1);
+  Add(absl::StrCat("12:memory image", secret_.size(), ":", secret_, table_bytes, ":"));
+}
+
+void ImageKey::Signer::Add(std::string_view bytes) {
+  KVTARN_CHECK(EVP_MAC_update(mac_.get(), Unsigned(bytes.data()), bytes.size()) == 1);
+}
+
+std::string ImageKey::Signer::Finish() {
+  std::array<unsigned char, kSecretBytes> bytes{};
+  size_t size = 0;
+  KVTARN_CHECK(EVP_MAC_final(mac_.get(), bytes.data(), &size, bytes.size()) == 1);
+  const std::string mac(bytes.begin(), bytes.end());
+  return mac + Mask(token_, mac, secret_);
 }
 
 std::optional<ImageKey> ImageKey::Verify(std::string_view token, std::string_view table,
                                          std::string_view signature) {
   if (signature.size() != 2 * kSecretBytes) return std::nullopt;
   ImageKey key(Mask(token, signature.substr(0, kSecretBytes), signature.substr(kSecretBytes)));
-  return SameSecret(key.Sign(token, table), signature) ? std::optional(key) : std::nullopt;
+  Signer signer(key, token, table.size());
+  signer.Add(table);
+  return SameSecret(signer.Finish(), signature) ? std::optional(key) : std::nullopt;
 }
 
 // GMAC: AES-GCM with nothing to encrypt. It is several times as fast as an HMAC, and a node has 96 GB to tag.

@@ -85,15 +85,6 @@ std::string ImageOrigin(const std::string& node, const std::filesystem::path& fo
   return absl::StrCat(node, "\n", Boot(), Fingerprint(folder, {kImagePartPrefix}));
 }
 
-std::string SignedTable(const ImageTable& table, const std::vector<ImageKey>& keys,
-                        const std::vector<std::string>& tokens) {
-  std::string text = table.SerializeAsString();
-  ImageTable ending;
-  for (size_t i = 0; i < keys.size(); ++i) ending.add_signatures(keys[i].Sign(tokens[i], text));
-  ending.AppendToString(&text);
-  return text;
-}
-
 ImageVerdict JudgeImage(const ImageTable& table, std::string_view text, const std::filesystem::path& folder,
                         bool is_private, const ImageOwner& owner) {
   const std::pair<std::string, std::string> origin = absl::StrSplit(table.origin(), absl::MaxSplits('\n', 1));

@@ -44,10 +44,8 @@ struct ImageVerdict {
 
 // For ImageTable::origin, once the parts have been written.
 std::string ImageOrigin(const std::string& node, const std::filesystem::path& folder);
-// The table, with a signature by each token, of which each has its key.
-std::string SignedTable(const ImageTable& table, const std::vector<ImageKey>& keys,
-                        const std::vector<std::string>& tokens);
-// `text` is `table` as it was written. `is_private` says that no other user can write the image's files.
+// `text` is `table` as it was written, with its rows. `is_private` says that no other user can write the
+// image's files.
 ImageVerdict JudgeImage(const ImageTable& table, std::string_view text, const std::filesystem::path& folder,
                         bool is_private, const ImageOwner& owner);
 

@@ -5,9 +5,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
-#include <xxhash.h>
 
-#include <cstring>
 #include <numeric>
 
 #include "base/log.h"
@@ -16,12 +14,12 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "net/clock.h"
+#include "node/replicas/long_lists.h"
 #include "node/shell/disk/folder.h"
 #include "node/shell/disk/row.h"
 #include "node/shell/memory/arena.h"
 #include "node/shell/memory/image_folder.h"
-#include "node/shell/memory/image_key.h"
-#include "node/shell/memory/memory_image.pb.h"
+#include "node/shell/memory/image_table.h"
 
 namespace kvtarn::node {
 namespace {
@@ -29,6 +27,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint32_t kFormat = 2;
+constexpr size_t kTagBytes = ImageKey::kTagBytes;
 constexpr char kTable[] = "table";
 // A file takes one writer at a time, so this is also the most threads that are of any use.
 constexpr uint64_t kMostParts = 32;
@@ -66,41 +65,10 @@ absl::StatusOr<net::Fd> OpenOwnFile(const fs::path& path, int flags = 0) {
   return file;
 }
 
-// `call` is pread or pwrite.
-template <typename Call, typename Bytes>
-bool MoveAll(Call call, const net::Fd& file, Bytes bytes, uint64_t offset) {
-  while (!bytes.empty()) {
-    const ssize_t count = call(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-    if (count <= 0) return false;
-    bytes = bytes.subspan(count);
-    offset += count;
-  }
-  return true;
-}
-
-absl::Status WriteTable(const net::Fd& file, const fs::path& path, std::string text) {
-  const uint64_t hash = XXH3_64bits(text.data(), text.size());
-  text.append(reinterpret_cast<const char*>(&hash), sizeof hash);
-  return MoveAll(pwrite, file, std::span(text), 0) ? absl::OkStatus() : FileError("write", path);
-}
-
-// The table as it was written, without its hash.
-absl::StatusOr<std::string> ReadTable(const net::Fd& file) {
-  std::string text(std::min<uint64_t>(StatOf(file).st_size, INT_MAX), '\0');
-  if (text.empty()) return absl::DataLossError("it was never finished");
-  const bool read = MoveAll(pread, file, std::span(text), 0);
-  const size_t size = text.size() - std::min(text.size(), sizeof(uint64_t));
-  const uint64_t hash = XXH3_64bits(text.data(), size);
-  if (!read || size == 0 || std::memcmp(&hash, &text[size], sizeof hash) != 0)
-    return absl::DataLossError("its table is damaged");
-  text.resize(size);
-  return text;
-}
-
 absl::Status CheckFormat(const net::Fd& file, const fs::path& folder) {
   ImageFormat stated;
-  if (!stated.ParseFromString(ReadTable(file).value_or("")) || stated.format() <= kFormat)
-    return absl::OkStatus();
+  const std::optional<TableHead> head = HeadOf(ReadTable(file).value_or(""));
+  if (!head || !stated.ParseFromString(head->text) || stated.format() <= kFormat) return absl::OkStatus();
   return absl::FailedPreconditionError(
       absl::StrFormat("the memory kept in %1$s has format %2$d, and this release reads format %3$d; run the "
                       "release that wrote it, or discard it with `kvtarn release-memory %1$s`",
@@ -113,7 +81,10 @@ ConstPieces BytesOf(const CatalogueEntry& entry, std::span<const std::byte> memo
   return Slice(pieces, 0, entry.object.piece_bytes());
 }
 
-void ToStored(const KeptReplica& kept, ImageTable::Replica* stored) {
+// `tags` has one for each signature.
+ImageTable RowOf(const KeptReplica& kept, std::string_view tags) {
+  ImageTable row;
+  ImageTable::Replica* stored = row.add_replicas();
   stored->set_id(Raw(kept.entry.replica));
   ToRow(kept.entry, stored->mutable_row());
   stored->set_counterpart(Raw(kept.counterpart));
@@ -121,6 +92,24 @@ void ToStored(const KeptReplica& kept, ImageTable::Replica* stored) {
   stored->set_depth(kept.depth);
   stored->set_merit(kept.merit);
   stored->set_was_read(kept.was_read);
+  stored->set_tag(std::string(tags.substr(0, kTagBytes)));
+  stored->set_further_tags(std::string(tags.substr(stored->tag().size())));
+  return row;
+}
+
+ImageTable RowOf(const Standing& standing) {
+  ImageTable row;
+  ImageTable::Standing& stored = *row.add_on_ssd();
+  stored.set_id(Raw(standing.replica));
+  stored.set_idle_us(ToMicros(standing.idle));
+  stored.set_rank_us(ToMicros(standing.rank));
+  stored.set_merit(standing.merit);
+  return row;
+}
+
+Standing FromStored(const ImageTable::Standing& stored) {
+  return {ReplicaId{stored.id()}, FromMicros(stored.idle_us()), FromMicros(stored.rank_us()),
+          static_cast<uint8_t>(stored.merit())};
 }
 
 KeptReplica FromStored(const ImageTable::Replica& stored) {
@@ -172,9 +161,10 @@ bool LoadReplica(const std::vector<net::Fd>& parts, uint64_t part_bytes, const C
 }
 
 // In a coarser granule than they had, small replicas might not fit in as much memory as before, or in more.
-uint64_t GranuleFor(const ImageTable& table, uint64_t granule_bytes) {
-  for (const ImageTable::Replica& replica : table.replicas()) {
-    for (const uint64_t number : replica.row().extents()) granule_bytes = std::gcd(granule_bytes, number);
+uint64_t GranuleFor(const std::vector<KeptReplica>& replicas, uint64_t granule_bytes) {
+  for (const KeptReplica& replica : replicas) {
+    for (const Extent& extent : replica.entry.extents)
+      granule_bytes = std::gcd(granule_bytes, std::gcd(extent.offset, extent.length));
   }
   return granule_bytes;
 }
@@ -195,13 +185,13 @@ uint64_t TakePages(const Extents& extents, std::vector<bool>& taken) {
 std::string_view TagOf(const ImageTable::Replica& replica, int signature) {
   const std::string_view further = replica.further_tags();
   if (signature == 0 || further.empty()) return replica.tag();
-  return further.substr(std::min((signature - 1) * size_t{ImageKey::kTagBytes}, further.size()),
-                        ImageKey::kTagBytes);
+  return further.substr(std::min((signature - 1) * kTagBytes, further.size()), kTagBytes);
 }
 
-std::vector<KeptReplica> LoadReplicas(const fs::path& folder, const ImageTable& table,
-                                      const ImageVerdict& verdict, std::span<std::byte> memory,
-                                      uint64_t granule_bytes) {
+// Leaves in `replicas` those that it has loaded. With a key, `tags` has one for each of them.
+void LoadReplicas(const fs::path& folder, uint64_t part_bytes, const std::optional<ImageKey>& key,
+                  std::string_view tags, std::span<std::byte> memory, uint64_t granule_bytes,
+                  std::vector<KeptReplica>& replicas) {
   std::vector<net::Fd> parts;
   for (uint64_t index = 0; index < kMostParts; ++index) {
     absl::StatusOr<net::Fd> part = OpenOwnFile(PartPath(folder, index));
@@ -209,29 +199,25 @@ std::vector<KeptReplica> LoadReplicas(const fs::path& folder, const ImageTable& 
   }
 
   // The memory is empty, so each replica gets one extent, right after the last.
-  ExtentAllocator space(memory.size() / granule_bytes * granule_bytes, GranuleFor(table, granule_bytes));
-  std::vector<KeptReplica> replicas;
+  ExtentAllocator space(memory.size() / granule_bytes * granule_bytes, GranuleFor(replicas, granule_bytes));
   std::vector<Extent> places;
-  std::vector<int> rows;
-  for (int row = 0; row < table.replicas_size(); ++row) {
-    KeptReplica kept = FromStored(table.replicas(row));
-    if (!kept.entry.object.HasValidSize()) continue;
-    const std::optional<Extents> place = space.Allocate(kept.entry.object.piece_bytes());
+  places.reserve(replicas.size());
+  for (const KeptReplica& kept : replicas) {
+    const Object& object = kept.entry.object;
+    const auto place = object.HasValidSize() ? space.Allocate(object.piece_bytes()) : Extents{Extent{}};
     if (!place) break;
-    replicas.push_back(std::move(kept));
     places.push_back(place->front());
-    rows.push_back(row);
   }
+  while (replicas.size() > places.size()) PopAndRelease(replicas);
 
   InParallel(replicas.size(), Threads(), [&](size_t i) {
     CatalogueEntry& entry = replicas[i].entry;
+    if (places[i].length == 0) return entry.extents.clear();
     const auto into = memory.subspan(places[i].offset, entry.object.piece_bytes());
     // The tag is checked on this process's own copy, which nobody can change afterwards.
-    const bool sound =
-        LoadReplica(parts, table.part_bytes(), entry, into) &&
-        (!verdict.key ||
-         SameSecret(verdict.key->Tag(rows[i], {into}), TagOf(table.replicas(rows[i]), verdict.signature)) ||
-         KVTARN_MUTANT("image_tags_unchecked"));
+    const bool sound = LoadReplica(parts, part_bytes, entry, into) &&
+                       (!key || SameSecret(key->Tag(i, {into}), tags.substr(i * kTagBytes, kTagBytes)) ||
+                        KVTARN_MUTANT("image_tags_unchecked"));
     entry.extents = sound ? Extents{places[i]} : Extents{};
   });
   if (const size_t bad =
@@ -239,7 +225,6 @@ std::vector<KeptReplica> LoadReplicas(const fs::path& folder, const ImageTable& 
     KVTARN_LOG(kWarn, "replicas kept from before the restart have been damaged or changed; dropping them",
                {"replicas", bad});
   }
-  return replicas;
 }
 
 }  // namespace
@@ -339,20 +324,32 @@ std::chrono::nanoseconds MemoryImage::written() const {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
+struct MemoryImage::Table {
+  std::string text;
+  ImageTable head;
+  size_t replicas = 0;
+  size_t standings = 0;
+};
+
 ImageVerdict MemoryImage::Judge(const ImageOwner& owner) const {
-  ImageTable table;
+  Table table;
   return Read(owner, table);
 }
 
-ImageVerdict MemoryImage::Read(const ImageOwner& owner, ImageTable& table) const {
-  const absl::StatusOr<std::string> text = ReadTable(table_);
+ImageVerdict MemoryImage::Read(const ImageOwner& owner, Table& table) const {
+  absl::StatusOr<std::string> text = ReadTable(table_);
   if (!text.ok()) return {.why = std::string(text.status().message())};
-  if (!table.ParseFromString(*text) || table.part_bytes() == 0) return {.why = "its table is damaged"};
+  table.text = *std::move(text);
+  const std::optional<TableHead> head = HeadOf(table.text);
+  if (!head || !table.head.ParseFromString(head->text) || table.head.part_bytes() == 0)
+    return {.why = "its table is damaged"};
+  table.replicas = head->replicas;
+  table.standings = head->standings;
   mode_t modes = StatOf(table_).st_mode;
   for (uint64_t index = 0; index < kMostParts; ++index) {
     if (const auto part = OpenOwnFile(PartPath(folder_, index)); part.ok()) modes |= StatOf(*part).st_mode;
   }
-  return JudgeImage(table, *text, folder_, (modes & (S_IWGRP | S_IWOTH)) == 0, owner);
+  return JudgeImage(table.head, table.text, folder_, (modes & (S_IWGRP | S_IWOTH)) == 0, owner);
 }
 
 void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::byte> memory,
@@ -360,13 +357,6 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
   const Instant began = Now();
   const uint64_t room = RoomForImage(folder_).value_or(0);
   ImageTable table;
-  for (const auto& [id, standing] : kept.on_ssd) {
-    ImageTable::Standing& stored = *table.add_on_ssd();
-    stored.set_id(Raw(id));
-    stored.set_idle_us(ToMicros(standing.idle));
-    stored.set_rank_us(ToMicros(standing.rank));
-    stored.set_merit(standing.merit);
-  }
   table.set_has_horizons(kept.horizons.has_value());
   if (kept.horizons) ToRow(*kept.horizons, table.mutable_horizons());
   table.set_notebook(kept.notebook);
@@ -375,33 +365,37 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
   while (keys.size() < std::min<size_t>(owner.tokens.size(), kMostSignatures))
     keys.push_back(ImageKey::Random());
 
+  const std::string blank_tags(keys.size() * kTagBytes, '\0');
+
   std::vector<Extent> extents;
   std::vector<bool> pages(memory.size() / kSectorBytes + 1);
-  uint64_t table_bytes = kHeadBytes + table.ByteSizeLong(), payload_bytes = 0;
+  const uint64_t head_bytes = kHeadBytes + table.ByteSizeLong();
+  uint64_t row_bytes = 0, payload_bytes = 0;
+  for (const Standing& standing : kept.on_ssd) row_bytes += RowOf(standing).ByteSizeLong();
+  size_t count = 0;
   for (const KeptReplica& replica : kept.replicas) {
-    ImageTable row;
-    ToStored(replica, row.add_replicas());
+    const uint64_t bytes = RowOf(replica, blank_tags).ByteSizeLong();
     payload_bytes += TakePages(replica.entry.extents, pages);
-    if (payload_bytes + table_bytes + row.ByteSizeLong() > room) break;
-    table_bytes += row.GetCachedSize();
-    table.add_replicas()->Swap(row.mutable_replicas(0));
+    if (payload_bytes + head_bytes + row_bytes + bytes > room) break;
+    row_bytes += bytes;
+    ++count;
     extents.insert(extents.end(), replica.entry.extents.begin(), replica.entry.extents.end());
   }
-  if (const size_t left_out = kept.replicas.size() - table.replicas_size(); left_out > 0) {
+  if (const size_t left_out = kept.replicas.size() - count; left_out > 0) {
     KVTARN_LOG(kWarn, "--memory-dir has no room for the coldest replicas", {"replicas", left_out},
                {"folder", folder_.string()}, {"room", FormatSize(room)});
   }
   if (extents.empty()) return Delete();
   std::ranges::sort(extents, {}, &Extent::offset);
   // Others may take the room meanwhile. That must cost only some replicas, and not the table.
-  fallocate(table_.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(table_bytes));
+  fallocate(table_.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(head_bytes + row_bytes));
 
-  InParallel(keys.empty() ? 0 : table.replicas_size(), Threads(), [&](size_t i) {
-    ImageTable::Replica& row = *table.mutable_replicas(static_cast<int>(i));
-    for (const ImageKey& key : keys) {
-      (row.tag().empty() ? row.mutable_tag() : row.mutable_further_tags())
-          ->append(key.Tag(i, BytesOf(kept.replicas[i].entry, memory)));
-    }
+  std::string tags(count * blank_tags.size(), '\0');
+  InParallel(count * keys.size(), Threads(), [&](size_t i) {
+    const size_t row = i / keys.size();
+    keys[i % keys.size()]
+        .Tag(row, BytesOf(kept.replicas[row].entry, memory))
+        .copy(&tags[i * kTagBytes], kTagBytes);
   });
 
   const uint64_t part_bytes = (memory.size() / kMostParts / kStretchBytes + 1) * kStretchBytes;
@@ -417,22 +411,32 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
   table.set_expires_us(ToMicros((Now() + keep_for).time_since_epoch()));
   table.set_pool(Raw(kept.pool));
   table.set_part_bytes(part_bytes);
-  absl::Status status = WriteTable(table_, folder_ / kTable, SignedTable(table, keys, owner.tokens));
+  std::vector<ImageKey::Signer> signers;
+  signers.reserve(keys.size());
+  for (size_t i = 0; i < keys.size(); ++i)
+    signers.emplace_back(keys[i], owner.tokens[i], table.ByteSizeLong() + row_bytes);
+  TableWriter writer(table_, std::move(signers));
+  writer.Add(table);
+  for (size_t i = 0; i < count; ++i)
+    writer.Add(
+        RowOf(kept.replicas[i], std::string_view(tags).substr(i * blank_tags.size(), blank_tags.size())));
+  for (const Standing& standing : kept.on_ssd) writer.Add(RowOf(standing));
+  const int error = writer.Finish();
+  absl::Status status = error == 0 ? absl::OkStatus() : FileError("write", folder_ / kTable, error);
   if (!status.ok()) Delete();
   for (const absl::Status& result : results) status.Update(result);
   if (!status.ok()) {
     KVTARN_LOG(kWarn, "not all of the memory could be kept", {"error", std::string(status.message())});
     return;
   }
-  KVTARN_LOG(kInfo, "memory is kept for the next start", {"folder", folder_.string()},
-             {"replicas", table.replicas_size()}, {"bytes", size_bytes()}, {"for", FormatDuration(keep_for)},
-             {"took_ms", (Now() - began) / 1ms});
+  KVTARN_LOG(kInfo, "memory is kept for the next start", {"folder", folder_.string()}, {"replicas", count},
+             {"bytes", size_bytes()}, {"for", FormatDuration(keep_for)}, {"took_ms", (Now() - began) / 1ms});
 }
 
 KeptMemory MemoryImage::Load(const ImageOwner& owner, std::span<std::byte> memory,
                              uint64_t granule_bytes) && {
   const Instant began = Now();
-  ImageTable table;
+  Table table;
   ImageVerdict verdict = Read(owner, table);
   if (ftruncate(table_.get(), 0) != 0) verdict = {.why = "its table cannot be emptied"};
   if (verdict.kind > ImageVerdict::kUsableInItsPool) {
@@ -440,18 +444,27 @@ KeptMemory MemoryImage::Load(const ImageOwner& owner, std::span<std::byte> memor
     return {};
   }
 
-  KeptMemory kept{PoolId{table.pool()}, LoadReplicas(folder_, table, verdict, memory, granule_bytes)};
-  for (const ImageTable::Standing& stored : table.on_ssd()) {
-    kept.on_ssd[ReplicaId{stored.id()}] = {FromMicros(stored.idle_us()), FromMicros(stored.rank_us()),
-                                           static_cast<uint8_t>(stored.merit())};
-  }
-  kept.horizons = table.has_horizons() ? std::optional(FromRow(table.horizons())) : std::nullopt;
+  const ImageTable& head = table.head;
+  KeptMemory kept{PoolId{head.pool()}};
+  kept.replicas.reserve(table.replicas);
+  kept.on_ssd.reserve(table.standings);
+  std::string tags;
+  ConsumeRows(std::move(table.text), [&](const ImageTable& row) {
+    for (const ImageTable::Standing& stored : row.on_ssd()) kept.on_ssd.push_back(FromStored(stored));
+    for (const ImageTable::Replica& stored : row.replicas()) {
+      kept.replicas.push_back(FromStored(stored));
+      if (verdict.key) tags.append(TagOf(stored, verdict.signature)).resize(kept.replicas.size() * kTagBytes);
+    }
+  });
+  std::ranges::sort(kept.on_ssd, {}, &Standing::replica);
+  LoadReplicas(folder_, head.part_bytes(), verdict.key, tags, memory, granule_bytes, kept.replicas);
+  kept.horizons = head.has_horizons() ? std::optional(FromRow(head.horizons())) : std::nullopt;
   // A notebook would be believed at once.
-  if (verdict.key || owner.tokens.empty()) kept.notebook = table.notebook();
+  if (verdict.key || owner.tokens.empty()) kept.notebook = head.notebook();
   kept.unproven = verdict.unproven;
   Delete();
   KVTARN_LOG(kInfo, "memory is back from before the restart", {"replicas", kept.replicas.size()},
-             {"of", table.replicas_size()}, {"took_ms", (Now() - began) / 1ms});
+             {"of", table.replicas}, {"took_ms", (Now() - began) / 1ms});
   return kept;
 }
 

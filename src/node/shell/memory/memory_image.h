@@ -79,7 +79,8 @@ class MemoryImage {
   static absl::StatusOr<MemoryImage> CreateIn(const std::filesystem::path& folder);
   static absl::Status ReleaseIn(const std::filesystem::path& folder, Duration after);
 
-  ImageVerdict Read(const ImageOwner& owner, ImageTable& table) const;
+  struct Table;
+  ImageVerdict Read(const ImageOwner& owner, Table& table) const;
   void Delete();
 
   std::filesystem::path folder_;

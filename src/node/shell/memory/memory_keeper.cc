@@ -137,7 +137,11 @@ absl::Status MemoryKeeper::PutBack(KeptMemory& kept) {
 
 void MemoryKeeper::Touch(const KeptMemory& kept) {
   const Extent last = kept.replicas.empty() ? Extent{} : kept.replicas.back().entry.extents.back();
-  arena_->TouchFrom(last.offset + last.length);
+  // The standings and the runs' lists are there before their loan, which will begin with these pages.
+  const uint64_t standings = kept.on_ssd.size() / kStandingsPerRecord;
+  uint64_t records = standings - std::min(standings, LimitsFor(options_.memory_bytes, drives_).ssd_replicas);
+  for (const KeptReplica& replica : kept.replicas) records += RecordsOfList(replica.entry.object);
+  arena_->TouchFrom(std::min(last.offset + last.length + records * kRecordBytes, options_.memory_bytes));
   touched_ = true;
 
   const uint64_t room = RoomForImage(options_.memory_folder).value_or(0);
