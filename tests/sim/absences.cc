@@ -11,6 +11,7 @@ Absences::Absences(Scheduler& scheduler, Network& network, EtcdCluster& etcd, co
 
 void Absences::Received(const Packet& packet) {
   if (!packet.message->has_heartbeat()) return;
+  CountStarts(packet);
   if (packet.from_life != packet.from.life()) {
     hearings_[{packet.to.index(), packet.from.index()}].doubted_for = 2 * settings_.timing.node_absent;
     return;
@@ -24,6 +25,13 @@ void Absences::Received(const Packet& packet) {
   hearing.doubted_for -= std::min<Duration>(now - hearing.heard_at, settings_.timing.node_heartbeat);
   hearing.heard_at = now;
   if (absent) hearing.absent_at = now;
+  const wire::Heartbeat& heartbeat = packet.message->heartbeat();
+  if (heartbeat.map_version() != 0 && heartbeat.unattached_shards().empty()) hearing.starts.clear();
+}
+
+void Absences::CountStarts(const Packet& packet) {
+  hearings_[{packet.to.index(), packet.from.index()}].starts.insert(
+      packet.message->heartbeat().incarnation());
 }
 
 bool Absences::SeemedAbsentSince(const Process& server, const Process& node, Time since) {
@@ -69,7 +77,8 @@ void Absences::Judge(Shard& shard, size_t node) {
     standing.written_off_at = now;
   if (shard.leader == nullptr) return;
   const Time heard_at = std::max(hearings_[{shard.leader->index(), node}].heard_at, shard.leader_started_at);
-  if (now - heard_at >= grace) standing.written_off_at = now;
+  const bool keeps_dying = hearings_[{shard.leader->index(), node}].starts.size() > 4;  // R3
+  if (now - heard_at >= grace || keeps_dying) standing.written_off_at = now;
 }
 
 bool Absences::WrittenOffSince(const Key& key, const Process& node, Time since) {

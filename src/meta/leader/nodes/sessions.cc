@@ -47,6 +47,13 @@ std::optional<Slot> Sessions::OpenOf(NodeId node) const {
   return slot && IsOpen(*slot) ? slot : std::nullopt;
 }
 
+bool Sessions::IsStranded(const Record& record) const {
+  const auto awaited = [&](const Replica& replica) {
+    return IsOpen(replica.slot) || !NodeOf(replica.slot).keeps_failing_to_start();
+  };
+  return CountPieces(record, awaited) < record.object.data_pieces;
+}
+
 bool Sessions::MayAdd(const Record& record, const Replica& replica) const {
   const auto clashes = [&](const Replica& other) {
     return NodeIdOf(other.slot) == NodeIdOf(replica.slot) &&
