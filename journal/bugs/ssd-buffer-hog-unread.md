@@ -15,9 +15,9 @@ the drive count as behind, and a tester had 8 of 8 restores turned away from a s
 
 **Cost.** One narrow token has at most 16 reads under way on a drive. Not measured.
 
-## What is still open
+## Eight tokens
 
-Eight tokens stop no restore, but they slow it. The test judged that against one first restore, which took from 22 to 141 ms.
+Eight tokens stopped no restore, but they slowed it. The test judged that against one first restore, which took from 22 to 141 ms.
 It now lets the demotions end, and takes the second shortest of four restores both before and during the attack. The limit is still ten times.
 These are from four cores of a busy machine, and some are from before that pause was added:
 
@@ -32,7 +32,11 @@ These are from four cores of a busy machine, and some are from before that pause
 | The same, and paused while the victim reads | 31, 44 | 23, 133 |
 
 So the slowdown is real. We had guessed that it was the attacker's use of the cores, or of Python's lock. But in the last row five of eight restores took over 100 ms,
-while the six nodes used at most one core. That suggests a timer, which we have not found.
+while the six nodes used at most one core. That suggested a timer.
 
-`crowd` passed the limit once, with 18 and 214 ms. `tokens` did not, but 143 ms is close to ten times an idle machine's wait. So both are `open-at-times`.
-A restore that is not whole fails the suite in every case.
+**Cause.** It was the node's tick. When no place was free, `ReadPlaces::Next` tried only the party whose turn it was. If that had its share, nobody got a place until the next event.
+The hoarders cause no events, so the victim waited a tick of 50 ms for each of them.
+
+**Fix.** If that party can take no place, the one with the fewest is tried too.
+
+**Test.** The cases `crowd` and `tokens`, and `PartiesThatHaveTheirShareHoldUpNoneThatLacksIts`. On three busy cores, `crowd` went from 61 to 266 ms without the fix, and from 75 to 70 ms with it.

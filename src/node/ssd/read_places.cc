@@ -38,15 +38,19 @@ std::optional<ReadPlaces::Turn> ReadPlaces::Next(Instant now, Need least) {
   for (const Need need : {Need::kPulled, Need::kAhead, Need::kOpened}) {
     if (need < least || LineFor(need).queues.empty()) continue;
     Turn turn{.name = Rotate(LineFor(need))};
-    Read& read = reads_.at(turn.name);
     if (taken_ == places_) {
-      turn.robbed = FindVictim(now, read.party, need);
+      turn.robbed = FindVictim(now, reads_.at(turn.name).party, need);
+      // A party that has its share must not hold up one that lacks its own, since no event may follow.
+      if (!turn.robbed && LineFor(need).queues.size() > 1) {
+        turn.name = Poorest(LineFor(need));
+        turn.robbed = FindVictim(now, reads_.at(turn.name).party, need);
+      }
       if (!turn.robbed || KVTARN_MUTANT("ssd_places_kept")) continue;
       Want(*turn.robbed, std::nullopt);
       Release(*turn.robbed, 1);
     }
     Want(turn.name, std::nullopt);
-    Count(turn.name, read, 1);
+    Count(turn.name, reads_.at(turn.name), 1);
     return turn;
   }
   return std::nullopt;
@@ -61,6 +65,13 @@ ReadPlaces::Name ReadPlaces::Rotate(Line& line) {
                        [](const auto& a, const auto& b) { return a.second.last_turn < b.second.last_turn; });
   next->second.last_turn = ++turns_;
   return *next->second.names.begin();
+}
+
+ReadPlaces::Name ReadPlaces::Poorest(const Line& line) const {
+  const auto places = [&](const auto& queue) {
+    return std::pair(places_by_tenant_.Of(queue.first.tenant), places_by_party_.Of(queue.first));
+  };
+  return *std::ranges::min_element(line.queues, {}, places)->second.names.begin();
 }
 
 // The party that is furthest ahead pays, with the stretch that it will want last.

@@ -71,6 +71,8 @@ class ReadPlaces {
 
   Line& LineFor(Need need) { return lines_.at(static_cast<size_t>(need)); }
   Name Rotate(Line& line);
+  // The first read of the party that has the fewest places.
+  Name Poorest(const Line& line) const;
   std::optional<Name> FindVictim(Instant now, Party taker, Need need) const;
   // What the read needs its last place for.
   Need WorthOf(Instant now, const Read& read) const;
