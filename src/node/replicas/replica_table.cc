@@ -191,6 +191,7 @@ void ReplicaTable::CountRecords(const Replica& replica, int64_t count) {
   drive.replicas += count;
   drive.records += records;
   spare_ssd_replicas_ -= records;
+  fewest_spare_ = std::min(fewest_spare_, spare_ssd_replicas_);
   drive.bytes += count * drive.space.Footprint(replica.object.piece_bytes());
 }
 
@@ -219,6 +220,10 @@ void ReplicaTable::SettleLoan() {
     for (const Extent& extent : *loan) replace_(memory_.subspan(extent.offset, extent.length));
     loans_.push_back(*std::move(loan));
   }
+}
+
+uint64_t ReplicaTable::UnusedRoomOfADrive() const {
+  return std::max<int64_t>(fewest_spare_ - lendable_replicas_, 0) * kRecordBytes / drives_.size();
 }
 
 // Each drive evicts to keep a share of its own capacity free. So when the records run short, the drive that

@@ -166,6 +166,8 @@ class ReplicaTable {
   const Drive& drive(DriveId id) const { return drives_[Raw(id)]; }
   // What a drive can hold of objects like its present ones: less than its size, if the records run out first.
   uint64_t CapacityOf(DriveId drive) const;
+  // Each drive's part of the room for the drives' records, beside the memory, that these have never used.
+  uint64_t UnusedRoomOfADrive() const;
   uint64_t reserved_bytes() const { return reserved_bytes_; }
   // What the lists of the runs in memory count as.
   uint64_t records_of_lists_in_memory() const { return lists_in_memory_; }
@@ -204,6 +206,7 @@ class ReplicaTable {
   std::vector<Drive> drives_;
   // Negative if the drives hold more than the limit, as after a start with less memory.
   int64_t spare_ssd_replicas_;
+  int64_t fewest_spare_ = spare_ssd_replicas_;  // The heap does not shrink.
   int64_t lendable_replicas_;
   uint64_t unpaid_at_stop_;
   uint64_t replicas_in_memory_ = 0;

@@ -130,6 +130,8 @@ class Disk {
                     Fetched fetched) = 0;
   // Called about once a second. It may free buffers that reads no longer need.
   virtual void TrimBuffers() {}
+  // It may keep so much more of what it has read, for the next readers, until it is told less.
+  virtual void SetSpareBuffers(uint64_t /*bytes*/) {}
   // How many stretches it has the buffers to keep waiting for their readers (read_places.h).
   virtual size_t read_places() const { return SIZE_MAX; }
 };

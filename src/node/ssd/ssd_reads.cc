@@ -120,7 +120,7 @@ class SsdReads::Read final : public Source {
     Slice slice{.bytes = {buffer->bytes().subspan(next_ - OffsetOf(0), length)},
                 .hold = std::make_unique<BufferHold>(reads_, job_, buffer),
                 .stored_sum = replica().payload_sum,
-                .lendable = true,
+                .lendable = reads_.held_ <= reads_.places_.size(),
                 .scarce = reads_.held_ > kMostHeldAtLeisure * reads_.places_.size() / ReadPlaces::kPlaces};
     if (next_ + length == std::min(end_, OffsetOf(1))) {
       stretches_.erase(stretches_.begin());
@@ -201,7 +201,8 @@ std::unique_ptr<Source> SsdReads::Open(Instant now, Pin pin, uint64_t offset, ui
 }
 
 void SsdReads::Fetch() {
-  while (at_disk_ < kMostAtDisk) {
+  // A stretch that has lost its place keeps its buffer until the drive has filled that.
+  while (at_disk_ < std::min(kMostAtDisk, places_.size())) {
     const auto least = at_disk_ < kMostAtDisk / 2 ? ReadPlaces::Need::kOpened : ReadPlaces::Need::kPulled;
     const std::optional<ReadPlaces::Turn> turn = places_.Next(now_, least);
     if (!turn) return;

@@ -276,6 +276,7 @@ void SsdStore::KeepNotebook(Instant now, const std::shared_ptr<const std::string
 
 void SsdStore::Tick(Instant now) {
   reads_.Tick(now);
+  disk_.SetSpareBuffers(table_.UnusedRoomOfADrive());
   if (state_ == State::kOpening) {
     const uint64_t progress = disk_.progress();
     if (std::exchange(open_progress_, progress) != progress) health_.Advanced();

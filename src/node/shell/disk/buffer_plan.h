@@ -8,6 +8,9 @@
 
 namespace kvtarn::node {
 
+// Readers of one replica are to share a disk read if they are within so many buffers of each other.
+inline constexpr size_t kSharedBuffers = (48 << 20) / Staging::kBufferBytes;
+
 // The defaults are all that a drive can use: 56 MiB.
 struct BufferPlan {
   size_t total() const { return serving + 2 * threads * in_flight; }

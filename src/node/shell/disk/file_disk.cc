@@ -198,6 +198,11 @@ void FileDisk::Read(ReplicaId replica, const Extents& extents, uint64_t offset, 
   if (ended) logic_.post(event_for(*ended));
 }
 
+void FileDisk::SetSpareBuffers(uint64_t bytes) {
+  const uint64_t lacking = kSharedBuffers - std::min(kSharedBuffers, buffers_.serving);
+  serving_buffers_->SetSpare(std::min(bytes / Staging::kBufferBytes, lacking));
+}
+
 // Not by way of the actor, which would cost every stretch a wake-up and a poll of the whole node.
 void FileDisk::ReportFetched() {
   std::unique_lock lock(fetched_mutex_);

@@ -41,6 +41,7 @@ class FileDisk final : public Disk {
   void Rewrite(uint64_t offset, bool is_free, Done done) override;
   void Read(ReplicaId replica, const Extents& extents, uint64_t offset, uint64_t length,
             Fetched fetched) override;
+  void SetSpareBuffers(uint64_t bytes) override;
   void TrimBuffers() override { serving_buffers_->Trim(); }
   // The other buffers are for what has been handed to the link.
   size_t read_places() const override { return buffers_.serving - buffers_.serving / 5; }

@@ -28,7 +28,8 @@ std::optional<absl::Status> Staging::Slot::Result(std::function<void(const absl:
 
 Staging::Buffer Staging::Take() {
   std::lock_guard lock(mutex_);
-  if (free_.empty() || (free_.front()->label_ && slots_.size() - bare_.size() < kept_buffers_)) {
+  if (free_.empty() ||
+      (free_.front()->label_ && slots_.size() - bare_.size() < kept_buffers_ + spare_buffers_)) {
     if (bare_.empty()) Grow();
     bare_.back()->free_at_ = free_.insert(free_.begin(), bare_.back());
     bare_.pop_back();
@@ -47,6 +48,7 @@ void Staging::Grow() {
   for (size_t i = kept_buffers_; i > 0; --i) {
     bare_.push_back(&slots_.emplace_back());
     bare_.back()->data_ = &bytes[(i - 1) * kBufferBytes];
+    bare_.back()->in_first_arena_ = arenas_.size() == 1;
   }
 }
 
@@ -95,7 +97,7 @@ void Staging::Unlabel(Slot& slot) {
 
 Staging::Buffer Staging::Lend(Slot& slot) {
   free_.erase(*std::exchange(slot.free_at_, std::nullopt));
-  crowded_ |= slots_.size() - bare_.size() - free_.size() > kept_buffers_;
+  crowded_ |= slots_.size() - bare_.size() - free_.size() > kept_buffers_ + spare_buffers_;
   Buffer buffer(&slot, [self = shared_from_this()](Slot* returned) mutable {
     // The slot's weak pointer keeps this deleter alive, which therefore must not go on keeping the slots
     // alive.
@@ -108,15 +110,26 @@ Staging::Buffer Staging::Lend(Slot& slot) {
 void Staging::GiveBack(Slot& slot) {
   std::lock_guard lock(mutex_);
   const bool exposed = slot.exposed_.exchange(false) && !KVTARN_MUTANT("lent_buffer_reused");
-  if (exposed) return Strip(slot);
+  // Otherwise each of a node's drives would keep the most that it has lately needed.
+  const bool excess = !slot.in_first_arena_ &&
+                      slots_.size() - bare_.size() > kept_buffers_ + std::max(kept_buffers_, spare_buffers_);
+  if (exposed || excess) return Strip(slot);
   slot.free_at_ = free_.insert(slot.label_ ? free_.end() : free_.begin(), &slot);
 }
 
 // The first arena is left whole, and so keeps its huge pages.
 void Staging::Trim() {
   const std::lock_guard lock(mutex_);
-  if (std::exchange(crowded_, false)) return;
-  for (size_t i = kept_buffers_; i < slots_.size(); ++i) {
+  if (!std::exchange(crowded_, false)) StripSurplus();
+}
+
+void Staging::SetSpare(size_t buffers) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(spare_buffers_, buffers) > buffers) StripSurplus();
+}
+
+void Staging::StripSurplus() {
+  for (size_t i = kept_buffers_ + spare_buffers_; i < slots_.size(); ++i) {
     if (!slots_[i].free_at_) continue;
     free_.erase(*std::exchange(slots_[i].free_at_, std::nullopt));
     Strip(slots_[i]);

@@ -53,6 +53,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
     friend class Staging;
 
     std::byte* data_ = nullptr;
+    bool in_first_arena_ = false;
     std::atomic<bool> exposed_ = false;
     std::mutex mutex_;  // Guards the next two.
     std::optional<absl::Status> result_;
@@ -72,6 +73,8 @@ class Staging : public std::enable_shared_from_this<Staging> {
 
   // Frees the memory of all but the kept buffers, unless they have been too few since the last call.
   void Trim();
+  // So many more count as kept. If that is fewer than before, those that are free go at once.
+  void SetSpare(size_t buffers);
 
   // The caller is about to read this into its buffer, and will call Filled.
   void SetLabel(const Buffer& buffer, const Label& label, Instant now);
@@ -84,12 +87,14 @@ class Staging : public std::enable_shared_from_this<Staging> {
   Buffer Lend(Slot& slot);
   void Grow();
   void GiveBack(Slot& slot);
+  void StripSurplus();
   void Strip(Slot& slot);
   void Unlabel(Slot& slot);
   void RecycleExpired(Instant now);
 
   const size_t kept_buffers_;
   std::mutex mutex_;
+  size_t spare_buffers_ = 0;
   std::vector<std::unique_ptr<Arena>> arenas_;
   std::deque<Slot> slots_;
   std::vector<Slot*> bare_;  // They have no pages, and are neither free nor lent.

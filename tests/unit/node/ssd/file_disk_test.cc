@@ -275,8 +275,8 @@ TEST(Staging, MakesAsManyBuffersAsAreHeldAndKeepsTheMemoryOfOnlyItsOwnNumber) {
   }
   held.clear();
   EXPECT_EQ(used.size(), 10);
-  // The first Trim finds that they were needed.
-  for (const int kept : {10, 4}) {
+  // Twice its number stay at first, and the first Trim finds that they were needed.
+  for (const int kept : {8, 4}) {
     staging->Trim();
     EXPECT_EQ(std::ranges::count(used, std::byte{1}, [](const std::byte* first) { return *first; }), kept);
   }
