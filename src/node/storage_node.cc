@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/release.h"
+#include "wire/incarnations.h"
 
 namespace kvtarn::node {
 namespace {
@@ -233,7 +234,8 @@ void StorageNode::DriveFailed(DriveId drive) {
       replica = table_.FirstAfter(id);
     }
   }
-  OfferNewInventories();
+  incarnation_ = AfterDriveFailure(incarnation_);
+  next_heartbeat_ = {};
 }
 
 void StorageNode::ReleaseWithheld() {

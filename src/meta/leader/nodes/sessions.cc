@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/probe.h"
 #include "wire/convert.h"
+#include "wire/incarnations.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -49,9 +50,15 @@ std::optional<Slot> Sessions::OpenOf(NodeId node) const {
 
 bool Sessions::IsStranded(const Record& record) const {
   const auto awaited = [&](const Replica& replica) {
-    return IsOpen(replica.slot) || !NodeOf(replica.slot).keeps_failing_to_start();
+    return IsOpen(replica.slot) || IsRelisting(replica.slot) ||
+           !NodeOf(replica.slot).keeps_failing_to_start();
   };
   return CountPieces(record, awaited) < record.object.data_pieces;
+}
+
+bool Sessions::IsRelisting(Slot slot) const {
+  const auto last = IsEnded(slot) ? last_open_.end() : last_open_.find(NodeIdOf(slot));
+  return last != last_open_.end() && ServedThroughout(last->second, NodeOf(slot).incarnation);
 }
 
 bool Sessions::MayAdd(const Record& record, const Replica& replica) const {
@@ -65,6 +72,7 @@ bool Sessions::MayAdd(const Record& record, const Replica& replica) const {
 Slot Sessions::Begin(NodeId node) {
   if (const auto earlier = CurrentOf(node)) {
     KVTARN_REACHED("session_superseded");
+    if (IsOpen(*earlier)) last_open_[node] = leadership_.index().session(*earlier).incarnation;
     SetState(*earlier, leadership_.index().RecordsAt(*earlier) > 0 ? State::kSuperseded : State::kEnded);
   }
   const Slot slot = VacantSlot();
@@ -151,6 +159,7 @@ void Sessions::SetState(Slot slot, State state) {
 }
 
 void Sessions::EndSuperseded(NodeId node) {
+  last_open_.erase(node);
   std::erase_if(superseded_, [&](Slot slot) {
     if (NodeIdOf(slot) != node) return false;
     SetState(slot, State::kEnded);

@@ -2,6 +2,8 @@
 // and how to address it.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <vector>
 
@@ -25,7 +27,7 @@ class Sessions {
   Node& NodeOf(Slot slot) const { return leadership_.fleet()[NodeIdOf(slot)]; }
 
   // Whether its replicas are handed out.
-  bool IsVisible(Slot slot) const { return IsOpen(slot) && NodeOf(slot).present(); }
+  bool IsVisible(Slot slot) const { return (IsOpen(slot) || IsRelisting(slot)) && NodeOf(slot).present(); }
   bool IsReachable(Slot slot) const { return IsOpen(slot) && NodeOf(slot).reachable(); }
 
   // Whether the object needs a node that keeps failing to start. It then makes way for a Put (R3).
@@ -68,6 +70,8 @@ class Sessions {
  private:
   static constexpr Slot kNoSlot{kMaxSlots};
 
+  // Whether its node is giving a new inventory only because one of its drives has failed.
+  bool IsRelisting(Slot slot) const;
   void Set(Slot slot, NodeId node, const Session& session);
   void Join(Slot slot, NodeId node);
   void SetState(Slot slot, Session::State state);
@@ -82,6 +86,8 @@ class Sessions {
   std::vector<Slot> current_;  // By node.
   std::vector<Slot> superseded_;
   std::vector<Slot> ended_;
+  absl::flat_hash_map<NodeId, Incarnation>
+      last_open_;  // Of each node whose open session this leader has superseded.
   uint64_t last_id_;
   uint64_t losses_ = 0;
   Instant last_loss_at_ = leadership_.now();
