@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/release.h"
+#include "wire/incarnations.h"
 
 namespace kvtarn::node {
 namespace {
@@ -97,10 +98,10 @@ void StorageNode::TakeUpKept(Instant now) {
 
 KeptMemory StorageNode::KeepMemory(Instant now) const {
   if (pool_ == PoolId{}) return kept_;
-  KeptMemory kept{pool_, kept_.replicas, taking_up() ? kept_.on_ssd : StandingsOnSsd(table_, now),
+  KeptMemory kept{pool_, ListToKeep(table_, now), taking_up() ? kept_.on_ssd : StandingsOnSsd(table_, now),
                   vetting_.memory_horizons()};
   kept.unproven = vetting_.memory_unproven();
-  std::ranges::move(ListToKeep(table_, now), std::back_inserter(kept.replicas));
+  kept.replicas.insert(kept.replicas.begin(), kept_.replicas.begin(), kept_.replicas.end());
   kept.notebook = notebooks_.ToKeep();
   return kept;
 }
@@ -234,7 +235,8 @@ void StorageNode::DriveFailed(DriveId drive) {
       replica = table_.FirstAfter(id);
     }
   }
-  OfferNewInventories();
+  incarnation_ = AfterDriveFailure(incarnation_);
+  next_heartbeat_ = {};
 }
 
 void StorageNode::ReleaseWithheld() {
@@ -270,7 +272,7 @@ void StorageNode::Rechecked(Instant now, Replica& replica, bool sound, const Str
 void StorageNode::ReportOn(const Key& key, ReplicaId id, const StrideSums* verified) {
   if (!sessions_.IsOpen(key)) return;
   // On MISSING a leader forgets that it condemned the replica, and would adopt it again. It will ask anew.
-  if (table_.Lingers(id)) return;
+  if (table_.LingersOn(id)) return;
   const Replica* replica = table_.Find(key, id);
   if (replica == nullptr || replica->state < ReplicaState::kSealed) {
     sessions_.Report(key, id, wire::ReplicaReport::MISSING);
@@ -288,18 +290,25 @@ void StorageNode::ReportOn(const Key& key, ReplicaId id, const StrideSums* verif
 // A leader waits for these only if they are many, so a few share a heartbeat's frame.
 void StorageNode::ReportFreed() {
   for (const auto& [key, id] : freed_) {
-    if (table_.Lingers(id)) lingering_.emplace(id, key);
-    ReportOn(key, id);
+    if (!AnswerFree(key, id)) lingering_.emplace(id, key);
   }
   freed_.clear();
 }
 
 void StorageNode::ReportErased() {
-  absl::erase_if(lingering_, [&](const auto& each) {
-    if (table_.Lingers(each.first)) return false;
-    ReportOn(each.second, each.first);
-    return true;
-  });
+  absl::erase_if(lingering_, [&](const auto& each) { return AnswerFree(each.second, each.first); });
+}
+
+// A drive that is erasing sets the pace of FREEs. Any other must not hold up those of the rest of the node.
+bool StorageNode::AnswerFree(const Key& key, ReplicaId id) {
+  const std::optional<DriveId> drive = table_.LingersOn(id);
+  if (drive && ssd_.store(*drive).erases_promptly()) return false;
+  if (!drive) {
+    ReportOn(key, id);
+  } else if (sessions_.IsOpen(key)) {
+    sessions_.Report(key, id, wire::ReplicaReport::LINGERING);
+  }
+  return true;
 }
 
 void StorageNode::Disconnected(Instant, const Address& peer) {
@@ -316,10 +325,6 @@ Instant StorageNode::Poll(Instant now) {
     next_tick_ = now + config_.timing.resend / 2;
     reservation_queue_.Tick(now);
     verdict_poller_.Tick(now);
-    for (size_t i = 0; i < ssd_.drive_count(); ++i) {
-      if (drive(i).evacuating() && !(HearsEveryLeader(now) && sessions_.Unattached().empty()))
-        ssd_.store(static_cast<DriveId>(i)).ExcuseEvacuation(now);
-    }
     ssd_.Tick(now, reservation_queue_);
     evictor_.Tick(now, [this](DriveId drive) { return ssd_.IsHeldUp(drive); });
     relays_.Tick(now, counters_.link().sent_bytes_per_s());

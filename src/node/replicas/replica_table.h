@@ -55,14 +55,23 @@ class [[nodiscard]] Pin {
   Replica* replica_;
 };
 
+// A record with its share of every index, and of the allocator's and malloc's own tables.
+inline constexpr uint64_t kRecordBytes = 320;
+// At a stop, so many replicas on SSD need as much again. So does one in memory.
+inline constexpr uint64_t kStandingsPerRecord = 10;
+// How many records a run's list is worth.
+uint64_t RecordsOfList(const Object& object);
+
 // A node's records must fit in 2.5% of its memory plus a few tens of MiB, however small its objects are. The
 // memory tier keeps to its share by the size of its granule, a power of two, and the SSD by counting.
 // Records beyond that, and runs' lists, take the place of payload: the memory tier lends them its pages.
+// So do the lists that a stop makes beside the records (warm_restart.h), since no memory can be found then.
 struct TableLimits {
   uint64_t granule_bytes = 1;
   size_t drives = 0;
   uint64_t ssd_replicas = 0;  // The drives share them, so that a new drive takes nothing from a full one.
-  uint64_t lendable_replicas = 0;  // So many more, on loan. In both, a run's list counts as several.
+  uint64_t lendable_replicas = 0;        // So many more, on loan. In both, a run's list counts as several.
+  uint64_t unpaid_at_stop = UINT64_MAX;  // The part of a stop's lists that needs no loan, as records.
 };
 TableLimits LimitsFor(uint64_t memory_bytes, size_t drives);
 
@@ -74,6 +83,7 @@ class ReplicaTable {
     uint64_t replicas = 0;  // That have space, and have not been dropped.
     uint64_t bytes = 0;     // Their footprint.
     uint64_t records = 0;   // What they count as, with their lists.
+    uint64_t coming = 0;    // Likewise for the entries of its catalogue that have yet to be restored.
     uint64_t unchecked_replicas = 0;
     uint64_t unchecked_bytes = 0;
     std::vector<ReplicaId> erasable;
@@ -109,6 +119,7 @@ class ReplicaTable {
   void OpenDrive(DriveId drive, uint64_t capacity_bytes, uint64_t granule_bytes) {
     drives_[Raw(drive)].space = {capacity_bytes, granule_bytes};
   }
+  void ExpectRecords(DriveId drive, uint64_t records) { drives_[Raw(drive)].coming = records; }
   // Dropped replicas that only their entries still hold. Call Uncatalogued for each.
   std::vector<ReplicaId> TakeErasable(DriveId drive) {
     return std::exchange(drives_[Raw(drive)].erasable, {});
@@ -120,8 +131,8 @@ class ReplicaTable {
   // The replica's drive has failed: its entry will not be erased, nor its space used again. If it had been
   // dropped, the record may be gone after this.
   void AbandonEntry(Replica& replica);
-  // Whether the replica has been dropped, but a restart could still bring it back.
-  bool Lingers(ReplicaId id) const;
+  // The drive, if any, from which a restart could still bring back a replica that has been dropped.
+  std::optional<DriveId> LingersOn(ReplicaId id) const;
 
   // Also one that has been dropped, while a pin keeps its space.
   const Replica* FindEvenIfPinned(ReplicaId id) const;
@@ -155,6 +166,8 @@ class ReplicaTable {
   const Drive& drive(DriveId id) const { return drives_[Raw(id)]; }
   // What a drive can hold of objects like its present ones: less than its size, if the records run out first.
   uint64_t CapacityOf(DriveId drive) const;
+  // Each drive's part of the room for the drives' records, beside the memory, that these have never used.
+  uint64_t UnusedRoomOfADrive() const;
   uint64_t reserved_bytes() const { return reserved_bytes_; }
   // What the lists of the runs in memory count as.
   uint64_t records_of_lists_in_memory() const { return lists_in_memory_; }
@@ -177,6 +190,7 @@ class ReplicaTable {
   }
   uint64_t HashOfGroup(const Key& key) const { return hasher_(Key{key.name_space, key.high & kShardBits}); }
   Position PositionOf(const Replica& replica) const;
+  uint64_t RecordsOnLoan() const;
   void CountRecords(const Replica& replica, int64_t count);
   void Erase(Replica& replica);
 
@@ -192,7 +206,10 @@ class ReplicaTable {
   std::vector<Drive> drives_;
   // Negative if the drives hold more than the limit, as after a start with less memory.
   int64_t spare_ssd_replicas_;
+  int64_t fewest_spare_ = spare_ssd_replicas_;  // The heap does not shrink.
   int64_t lendable_replicas_;
+  uint64_t unpaid_at_stop_;
+  uint64_t replicas_in_memory_ = 0;
   uint64_t lists_in_memory_ = 0;  // As so many records.
   std::vector<Extents> loans_;
 };
