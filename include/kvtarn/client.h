@@ -45,7 +45,7 @@ enum class StopReason {
   kNone,         // It did not stop: every key was there.
   kMiss,         // The key is not cached.
   kTimeout,      // The deadline passed, or the call was cancelled.
-  kUnavailable,  // The key's metadata server, or every node that holds it, is out of reach.
+  kUnavailable,  // The key's metadata server, or too many of its nodes, are out of reach.
   kOverloaded,   // The pool or this client is shedding load.
   kCorrupt,      // No replica matched the writer's checksum.
   kSize,         // The buffer is not exactly as long as the object.
@@ -186,10 +186,9 @@ class Client {
   std::vector<PutResult> Publish(std::span<const std::string> keys, std::span<const ConstBuffer> buffers,
                                  const CallOptions& options = {});
 
-  // Both return whether the pool confirmed it. Remove asks every node, so it is for occasional use, and it
-  // never takes a Put that began after it returned. What it removed can come back only from a node that was
-  // absent at the time, or from an SSD that failed or was rolled back. Nothing brings back what Clear has
-  // removed, which is this client's whole namespace.
+  // Both return whether the pool confirmed it, which takes a write to etcd. Neither takes a Put that began
+  // after it returned. Clear removes this client's whole namespace. What they removed never comes back, even
+  // from an absent node, but for the exceptions of docs/promises.md.
   bool Remove(std::string_view key, const CallOptions& options = {});
   bool Clear(const CallOptions& options = {});
 
