@@ -6,8 +6,14 @@
 
 **Cause.** Puts filled the memory that the loan had emptied, so each crowd borrowed it again. With the loan spent, copies had only the headroom, for hours.
 
-**Still open. The attempt that failed** kept free what copies owe beyond half of the memory, as far as the drives had room. That cured it. But a tester of the fix found that
+**Fix.** The node keeps free what copies owe beyond half of the memory, as far as its drives have room. That part grows only by memory which copies have just left, so nothing has to go for it.
+
+**The first attempt** kept free what copies owe beyond half of the memory, as far as the drives had room. That cured it. But a tester of the fix found that
 when a Clear gave full drives room, 2 MiB of Puts evicted about 70 of 240 objects (`tests/bugs/kept_room_evicts.py`). A loss is worse than a slow crowd, so it was undone.
-The next try should never let the kept room grow beyond what is free. It also let a full node make way for a copy whatever was owed. Readers then evicted after a Clear (`tests/bugs/crowd_after_clear_evicts.py`), so that was undone too.
+It also let a full node make way for a copy whatever was owed. Readers then evicted after a Clear (`tests/bugs/crowd_after_clear_evicts.py`), so that was undone too.
+
+**The second** let it grow by any free memory. But eviction runs a little ahead, so that fed itself: 2 MiB of Puts evicted 16 objects. They now evict one.
+
+**Cost.** While copies owe that much, Puts have up to half of the memory less. The loan has moved at least as much to SSD.
 
 **Test.** `tests/bugs/spent_loan_fails_crowd.py`, which counts bytes, not time. A node fetched 36 MiB for a late crowd, and 9 for an early one.

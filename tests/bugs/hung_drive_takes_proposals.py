@@ -9,7 +9,7 @@ import subprocess
 import sys
 import time
 
-from harness import KIB, MIB, missing
+from harness import KIB, MIB
 from lib import new_pool
 from verdict import verdict
 
@@ -22,7 +22,7 @@ os.truncate(image, 512 * MIB)
 subprocess.run(f"mkfs.ext4 -q {image} && mount -o loop {image} {drive}", shell=True, check=True)
 pool.add_node("n", "--ssd=600MiB", "--ssd-writes-per-day=0", f"--dir={drive}/kvtarn")
 client = pool.client()
-objects: dict[str, bytes] = {}
+objects: list[str] = []
 
 
 def fill(prefix: str, count: int, seconds: float) -> int:
@@ -31,7 +31,7 @@ def fill(prefix: str, count: int, seconds: float) -> int:
     while len(objects) < before + count and time.monotonic() < deadline:
         keys, batch = [f"{prefix}{batch}-{i}" for i in range(BATCH)], batch + 1
         results = client.publish(keys, [DATA] * BATCH, timeout=3)
-        objects.update({key: DATA for key, result in zip(keys, results, strict=True) if result.cached})
+        objects.extend(key for key, result in zip(keys, results, strict=True) if result.cached)
     return len(objects) - before
 
 
@@ -42,5 +42,9 @@ try:
     stored = fill("during", 16384, 22)  # A drive is given up after 30 s.
 finally:
     subprocess.run(["fsfreeze", "--unfreeze", drive], capture_output=True)
-lost = len(missing(client, objects))
+lost = 0
+for at in range(0, len(objects), BATCH):
+    some = objects[at : at + BATCH]
+    restored = client.restore(some, [bytearray(DATA) for _ in some], past_gaps=True, timeout=30)
+    lost += len(some) - sum(restored.found)
 verdict(stored < 16384 or lost, f"{stored} of 16384 objects were stored, and {lost} are lost")

@@ -1,7 +1,7 @@
 """Readers of a node's drives make it take more than 3% and 128 MiB beyond its --memory.
 
-A buffer stays lent until its reader's receipt, and nothing bounds how many are. Passes if the node stays within
-the bound beside 64 readers, which are paused now and then, and another is served while they are.
+A buffer stays lent until its reader's receipt, and nothing bounds how many are. Passes if the node stays
+within the bound beside 64 readers, which are paused now and then, and another is served while they are.
 The first argument is the number of drives. With `crowd` there are 256 readers, and with `control` two.
 """
 
@@ -54,5 +54,6 @@ readers.kill()
 beyond, bound = peak_memory(node.pid) - MEMORY, MEMORY * 3 // 100 + 128 * MIB
 verdict(
     beyond > bound,
-    f"it sent {sent // MIB} MiB, and took {beyond // MIB} MiB beyond its --memory; the bound is {bound // MIB} MiB",
+    f"it sent {sent // MIB} MiB, and took {beyond // MIB} MiB beyond its --memory; "
+    f"the bound is {bound // MIB} MiB",
 )

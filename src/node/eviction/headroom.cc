@@ -13,7 +13,7 @@ uint64_t Headroom::WantedBytes() const {
   if (drainer_.draining()) return 0;
   const uint64_t capacity = memory_.capacity_bytes();
   const uint64_t usual = std::max(capacity / 256, std::min<uint64_t>(capacity / 64, 4 << 20));
-  const uint64_t for_demotions = ssd_.in_service() ? DemotionHeadroom(capacity) : 0;
+  const uint64_t for_demotions = ssd_.in_service() ? ssd_.HeadroomBytes() : 0;
   return std::max(usual, for_demotions - std::min(for_demotions, ssd_.borrowed_bytes()));
 }
 

@@ -1,5 +1,6 @@
 #include "node/ssd/ssd_tier.h"
 
+#include "base/fan_out_room.h"
 #include "base/probe.h"
 #include "wire/room.h"
 
@@ -155,6 +156,23 @@ bool SsdTier::LendsToPromotions() const {
   return promotions_loan_bytes_ + promotions_lack_bytes_ < table_.memory().capacity_bytes();
 }
 
+// The loan has emptied that memory, so Puts that may not fill it lose no more than if no copy had come.
+uint64_t SsdTier::WantedForCopies() const {
+  const uint64_t capacity = table_.memory().capacity_bytes();
+  const uint64_t covered = capacity - FanOutRoom(capacity) + copies_bytes_;
+  if (copies_loan_bytes_ <= covered) return 0;
+  uint64_t room = 0;  // No drive is to evict for it.
+  for (const Drive& drive : drives_) {
+    if (drive.HasItsSpace())
+      room += RoomOn(drive.id) - std::min(RoomOn(drive.id), table_.CapacityOf(drive.id) / kFreeShare);
+  }
+  return std::min(copies_loan_bytes_ - covered, room);
+}
+
+uint64_t SsdTier::HeadroomBytes() const {
+  return DemotionHeadroom(table_.memory().capacity_bytes()) + kept_for_copies_;
+}
+
 void SsdTier::NoteCopies(uint64_t bytes, uint64_t waiting_bytes) {
   if (KVTARN_MUTANT("copies_count_as_puts")) bytes = 0;
   const ExtentAllocator& memory = table_.memory();
@@ -163,8 +181,14 @@ void SsdTier::NoteCopies(uint64_t bytes, uint64_t waiting_bytes) {
     last_arrival_ = Arrival::kFanOut;
     copies_lack_bytes_ += bytes - before;
   }
+  // It grows only by memory that copies have just left free, so nothing has to leave for it.
+  const uint64_t needed = waiting_bytes + DemotionHeadroom(memory.capacity_bytes());
+  const uint64_t spare = memory.free_bytes() - std::min(memory.free_bytes(), needed);
+  const uint64_t left = before - std::min(before, bytes);
+  kept_for_copies_ =
+      std::min(WantedForCopies(), std::clamp(spare, kept_for_copies_, kept_for_copies_ + left));
   // What lands in empty memory displaces nothing.
-  const uint64_t wanted = waiting_bytes + DemotionHeadroom(memory.capacity_bytes());
+  const uint64_t wanted = waiting_bytes + HeadroomBytes();
   const uint64_t lack = wanted - std::min(wanted, memory.free_bytes());
   copies_lack_bytes_ = std::min({copies_lack_bytes_, bytes, lack});
   promotions_lack_bytes_ = std::min(promotions_lack_bytes_, lack);
@@ -218,7 +242,7 @@ uint64_t SsdTier::RoomForPromotions() const {
   const ExtentAllocator& memory = table_.memory();
   // No demotion could make way for it, or give back what it took of the headroom.
   if (full_and_idle() || !LendsToPromotions() || (inflow_.flowing() && behind()))
-    return memory.free_bytes() - std::min(memory.free_bytes(), DemotionHeadroom(memory.capacity_bytes()));
+    return memory.free_bytes() - std::min(memory.free_bytes(), HeadroomBytes());
   if (inflow_.flowing()) return UINT64_MAX;
   // One that had to wait for its space would have it made by any means, should the budget run short
   // meanwhile.
@@ -306,7 +330,7 @@ void SsdTier::Published(Replica& replica, Instant now) {
 
   // What lands in empty memory pushes nothing toward the drives.
   const ExtentAllocator& memory = table_.memory();
-  if (source == nullptr && memory.free_bytes() < 2 * DemotionHeadroom(memory.capacity_bytes()))
+  if (source == nullptr && memory.free_bytes() < HeadroomBytes() + DemotionHeadroom(memory.capacity_bytes()))
     inflow_.Arrived(memory.Footprint(replica.object.piece_bytes()), now);
   // A Put already counts as used when its publish began.
   memory_evictor_.Published(replica, replica.last_used != Instant() ? replica.last_used : now);
@@ -400,7 +424,7 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool write
   if (copies_loan_bytes_ + promotions_loan_bytes_ > 0) {
     uint64_t owed = 0;
     for (const Drive& drive : drives_) owed += Budget(drive.id, now).LoanBytes(now);
-    // The copies' part is paid back first, since crowds wait for it.
+    // The copies' part is paid back first, since it keeps memory empty.
     promotions_loan_bytes_ = std::min(promotions_loan_bytes_, owed);
     copies_loan_bytes_ = std::min(copies_loan_bytes_, owed - promotions_loan_bytes_);
   }

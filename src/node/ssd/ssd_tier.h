@@ -62,6 +62,8 @@ class SsdTier {
   std::unique_ptr<Reservation> Reserve(Instant now, ReplicaId id, const Replica& source);
   // How much may be on its way to the disk at once. It stays pinned even if the disk hangs.
   uint64_t DemotionWindow() const;
+  // How much of the memory demotions are to keep free.
+  uint64_t HeadroomBytes() const;
   // How much of the memory's headroom need not be restored yet (promoter.h).
   uint64_t borrowed_bytes() const { return promoter_.borrowed_bytes(); }
   // How much may be demoted before a writer needs its space. Unless new replicas are coming in, that is only
@@ -138,6 +140,8 @@ class SsdTier {
   bool MayPromote(const Replica& replica) const;
   // As LendsToCopies, of a loan of their own.
   bool LendsToPromotions() const;
+  // The free memory that fan-out copies need, beside what is left of their loan, to have all of their room.
+  uint64_t WantedForCopies() const;
   // How much of the memory promotions may take just now.
   uint64_t RoomForPromotions() const;
   // Whether no replica would be turned away for want of budget, or of the disk's time.
@@ -178,6 +182,7 @@ class SsdTier {
   // The same two for promotions.
   uint64_t promotions_lack_bytes_ = 0;
   uint64_t promotions_loan_bytes_ = 0;
+  uint64_t kept_for_copies_ = 0;  // Of the free memory, as of the last NoteCopies.
   uint64_t bytes_written_ = 0;
   uint64_t demotions_skipped_ = 0;
 };
