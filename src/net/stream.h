@@ -13,6 +13,7 @@
 
 #include "base/pieces.h"
 #include "base/time.h"
+#include "net/resolve.h"
 #include "net/socket.h"
 #include "net/task.h"
 #include "net/tls.h"
@@ -20,6 +21,7 @@
 namespace kvtarn::net {
 
 class ConnectRace;
+class Fuse;
 
 // One coroutine at a time uses a stream; on a single-threaded loop, one may read while another writes.
 // Operations have no time limit: whoever watches the stream calls Abort. After a failure, drop the stream.
@@ -36,6 +38,14 @@ class Stream {
   Task<bool> Connect(std::string address);
   // Before that, for a peer whose link may be swamped: it then makes only one attempt at each address.
   void ConnectSparingly() { sparing_ = true; }
+  // The kernel of a hung server still accepts connections. So if the name has addresses that are yet to be
+  // tried, operations fail once a trial has taken too long. If the peer has then not passed it, EndTrial is
+  // true: the stream is as new, and its next Connect begins at another address.
+  void BeginTrial(Duration longest);
+  bool EndTrial(bool passed);
+  // For a stream that nobody watches: the last address has a trial too. Its peer may have lost the connection
+  // unheard, so it gets a second, unless it is spared. The last trial takes `longest`.
+  void RedialIfSilent() { redials_ = true; }
   // Before anything else is sent. The arguments and errors are TlsSession's. After InvalidArgument the peer
   // may still be told, in the clear, what is wrong.
   Task<absl::Status> StartTls(TlsContext context, std::string host);
@@ -77,6 +87,8 @@ class Stream {
   Task<bool> Wait(asio::posix::descriptor_base::wait_type readiness);
   void Unwatch() { watch_.release(); }
   bool Adopt(Fd socket);
+  void NoteWinner();
+  bool has_another_trial() const { return untried_ > 0 || (untried_ == 0 && redials_ && !sparing_); }
   void SetRace(std::unique_ptr<ConnectRace> race);
   // These return a count, or minus the error.
   ssize_t ReceiveNow(std::span<std::byte> into);
@@ -85,6 +97,10 @@ class Stream {
   std::mutex adoption_mutex_;  // Orders Abort against a change of socket.
   Fd socket_;
   std::unique_ptr<ConnectRace> race_;  // While it connects.
+  Endpoints endpoints_;
+  ptrdiff_t untried_ = 0;  // So many of the first of those. Less than zero once one has been tried twice.
+  std::unique_ptr<Fuse> trial_;
+  bool redials_ = false;
   bool sparing_ = false;
   std::unique_ptr<TlsSession> tls_;
   asio::posix::basic_stream_descriptor<asio::io_context::executor_type> watch_;  // Borrows the socket.
