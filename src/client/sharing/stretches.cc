@@ -41,10 +41,10 @@ void Stretches::GiveBack(uint64_t begin, uint64_t end) {
   Insert(begin, end);
 }
 
-void Stretches::Insert(uint64_t begin, uint64_t end) {
-  if (begin == end) return;
-  begin_by_end_.emplace(end, begin);
-  by_length_.emplace(end - begin, begin);
+void Stretches::Insert(uint64_t from, uint64_t to) {
+  if (from == to) return;
+  begin_by_end_.emplace(to, from);
+  by_length_.emplace(to - from, from);
 }
 
 uint64_t Stretches::Erase(uint64_t end) {

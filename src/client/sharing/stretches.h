@@ -19,7 +19,7 @@ class Stretches {
   void GiveBack(uint64_t begin, uint64_t end);
 
  private:
-  void Insert(uint64_t begin, uint64_t end);
+  void Insert(uint64_t from, uint64_t to);
   // Returns its beginning.
   uint64_t Erase(uint64_t end);
 
