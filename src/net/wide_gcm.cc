@@ -162,6 +162,8 @@ int StartProvider(const OSSL_CORE_HANDLE*, const OSSL_DISPATCH*, const OSSL_DISP
 
 OSSL_LIB_CTX* MakeLibrary() {
   constexpr uint64_t kWide = IMB_FEATURE_AVX512_SKX | IMB_FEATURE_VAES | IMB_FEATURE_VPCLMULQDQ;
+  // The library asks only the processor, and not whether the kernel has turned those registers on.
+  if (!__builtin_cpu_supports("avx512f")) return nullptr;
   if ((Functions()->features & kWide) != kWide || EVP_default_properties_is_fips_enabled(nullptr) == 1)
     return nullptr;
   OSSL_LIB_CTX* library = WithMemory(OSSL_LIB_CTX_new);

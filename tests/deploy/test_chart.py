@@ -107,6 +107,13 @@ def test_a_bad_value_is_named(values, complaint):
         render(values)
 
 
+@pytest.mark.parametrize(("settings", "wait"), [({}, "1h"), ({"keep-memory": "6h"}, "6h")])
+def test_the_janitor_keeps_memory_for_as_long_as_the_node_would(settings: dict, wait: str) -> None:
+    janitor = pod_of(render({"node": {"settings": settings}}), "DaemonSet", "pool-janitor")
+    assert variables_of(janitor)["KEEP"] == wait
+    assert '--after "$KEEP"' in janitor["spec"]["containers"][0]["command"][-1]
+
+
 def test_only_a_change_to_the_nodes_restarts_them():
     def digest(values: dict) -> str:
         return pod_of(render(values, revision=len(values) + 1), "DaemonSet", "pool-node")["metadata"][

@@ -2,7 +2,7 @@
 # An idle pod beside each node, which does what the node's own cannot.
 # - It is replaced before the roll, so every machine has the new image by the time that its node stops.
 # - A node that stops leaves its memory in /dev/shm, for its next pod. If none comes, this gives the memory back:
-#   after an hour, or just before it ends itself, as when the chart is uninstalled.
+#   after the nodes' keep-memory, or just before it ends itself, as when the chart is uninstalled.
 apiVersion: apps/v1
 kind: DaemonSet
 metadata: {{- include "kvtarn.metadata" $janitor | nindent 2 }}
@@ -32,11 +32,12 @@ spec:
               # A node that was told to stop at the same moment has begun to within 70 s.
               trap 'sleep 70; kvtarn release-memory --after 30s "$FOLDER"; exit' TERM
               while true; do
-                { kvtarn release-memory --after 1h "$FOLDER"; sleep 60; } &
+                { kvtarn release-memory --after "$KEEP" "$FOLDER"; sleep 60; } &
                 wait
               done
           env:
             - {name: FOLDER, value: {{ include "kvtarn.memoryFolder" . }}}
+            - {name: KEEP, value: {{ get .Values.node.settings "keep-memory" | default "1h" | quote }}}
           resources:
             requests: {cpu: 1m, memory: 16Mi}
           volumeMounts:
