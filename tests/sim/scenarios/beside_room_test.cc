@@ -97,13 +97,17 @@ TEST(BesideRoom, PutsThatTakeTurnsWithCrowdsStillMeetTheBudget) {
   World world(1, settings, false);
   for (ClientHost& client : world.clients) client.settings.local_node = world.nodes[0].name();
   Start(world);
+  uint64_t settled_loan = 0;
   for (int round = 0; round < 12; ++round) {
+    if (round == 8) settled_loan = world.nodes[0].Stats().ssd_loan_bytes();
     Save(world, 40);
     ReadTogether(world, Save(world, 10));
     world.RunFor(20s);
   }
   EXPECT_EQ(world.scheduler.failure(), "");
-  EXPECT_GT(world.nodes[0].Stats().ssd_loan_bytes(), world.settings.memory_bytes * 3 / 4);
+  // Beyond half of the memory, what copies have emptied is kept for them, so they borrow no more.
+  EXPECT_GT(world.nodes[0].Stats().ssd_loan_bytes(), world.settings.memory_bytes / 2);
+  EXPECT_LE(world.nodes[0].Stats().ssd_loan_bytes(), settled_loan);
   EXPECT_LT(world.nodes[0].Stats().ssd_loan_bytes(), world.settings.memory_bytes * 3 / 2);
 }
 
