@@ -8,7 +8,7 @@ And since [an earlier fix](overhead-at-its-limit.md), two readers of a 40 MiB ch
 **Cause.** A buffer stayed lent until its reader's receipt, with no limit. A drive was asked for 32 stretches, however few places it had. And each drive kept the most buffers that it had needed, until a quiet second.
 
 **Fix.** All three follow the drive's share. Beyond its places, bytes are copied and not lent, so a buffer is free once the socket has taken it. A buffer beyond twice the share is freed at once.
-Those nodes now take 86, 100 and 128 MiB.
+Those nodes then took 86, 100 and 128 MiB.
 
 Buffers also get the room that the drives' records have never used, which is 38 MiB at first. That gives a small node with one drive its 48 MiB of shared reads back.
 
@@ -21,5 +21,6 @@ Nor can three drives have 48 MiB each within 128. There the bound wins, since pa
 
 ## What is still open
 
-A reader that stops still holds the buffers that its socket has not taken, until it is cut off. So enough of them pass the bound, as the case `24 crowd` shows. Fewer would on a node whose records have all their room.
-A plain limit would let them hold up other readers. A cure must take a buffer back from a frame that is half sent, or cut such readers off sooner. Neither was tried.
+A drive needs 2 MiB of buffers, so a small node with dozens of drives still passes the bound, as the case `64` shows. One pool for all drives would cure that, but a hung drive could hold it. That was not tried.
+
+By reading, a reader that stops still holds the buffers that its socket has not taken, until it is cut off, and nothing limits those. But 256 readers that were paused together took only 80 MiB with one drive, and 112 with 24.

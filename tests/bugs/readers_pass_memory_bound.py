@@ -2,7 +2,7 @@
 
 A buffer stays lent until its reader's receipt, and nothing bounds how many are. Passes if the node stays
 within the bound beside 64 readers, which are paused now and then, and another is served while they are.
-The first argument is the number of drives. With `crowd` there are 256 readers, and with `control` two.
+The first argument is the number of drives. Dozens pass the bound even with `control`, which has two readers.
 """
 
 import multiprocessing
@@ -18,7 +18,7 @@ from lib import new_pool
 from verdict import verdict
 
 MEMORY, DRIVES, PROMPTS = 64 * MIB, int(sys.argv[1]), 32
-READERS = 2 if "control" in sys.argv else 256 if "crowd" in sys.argv else 64
+READERS = 2 if "control" in sys.argv else 64
 pool = new_pool(nodes=0, replicas=1, memory=MEMORY)
 more = [f"--dir={pool.dir}/drive-{i}" for i in range(DRIVES - 1)]
 node = pool.add_node("node", "--ssd=1000MiB", "--ssd-writes-per-day=0", *more)

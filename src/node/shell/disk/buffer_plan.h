@@ -11,6 +11,9 @@ namespace kvtarn::node {
 // Readers of one replica are to share a disk read if they are within so many buffers of each other.
 inline constexpr size_t kSharedBuffers = (48 << 20) / Staging::kBufferBytes;
 
+// A drive needs so many, even if that overdraws the allowance.
+inline constexpr size_t kFewestBuffers = 4;
+
 // The defaults are all that a drive can use: 56 MiB.
 struct BufferPlan {
   size_t total() const { return serving + 2 * threads * in_flight; }
@@ -24,8 +27,8 @@ struct BufferPlan {
 // the program, its heap and its sockets need some 40 MiB.
 inline BufferPlan BuffersFor(uint64_t memory_bytes, size_t drives) {
   const uint64_t allowance = memory_bytes / 250 + (24 << 20);
-  const size_t share = std::clamp<size_t>(allowance / Staging::kBufferBytes / std::max<size_t>(drives, 1), 4,
-                                          BufferPlan().total());
+  const size_t share = std::clamp<size_t>(allowance / Staging::kBufferBytes / std::max<size_t>(drives, 1),
+                                          kFewestBuffers, BufferPlan().total());
   const size_t threads = std::clamp<size_t>(share / 6, 1, BufferPlan().threads);
   const size_t in_flight = std::clamp<size_t>(share / 24, 1, BufferPlan().in_flight);
   return {threads, in_flight, share - 2 * threads * in_flight};

@@ -199,6 +199,7 @@ void FileDisk::Read(ReplicaId replica, const Extents& extents, uint64_t offset, 
 }
 
 void FileDisk::SetSpareBuffers(uint64_t bytes) {
+  if (buffers_.total() == kFewestBuffers) return;  // That room may be paying for these.
   const uint64_t lacking = kSharedBuffers - std::min(kSharedBuffers, buffers_.serving);
   serving_buffers_->SetSpare(std::min(bytes / Staging::kBufferBytes, lacking));
 }
