@@ -1,6 +1,7 @@
 """Media that reach vLLM already rendered: as tensors under a hash of the sender's, or as that hash alone."""
 
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -76,3 +77,18 @@ def test_a_uuid_does_not_take_the_place_of_an_images_hash(servers: tuple[Server,
         ours.see("navy", uuid=uuid)
     ours.post("/reset_encoder_cache")
     assert agree(ours.see("pink"), plain.see("pink"))
+
+
+@pytest.mark.parametrize("cache", ["lru", "shm"])
+def test_an_image_has_one_name_whether_or_not_it_was_processed_before(
+    tmp_path: Path, shared_pool: Pool, cache: str
+) -> None:
+    settings = connector(shared_pool.address, wait_for_saves=True, staging_mib=64)
+    flags = "--dtype=float32", f"--mm-processor-cache-type={cache}", "--mm-processor-cache-gb=0.25"
+    model = tiny_models.save_llava(tmp_path / "model")
+    with running(Server(model, tmp_path / "log", settings, *flags)) as (server,):
+        computed = server.see("red")
+        server.forget()
+        restored = server.see("red")
+        assert (computed.cached_tokens, restored.cached_tokens) == (0, 3 * CHUNK)
+        assert agree(restored, computed)

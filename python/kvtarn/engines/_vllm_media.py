@@ -4,12 +4,17 @@ vLLM's block hashes cover a medium's `identifier`. That is a hash of its content
 a `uuid` or a hash of its own, and the scheduler cannot tell which. The front end can, so it says so in a
 prefix. It also keeps a client's name from taking a hash's place in vLLM's cache of processed media.
 
+Contents alone do not name the state. A model may tile or scale an image by what else is in the request. So an
+identifier also covers the medium's *form*, a hash of its processed tensors, and its placeholder's tokens.
+
 vLLM loads this in every process of every version, so it imports no adapter, and changes nothing for a server
 that does not use kvtarn.
 """
 
 import functools
-from collections.abc import Callable
+import hashlib
+from collections.abc import Callable, Sequence
+from contextvars import ContextVar
 from typing import Any
 
 TESTED_VERSIONS = ("0.32", "0.36")
@@ -21,14 +26,65 @@ _GIVEN = "given:"
 class _Rendered(str):
     """A name under which this front end has itself processed a medium."""
 
+    form: str | None
+
 
 class _Hashed(_Rendered):
     """One that no client had a say in."""
 
 
+class _Updates(list[Any]):
+    """A medium's changes to the prompt. The front end's cache keeps these, and often not the tensors."""
+
+    form: str | None
+
+
+class _Forms:
+    """Those of one request's media. It stands in for the front end's cache, to see what that gives."""
+
+    def __init__(self, algorithm: str) -> None:
+        self.cache: Any = None
+        self._algorithm = algorithm
+        self._cached: dict[str, str | None] = {}
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.cache, name)
+
+    def get_and_update_item(self, item: Any, name: str) -> Any:
+        if item is not None and not isinstance(item[1], _Updates):
+            item = item[0], _Updates(item[1])
+            item[1].form = self._of(item[0])
+        tensors, updates = self.cache.get_and_update_item(item, name)
+        form = updates.form if isinstance(updates, _Updates) else None
+        self._cached[name] = form if self._cached.get(name, form) == form else None
+        return tensors, updates
+
+    def name(self, name: str, tensors: Any, *, is_hash: bool) -> _Rendered:
+        if name in self._cached:
+            form = self._cached[name]
+        else:
+            # It went past the front end's cache. In the engine's it must not replace another form.
+            form = self._of(tensors)
+            name = f"{name}-{form}"
+        named = _Hashed(name) if is_hash and form else _Rendered(name)
+        named.form = form
+        return named
+
+    def _of(self, tensors: Any) -> str | None:
+        from vllm.multimodal.hasher import MultiModalHasher
+
+        if tensors is None:
+            return None
+        fields = {name: field.data for name, field in tensors.items()}
+        return str(MultiModalHasher.hash_kwargs(self._algorithm, **fields))
+
+
+_forms: ContextVar[_Forms | None] = ContextVar("forms", default=None)
+
+
 def is_named_by_contents(feature: Any) -> bool:
     """Without the plug-in the two fields are equal, whatever a client sends."""
-    return bool(feature.identifier == f"{_BY_CONTENTS}{feature.mm_hash}")
+    return bool(feature.identifier.rpartition(":")[0] == f"{_BY_CONTENTS}{feature.mm_hash}")
 
 
 @functools.cache
@@ -37,9 +93,11 @@ def register() -> None:
 
     if ".".join(vllm.__version__.split(".")[:2]) not in TESTED_VERSIONS:
         return
+    from vllm.multimodal.processing.processor import BaseMultiModalProcessor
     from vllm.renderers.base import BaseRenderer
     from vllm.v1.engine.input_processor import InputProcessor
 
+    BaseMultiModalProcessor._merge_mm_kwargs = _noting_forms(BaseMultiModalProcessor._merge_mm_kwargs)
     BaseRenderer._process_multimodal = _noting_origins(BaseRenderer._process_multimodal)
     InputProcessor.process_inputs = _marking_identifiers(InputProcessor.process_inputs)
 
@@ -47,6 +105,16 @@ def register() -> None:
 def _applies(config: Any) -> bool:
     """A separate encoder must agree on the identifiers, and need not have the plug-in."""
     return "kvtarn" in repr(config.kv_transfer_config).lower() and config.ec_transfer_config is None
+
+
+def _noting_forms(merge: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(merge)
+    def wrapped(self: Any, cache: Any, *args: Any, **options: Any) -> Any:
+        if (forms := _forms.get()) is not None:
+            forms.cache, cache = cache, forms
+        return merge(self, cache, *args, **options)
+
+    return wrapped
 
 
 def _noting_origins(process: Callable[..., Any]) -> Callable[..., Any]:
@@ -60,10 +128,17 @@ def _noting_origins(process: Callable[..., Any]) -> Callable[..., Any]:
             kind: [None if name is None else _BY_CLIENT + name for name in names]
             for kind, names in parse_mm_uuids(mm_uuids).items()
         }
-        inputs = process(self, prompt, mm_data, uuids, *args, **options)
+        before = _forms.set(forms := _Forms(self.config.model_config.multimodal_config.mm_hasher_algorithm))
+        try:
+            inputs = process(self, prompt, mm_data, uuids, *args, **options)
+        finally:
+            _forms.reset(before)
         # For the request as a whole, since a model's processor may reorder media, or derive one from another.
-        origin = _Rendered if any(any(names) for names in uuids.values()) else _Hashed
-        inputs["mm_hashes"] = {kind: list(map(origin, names)) for kind, names in inputs["mm_hashes"].items()}
+        named = functools.partial(forms.name, is_hash=not any(any(names) for names in uuids.values()))
+        inputs["mm_hashes"] = {
+            kind: [named(name, inputs["mm_kwargs"][kind][index]) for index, name in enumerate(names)]
+            for kind, names in inputs["mm_hashes"].items()
+        }
         return inputs
 
     return wrapped
@@ -77,10 +152,18 @@ def _marking_identifiers(process: Callable[..., Any]) -> Callable[..., Any]:
             media = self.vllm_config.model_config.multimodal_config
             in_shared_memory = media is not None and media.mm_processor_cache_type == "shm"
             for feature in request.mm_features:
+                feature.identifier += ":" + _as_given(feature, request.prompt_token_ids or [])
                 _mark(feature, self.renderer.mm_processor_cache, in_shared_memory=in_shared_memory)
         return request
 
     return wrapped
+
+
+def _as_given(feature: Any, tokens: Sequence[int]) -> str:
+    name, place = feature.mm_hash, feature.mm_position
+    form = name.form if isinstance(name, _Rendered) else None
+    placeholder = list(tokens[place.offset : place.offset + place.length])
+    return hashlib.sha256(ascii((form, placeholder)).encode()).hexdigest()
 
 
 def _mark(feature: Any, processed: Any, *, in_shared_memory: bool) -> None:
