@@ -311,10 +311,13 @@ def test_the_namespace_covers_all_but_what_is_harmless(running_engine, llama, mo
 
     usual = name()
     assert usual == name(max_num_seqs=3, seed=5, served_model_name="other", kv_cache_memory_bytes=1 << 26)
+    sampling = {"temperature": 0.3, "min_p": 0.1, "presence_penalty": 1, "max_new_tokens": 9}
+    assert usual == name(generation_config="vllm", override_generation_config=sampling)
     vouched = {"harmless": ["model_config.max_model_len"]}
     assert name(vouched) == name(vouched, max_model_len=1024)
     names = [usual, name({"revision": "other"}), name({"tenant": "other"}), name(dtype="float16")]
     names += [name(max_model_len=1024), name(hf_overrides={"rms_norm_eps": 1e-3}), name(enable_lora=True)]
+    names.append(name(override_generation_config={"attn_temperature_tuning": True}))
     names += [name(load_format="dummy", seed=seed) for seed in (1, 2)]
     monkeypatch.setenv("VLLM_SOMETHING_NEW", "1")
     names.append(name())

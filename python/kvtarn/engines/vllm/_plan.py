@@ -20,6 +20,7 @@ class Share(KVConnectorHandshakeMetadata):
     tags: list[list[bytes]]
     block_bytes: list[int]
     facts: dict[str, str]
+    built: dict[str, str]  # These take the place of the scheduler's own facts about the model.
 
 
 @dataclass

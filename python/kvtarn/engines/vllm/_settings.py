@@ -5,7 +5,8 @@ import dataclasses
 from typing import Any
 
 import vllm
-from vllm import envs
+from transformers import GenerationConfig
+from vllm import SamplingParams, envs
 from vllm.config import ModelConfig, VllmConfig
 
 from kvtarn.engines import _identity, _rope
@@ -16,6 +17,8 @@ from kvtarn.engines.vllm._plan import Share
 
 _EXECUTORS = ("uni", "mp", "ray")
 _WORKERS = ("vllm.v1.worker.gpu_worker.Worker", "vllm.v1.worker.cpu_worker.CPUWorker")
+# A worker writes to these as it builds the model. The scheduler sees that only if it shares the process.
+_BUILT = ("model_config.hf_config.", "quant_config")
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -111,10 +114,18 @@ def settings_of(config: VllmConfig) -> dict[str, Any]:
         "env": _identity.environment("VLLM_", "PYTHONHASHSEED"),
         # The rest of its section is harmless. In 0.32 the CPU's own RoPE kernel gets latent attention wrong.
         "custom_ops": set(config.compilation_config.custom_ops),
+        "generation_config": _not_for_sampling(config.model_config),
     }
     if config.load_config.load_format == "dummy":
         everything["weights_seed"] = [config.model_config.seed, config.parallel_config.world_size]
     return everything
+
+
+def _not_for_sampling(model: ModelConfig) -> dict[str, Any]:
+    """A model may read a switch of its own from among the defaults for generation, as Llama 4 does."""
+    known = {*vars(GenerationConfig()), *SamplingParams.__struct_fields__}
+    given = model.try_get_generation_config() | model.override_generation_config
+    return {name: value for name, value in given.items() if name not in known}
 
 
 def _as_built(model: ModelConfig) -> ModelConfig:
@@ -128,6 +139,22 @@ def _as_built(model: ModelConfig) -> ModelConfig:
     return model
 
 
+def built_facts(settings: VllmSettings, config: VllmConfig) -> _identity.Facts:
+    """In a worker, once it has built the model."""
+    sections = {"model_config": config.model_config, "quant_config": config.quant_config}
+    _, facts = _model_and_facts(settings, config, sections)
+    return {name: text for name, text in facts.items() if name.startswith(_BUILT)}
+
+
+def _model_and_facts(
+    settings: VllmSettings, config: VllmConfig, everything: dict[str, Any]
+) -> tuple[str, _identity.Facts]:
+    path = config.model_config.model
+    model = _identity.model_name(settings, path, config.model_config.served_model_name)
+    harmless = _identity.harmless(__package__, settings.harmless)
+    return model, _identity.facts_of(everything, harmless, {path: model})
+
+
 def namespace(settings: VllmSettings, config: VllmConfig, layout: Layout, shares: list[Share]) -> str:
     everything = settings_of(config) | {
         "chunk_tokens": layout.chunk_tokens,
@@ -136,9 +163,9 @@ def namespace(settings: VllmSettings, config: VllmConfig, layout: Layout, shares
     }
     if config.speculative_config is not None and config.speculative_config.method == "ngram":
         everything["speculative_config"] = None  # It guesses from the tokens, and keeps no state.
-    path = config.model_config.model
-    model = _identity.model_name(settings, path, config.model_config.served_model_name)
-    facts = _identity.facts_of(everything, _identity.harmless(__package__, settings.harmless), {path: model})
+    model, facts = _model_and_facts(settings, config, everything)
+    if built := _identity.merged([share.built for share in shares]):
+        facts = {name: text for name, text in facts.items() if not name.startswith(_BUILT)} | built
     for name, text in _identity.merged([share.facts for share in shares]).items():
         facts[f"workers.{name}"] = text
     return _identity.namespace(settings, "vllm", model, facts)

@@ -28,7 +28,7 @@ from kvtarn.engines.vllm._checksums import copied_weights
 from kvtarn.engines.vllm._layout import refuse
 from kvtarn.engines.vllm._plan import Plan, PlannedSave, Prefill, Report, Share
 from kvtarn.engines.vllm._reuse import check_layers, watch_weights
-from kvtarn.engines.vllm._settings import VllmSettings
+from kvtarn.engines.vllm._settings import VllmSettings, built_facts
 from kvtarn.engines.vllm._shards import Shards, heads_of_layers, shards_of
 
 
@@ -100,6 +100,7 @@ class Worker:
             [list(group.tags) if group else [] for group in self._groups],
             [group.block_bytes if group else 0 for group in self._groups],
             _identity.facts_of(facts, _identity.harmless(__package__, settings.harmless)),
+            built_facts(settings, config),
         )
         transfer, size = config.kv_transfer_config, settings.staging_mib << 20
         self._rings = [
