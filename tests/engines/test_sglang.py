@@ -98,6 +98,7 @@ def model_folder(model_type: str = "llama") -> tempfile.TemporaryDirectory:
         "llama": lambda: tiny_models.config_of("llama", architectures=["LlamaForCausalLM"]),
         "phi3": lambda: tiny_models.config_of("phi3", architectures=["Phi3ForCausalLM"]),
         "gemma3": lambda: tiny_models.config_of("gemma3_text", architectures=["Gemma3ForCausalLM"]),
+        "gemma3_vision": lambda: transformers.Gemma3Config(architectures=["Gemma3ForConditionalGeneration"]),
         "hrm": lambda: tiny_models.config_of("hrm_text", architectures=["HrmTextForCausalLM"]),
         "mllama": lambda: transformers.MllamaConfig(architectures=["MllamaForConditionalGeneration"]),
     }

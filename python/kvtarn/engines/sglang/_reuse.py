@@ -62,7 +62,7 @@ def check_server(harmless: Sequence[str]) -> None:
         _refuse("has an encoder, on whose input all of its state depends")
     if not model.is_generation:
         _refuse("makes embeddings or scores, which may need the outputs of tokens that a hit would skip")
-    # Attention both ways within an image is safe, since the hashes cover each image whole.
+    # Attention both ways within an image is safe, since a hit then ends before the first image.
     within_images = text.get("use_bidirectional_attention") == "vision" and text.get("is_causal") is not False
     if (model.has_noncausal_attention and not within_images) or server["dllm_algorithm"] is not None:
         _refuse("has attention that is not causal")

@@ -28,6 +28,7 @@ from kvtarn.engines._cache import Cache, Settings, Transfer, leading
 from kvtarn.engines._metrics import Exported
 from kvtarn.engines.sglang._names import PageNames
 from kvtarn.engines.sglang._pages import Pages, refuse
+from kvtarn.engines.sglang._prefetches import watch_prefetches
 from kvtarn.engines.sglang._reuse import check_server
 
 
@@ -61,6 +62,7 @@ class KvtarnStorage(HiCacheStorage):
         self._config = storage_config
         self._settings = SGLangSettings.parse(extra.get("kvtarn", {}))
         check_server(self._settings.harmless)
+        watch_prefetches()
         self._names = PageNames(has_prefixes=_passes_prefixes())
         self._pages: dict[str, Pages] = {}
         self._cache: Cache | None = None
