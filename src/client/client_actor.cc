@@ -46,7 +46,7 @@ ClientActor::ClientActor(const Settings& settings, Random& random, Mover& mover,
 
 void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
                          std::function<void(ReadResult)> done, LookupTerms terms) {
-  if (!HasRoomFor(keys.size())) {
+  if (!own_.HasRoomFor(keys.size())) {
     ++context_.counters.lookups;
     ReadResult result = Overloaded(keys.size());
     result.versions.resize(keys.size());
@@ -54,6 +54,8 @@ void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
     return TurnAway(start.id, std::bind_front(done, result));
   }
   if (terms.intent == wire::Lookup::LEASE) done = Remembering(keys, std::move(done));
+  if (terms.intent == wire::Lookup::KEEP && terms.keep_for == 0s && lone_wishes_.calls > 0)
+    DropLoneWishes(keys);
   Add(start.id, keys.size(),
       std::make_unique<LookupCall>(context_, lookup_line_, start.now, start.deadline, keys, terms,
                                    std::move(done)));
@@ -61,20 +63,29 @@ void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
 
 void ClientActor::Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done) {
   const size_t keys = request.keys.size();
-  if (!HasRoomFor(keys)) {
+  if (!own_.HasRoomFor(keys)) {
     ++context_.counters.restores[static_cast<size_t>(StopReason::kOverloaded)];
     return TurnAway(start.id, std::bind_front(done, Overloaded(keys)));
   }
   done = Remembering(request.keys, std::move(done));
   Add(start.id, keys,
-      std::make_unique<RestoreCall>(context_, start.now, start.deadline, std::move(request),
+      std::make_unique<RestoreCall>(context_, rank_, start.now, start.deadline, std::move(request),
                                     std::move(done)));
+}
+
+void ClientActor::Fetch(CallStart start, RestoreRequest request, std::function<void()> done) {
+  const size_t keys = request.keys.size();
+  if (!fetches_.HasRoomFor(keys)) return TurnAway(start.id, std::move(done));
+  Add(start.id, keys,
+      std::make_unique<RestoreCall>(context_, rank_, start.now, start.deadline, std::move(request),
+                                    [done = std::move(done)](const ReadResult&) { done(); }));
+  calls_.at(start.id).CountIn(&fetches_);
 }
 
 void ClientActor::Publish(CallStart start, PublishRequest request,
                           std::function<void(std::vector<PutResult>)> done) {
   const size_t keys = request.keys.size();
-  if (!HasRoomFor(keys)) {
+  if (!own_.HasRoomFor(keys)) {
     context_.counters.puts[static_cast<size_t>(PutResult::kRefused)] += keys;
     return TurnAway(start.id, std::bind_front(done, std::vector(keys, PutResult::kRefused)));
   }
@@ -95,6 +106,14 @@ std::unique_ptr<ClientActor::Sequel> ClientActor::KeepAfter(
   return std::make_unique<Sequel>(Sequel{request.keys, request.keep_for, deadline, report});
 }
 
+void ClientActor::DropLoneWishes(const std::vector<HashedKey>& keys) {
+  absl::flat_hash_set<Key> dropped;
+  for (const HashedKey& key : keys) dropped.insert(key.key);
+  for (const auto& [id, open] : calls_) {
+    if (open.load == &lone_wishes_) open.sequel->wish->Drop(dropped);
+  }
+}
+
 void ClientActor::Remove(CallStart start, const Key& key, std::function<void(bool)> done) {
   const auto request = [key](uint64_t tag, const std::optional<wire::Cutoff>& cutoff, wire::Message& batch) {
     wire::Remove& remove = *batch.add_removes();
@@ -102,7 +121,7 @@ void ClientActor::Remove(CallStart start, const Key& key, std::function<void(boo
     ToWire(key, remove.mutable_key());
     if (cutoff) *remove.mutable_cutoff() = cutoff->birth();
   };
-  if (!HasRoomFor(1)) return TurnAway(start.id, std::bind_front(done, false));
+  if (!own_.HasRoomFor(1)) return TurnAway(start.id, std::bind_front(done, false));
   Add(start.id, 1,
       std::make_unique<CommandCall>(context_, start.now, start.deadline, key, request, std::move(done)));
 }
@@ -116,7 +135,7 @@ void ClientActor::Clear(CallStart start, NamespaceId name_space, std::function<v
     if (cutoff) clear.set_cutoff(cutoff->generation());
   };
   // Any server will do, and a shard's leader is one that is alive.
-  if (!HasRoomFor(1)) return TurnAway(start.id, std::bind_front(done, false));
+  if (!own_.HasRoomFor(1)) return TurnAway(start.id, std::bind_front(done, false));
   Add(start.id, 1,
       std::make_unique<CommandCall>(context_, start.now, start.deadline, Key{}, request, std::move(done)));
 }
@@ -131,17 +150,22 @@ std::function<void(ReadResult)> ClientActor::Remembering(const std::vector<Hashe
   };
 }
 
-bool ClientActor::HasRoomFor(size_t keys) const {
-  return calls_.size() < kMaxCalls && keys_ + keys <= kMaxKeys;
+bool ClientActor::Load::HasRoomFor(size_t more_keys) const {
+  return calls < kMaxCalls && keys + more_keys <= kMaxKeys;
+}
+
+void ClientActor::OpenCall::CountIn(Load* other) {
+  if (load != nullptr) --load->calls, load->keys -= keys;
+  load = other;
+  if (load != nullptr) ++load->calls, load->keys += keys;
 }
 
 void ClientActor::Add(CallId id, size_t keys, std::unique_ptr<Call> call) {
-  keys_ += keys;
-  calls_.emplace(id, OpenCall{std::move(call), keys});
+  calls_.emplace(id, OpenCall{std::move(call), keys}).first->second.CountIn(&own_);
 }
 
 void ClientActor::TurnAway(CallId id, std::function<void()> report) {
-  Add(id, 0, std::make_unique<TurnedAway>(context_, std::move(report)));
+  calls_.emplace(id, OpenCall{std::make_unique<TurnedAway>(context_, std::move(report)), 0});
 }
 
 void ClientActor::Cancel(CallId id) {
@@ -149,13 +173,13 @@ void ClientActor::Cancel(CallId id) {
   if (it == calls_.end()) return;
   const OpenCall& open = it->second;
   if (open.sequel) open.sequel->report_by = Instant::min();
-  if (!open.sequel || !open.sequel->begun) open.call->GiveUp(StopReason::kTimeout);
+  if (!open.sequel || open.sequel->wish == nullptr) open.call->GiveUp(StopReason::kTimeout);
 }
 
 void ClientActor::CancelAll(StopReason why) {
   for (auto& [id, open] : calls_) {
     open.abandoned = true;
-    open.call->GiveUp(why);
+    open.call->GiveUp(open.load == &fetches_ ? StopReason::kUnavailable : why);
   }
 }
 
@@ -176,17 +200,22 @@ void ClientActor::Disconnected(Instant now, const Address& peer) {
 Instant ClientActor::PollCall(Instant now, OpenCall& open) {
   Instant wake = open.call->Poll(now);
   Sequel* sequel = open.sequel.get();
-  if (sequel == nullptr || !(sequel->begun || open.call->ended())) return wake;
-  if (!std::exchange(sequel->begun, true)) {
+  if (sequel == nullptr || (sequel->wish == nullptr && !open.call->ended())) return wake;
+  if (sequel->wish == nullptr) {
     const Instant deadline = std::max(sequel->report_by, now + kLeastTimeForWish);
     const LookupTerms terms{.intent = wire::Lookup::KEEP, .keep_for = sequel->keep_for};
-    open.call = std::make_unique<LookupCall>(context_, lookup_line_, now, deadline, sequel->keys, terms,
+    auto wish = std::make_unique<LookupCall>(context_, lookup_line_, now, deadline, sequel->keys, terms,
                                              [](const ReadResult&) {});
+    sequel->wish = wish.get();
+    open.call = std::move(wish);
     if (open.abandoned) open.call->GiveUp(StopReason::kTimeout);
     wake = open.call->Poll(now);
   }
-  if (sequel->report && (open.call->ended() || now >= sequel->report_by))
+  if (sequel->report && (open.call->ended() || now >= sequel->report_by)) {
     std::exchange(sequel->report, nullptr)();
+    if (!lone_wishes_.HasRoomFor(open.keys)) open.call->GiveUp(StopReason::kOverloaded);
+    open.CountIn(&lone_wishes_);
+  }
   return sequel->report ? std::min(wake, sequel->report_by) : wake;
 }
 
@@ -196,7 +225,7 @@ Instant ClientActor::Poll(Instant now) {
   for (auto it = calls_.begin(); it != calls_.end();) {
     const Instant call_wake = PollCall(now, it->second);
     if (it->second.call->ended()) {
-      keys_ -= it->second.keys;
+      it->second.CountIn(nullptr);
       it = calls_.erase(it);
     } else {
       wake = std::min(wake, call_wake);
@@ -204,6 +233,7 @@ Instant ClientActor::Poll(Instant now) {
     }
   }
   if (calls_.empty()) context_.nodes.Trim();
+  wake = std::min(wake, rank_.Poll(now));
   wake = std::min(wake, lookup_line_.Poll(now));
   wake = std::min(wake, prober_.Poll(now));
   wake = std::min(wake, context_.pending_requests.Poll(now));

@@ -1,5 +1,6 @@
 #include "node/ssd/ssd_tier.h"
 
+#include "base/fan_out_room.h"
 #include "base/probe.h"
 #include "wire/room.h"
 
@@ -80,12 +81,12 @@ bool SsdTier::IsHeldUp(DriveId drive) const {
 }
 
 bool SsdTier::prompt() const {
-  const auto stalls = [&](const Drive& drive) { return drive.store.usable() && IsHeldUp(drive.id); };
+  const auto stalls = [&](const Drive& drive) { return drive.store.in_service() && IsHeldUp(drive.id); };
   return takes_writes() && std::ranges::none_of(drives_, stalls);
 }
 
 bool SsdTier::stalled() const {
-  const auto in_doubt = [](const Drive& drive) { return drive.store.usable() && drive.store.ailing(); };
+  const auto in_doubt = [](const Drive& drive) { return drive.store.in_service() && drive.store.ailing(); };
   return !takes_writes() && std::ranges::any_of(drives_, in_doubt);
 }
 
@@ -155,6 +156,23 @@ bool SsdTier::LendsToPromotions() const {
   return promotions_loan_bytes_ + promotions_lack_bytes_ < table_.memory().capacity_bytes();
 }
 
+// The loan has emptied that memory, so Puts that may not fill it lose no more than if no copy had come.
+uint64_t SsdTier::WantedForCopies() const {
+  const uint64_t capacity = table_.memory().capacity_bytes();
+  const uint64_t covered = capacity - FanOutRoom(capacity) + copies_bytes_;
+  if (copies_loan_bytes_ <= covered) return 0;
+  uint64_t room = 0;  // No drive is to evict for it.
+  for (const Drive& drive : drives_) {
+    if (drive.HasItsSpace())
+      room += RoomOn(drive.id) - std::min(RoomOn(drive.id), table_.CapacityOf(drive.id) / kFreeShare);
+  }
+  return std::min(copies_loan_bytes_ - covered, room);
+}
+
+uint64_t SsdTier::HeadroomBytes() const {
+  return DemotionHeadroom(table_.memory().capacity_bytes()) + kept_for_copies_;
+}
+
 void SsdTier::NoteCopies(uint64_t bytes, uint64_t waiting_bytes) {
   if (KVTARN_MUTANT("copies_count_as_puts")) bytes = 0;
   const ExtentAllocator& memory = table_.memory();
@@ -163,8 +181,14 @@ void SsdTier::NoteCopies(uint64_t bytes, uint64_t waiting_bytes) {
     last_arrival_ = Arrival::kFanOut;
     copies_lack_bytes_ += bytes - before;
   }
+  // It grows only by memory that copies have just left free, so nothing has to leave for it.
+  const uint64_t needed = waiting_bytes + DemotionHeadroom(memory.capacity_bytes());
+  const uint64_t spare = memory.free_bytes() - std::min(memory.free_bytes(), needed);
+  const uint64_t left = before - std::min(before, bytes);
+  kept_for_copies_ =
+      std::min(WantedForCopies(), std::clamp(spare, kept_for_copies_, kept_for_copies_ + left));
   // What lands in empty memory displaces nothing.
-  const uint64_t wanted = waiting_bytes + DemotionHeadroom(memory.capacity_bytes());
+  const uint64_t wanted = waiting_bytes + HeadroomBytes();
   const uint64_t lack = wanted - std::min(wanted, memory.free_bytes());
   copies_lack_bytes_ = std::min({copies_lack_bytes_, bytes, lack});
   promotions_lack_bytes_ = std::min(promotions_lack_bytes_, lack);
@@ -218,7 +242,7 @@ uint64_t SsdTier::RoomForPromotions() const {
   const ExtentAllocator& memory = table_.memory();
   // No demotion could make way for it, or give back what it took of the headroom.
   if (full_and_idle() || !LendsToPromotions() || (inflow_.flowing() && behind()))
-    return memory.free_bytes() - std::min(memory.free_bytes(), DemotionHeadroom(memory.capacity_bytes()));
+    return memory.free_bytes() - std::min(memory.free_bytes(), HeadroomBytes());
   if (inflow_.flowing()) return UINT64_MAX;
   // One that had to wait for its space would have it made by any means, should the budget run short
   // meanwhile.
@@ -306,7 +330,7 @@ void SsdTier::Published(Replica& replica, Instant now) {
 
   // What lands in empty memory pushes nothing toward the drives.
   const ExtentAllocator& memory = table_.memory();
-  if (source == nullptr && memory.free_bytes() < 2 * DemotionHeadroom(memory.capacity_bytes()))
+  if (source == nullptr && memory.free_bytes() < HeadroomBytes() + DemotionHeadroom(memory.capacity_bytes()))
     inflow_.Arrived(memory.Footprint(replica.object.piece_bytes()), now);
   // A Put already counts as used when its publish began.
   memory_evictor_.Published(replica, replica.last_used != Instant() ? replica.last_used : now);
@@ -400,7 +424,7 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool write
   if (copies_loan_bytes_ + promotions_loan_bytes_ > 0) {
     uint64_t owed = 0;
     for (const Drive& drive : drives_) owed += Budget(drive.id, now).LoanBytes(now);
-    // The copies' part is paid back first, since crowds wait for it.
+    // The copies' part is paid back first, since it keeps memory empty.
     promotions_loan_bytes_ = std::min(promotions_loan_bytes_, owed);
     copies_loan_bytes_ = std::min(copies_loan_bytes_, owed - promotions_loan_bytes_);
   }
@@ -415,10 +439,11 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool write
     const uint64_t headroom =
         draining || !inflow_.flowing() ? 0 : capacity / (routine_waits ? kLeastFreeShare : kFreeShare);
     const uint64_t waiting = drive.reservation_queue.waiting_bytes();
+    const bool makes_room = may_evict && drive.store.in_service();
     next = std::min(next,
-                    drive.evictor.Poll(now, may_evict ? ShortfallOf(room, waiting, headroom) : Shortfall{}));
+                    drive.evictor.Poll(now, makes_room ? ShortfallOf(room, waiting, headroom) : Shortfall{}));
   }
-  promoter_.Poll(now, usable() && !draining && !routine_waits, RoomForPromotions());
+  promoter_.Poll(now, in_service() && !draining && !routine_waits, RoomForPromotions());
   return next;
 }
 
@@ -426,7 +451,7 @@ void SsdTier::Tick(Instant now, const ReservationQueue& writers) {
   const bool crowded = writers.IsCrowded(policy_.lone_puts) && memory_evictor_.demotions() > 0;
   // Only sound drives can be outrun. Any other holds writers up by itself, whatever the rest could take.
   const auto at_fault = [&](const Drive& drive) {
-    return drive.store.usable() && (drive.store.ailing() || Trails(drive));
+    return drive.store.in_service() && (drive.store.ailing() || Trails(drive));
   };
   std::ranges::any_of(drives_, at_fault) ? pace_.Excuse() : pace_.Tick(now, crowded, Busy(1));
   for (Drive& drive : drives_) {
@@ -478,7 +503,7 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
     stats.set_ssd_drives_in_doubt(stats.ssd_drives_in_doubt() + in_doubt);
     if (!store.usable()) continue;
     stats.set_ssd_drives_full(stats.ssd_drives_full() + store.full());
-    const uint64_t can_hold = store.full() ? held.bytes : table_.CapacityOf(drive.id);
+    const uint64_t can_hold = drive.HasItsSpace() ? table_.CapacityOf(drive.id) : held.bytes;
     stats.set_ssd_denied_bytes(stats.ssd_denied_bytes() + held.space.capacity_bytes() - can_hold);
     stats.set_ssd_loan_bytes(stats.ssd_loan_bytes() + Budget(drive.id, now).LoanBytes(now));
     stats.set_ssd_behind(stats.ssd_behind() || behind() || store.read_queue().behind());
