@@ -23,6 +23,7 @@ from typing import Any
 import huggingface_hub
 import torch
 from lmcache.v1.distributed.l2_adapters.config import L2AdapterConfigBase
+from lmcache.v1.distributed.l2_adapters.native_connector_l2_adapter import NativeConnectorL2Adapter
 from lmcache.v1.distributed.storage_manager import StorageManager
 from lmcache.v1.multiprocess.config import MPServerConfig
 
@@ -170,6 +171,8 @@ class KvtarnConnector:
         self._ids = itertools.count()
         self._batches: dict[Call[Any], _Batch] = {}
         self._tally = Exported("lmcache_kvtarn_")
+        # LMCache wraps this in an adapter of its own, once it is made.
+        self._wrappers = functools.cache(lambda: held_by_callers(NativeConnectorL2Adapter))
 
     def event_fd(self) -> int:
         return self._completions.fileno()
@@ -188,6 +191,10 @@ class KvtarnConnector:
 
     def drain_completions(self) -> list[tuple[int, bool, str, list[bool]]]:
         """For each batch that has ended: its id, whether it is ok, why not, and the result for each key."""
+        # LMCache keeps each stored key's size until it deletes that key, which here it never does. Only this
+        # thread uses them.
+        for wrapper in self._wrappers():
+            wrapper._key_sizes.clear()
         with self._lock:
             ended = [self._batches.pop(call) for call in self._completions.drain()]
         completions = []
