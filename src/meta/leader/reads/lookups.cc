@@ -152,7 +152,7 @@ class Answering {
   void Miss(uint64_t tag, const Key& key, bool held) {
     if (is_advice()) return;
     if (leadership_.rebuilding()) return Unavailable(tag);
-    const bool writing = !held && leader_.claims.Writing(key) != nullptr;
+    const bool writing = leader_.claims.Writing(key) != nullptr;
     if (held && leases()) {
       KVTARN_REACHED("lookup_of_held_object");
       ++counters_.lookup_misses_held;
