@@ -4,9 +4,9 @@
 
 **Cause.** The first TCP connection won a dial, and the kernel of a hung server still accepts.
 
-**Fix.** While a name has addresses that are yet to be tried, a handshake gets 0.5 s and eight round trips. Then the dial moves on. The last address has no such limit, so a slow pool is still reached.
+**Fix.** While a name has addresses that are yet to be tried, a handshake gets 0.3 s and eight round trips. Then the dial moves on. The last address has no such limit, so a slow pool is still reached.
 Remembering the silent address for the next dial lost, since a command dials only once.
 
-**Test.** `tests/bugs/one_name_hung_server.py`.
+**Tests.** `tests/bugs/one_name_hung_server.py`, and `one_name_two_hung.py`, with which a tester of the fix showed that 0.5 s was too long for a command.
 
-**Cost.** A server with two addresses that takes over 0.5 s to greet is dialled twice.
+**Cost.** A server with two addresses that takes over 0.3 s to greet is dialled twice.

@@ -96,6 +96,8 @@ void RestoreCall::ReviewOne(Instant now, size_t chunk) {
     context_.pending_requests.Withdraw(lookup.unanswered);
     if (on_outcomes_ && !std::exchange(lookup.told, true)) untold_.emplace_back(chunk, *outcome);
     if (outcome != StopReason::kNone && !past_gaps_) FailFrom(chunk, *outcome);
+  } else if (lookup.handed_back && chunks_[chunk].shared) {
+    TakeBack(now, chunk);
   } else if (lookup.unanswered == Tag{} &&
              (ReadOf(chunk).WantsLookup(chunks_[chunk]) || now >= lookup.again_at)) {
     LookUp(now, chunk, LeaseTerm(now));
@@ -140,14 +142,14 @@ void RestoreCall::OnShared(size_t chunk, sharing::SlotReads::Fate fate) {
   using enum sharing::SlotReads::Fate;
   Chunk& each = chunks_[chunk];
   KVTARN_INVARIANT(each.shared);
-  each.shared = false;
+  each.shared = fate == kHandedBack;  // Until TakeBack.
   switch (fate) {
     case kCopied:
       context_.counters.bytes_from_shared_buffers += ReadOf(chunk).object().member_bytes();
       ReadOf(chunk).Copied(each);
       break;
     case kHandedBack:
-      Admit(chunk);
+      lookups_[chunk].handed_back = true;
       break;
     case kDeclined:
       ReadOf(chunk).Fail(each, StopReason::kOverloaded);
@@ -155,6 +157,20 @@ void RestoreCall::OnShared(size_t chunk, sharing::SlotReads::Fate fate) {
   }
   agenda_.Add(lookups_[chunk].read);
   Wake();
+}
+
+// The leader has not counted this rank as a reader, so it has named no relay. It is asked again first.
+void RestoreCall::TakeBack(Instant now, size_t chunk) {
+  Lookup& lookup = lookups_[chunk];
+  if (lookup.direct_at == kNever) {
+    context_.pending_requests.Withdraw(lookup.unanswered);
+    LookUp(now, chunk, LeaseTerm(now));
+    lookup.direct_at = now + timing().resend;
+    agenda_.Add(lookup.read, lookup.direct_at);
+  } else if (lookup.unanswered == Tag{} || now >= lookup.direct_at) {
+    chunks_[chunk].shared = false;
+    Admit(chunk);
+  }
 }
 
 void RestoreCall::Report(Instant now) {
@@ -216,7 +232,8 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     ToWire(key, lookup.mutable_key());
     lookup.set_term_us(ToMicros(term));
     const bool renews = chunks_[chunk].found && failed_relay == ReplicaId{};
-    lookup.set_will_read(!renews && !chunks_[chunk].shared);  // A host's ranks are one reader, and no crowd.
+    // A host's ranks are one reader, and no crowd.
+    lookup.set_will_read(chunks_[chunk].shared ? lookups_[chunk].handed_back : !renews);
     lookup.set_failed_relay(Raw(failed_relay));
     lookup.set_local_node(context_.settings.local_node);
     lookup.set_without_relays(renews && ReadOf(chunk).without_relays());

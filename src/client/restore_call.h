@@ -48,6 +48,8 @@ class RestoreCall final : public Call {
     bool told = false;           // Its outcome, to `on_outcomes_`.
     bool awaited = false;        // It has missed, and the restore went on.
     Instant missed_at = kNever;  // When it was asked for, if that missed and JudgeMisses has yet to see it.
+    bool handed_back = false;    // By the shared buffers.
+    Instant direct_at = kNever;  // It is read by then, even if the leader has not answered.
   };
 
   void Expire(StopReason why) override;
@@ -55,6 +57,7 @@ class RestoreCall final : public Call {
 
   void Review(Instant now, size_t chunk);
   void ReviewOne(Instant now, size_t chunk);
+  void TakeBack(Instant now, size_t chunk);
   ChunkRead& ReadOf(size_t chunk) { return chunk_reads_[lookups_[chunk].read]; }
   void Found(size_t chunk, const wire::LookupAnswer& hit, Instant lease_until);
   void FailFrom(size_t first, StopReason why);

@@ -19,8 +19,8 @@ namespace {
 constexpr size_t kMaxPiecesPerCall = 256;
 constexpr size_t kScratchBytes = 256 * 1024;  // Well within any level-two cache.
 constexpr size_t kMaxReadAheadBytes = 64 * 1024;
-// Tools give a server a second, which must be enough to pass over one address.
-constexpr Duration kTrial = 500ms;
+// Tools give a server a second, which must be enough to pass over two addresses.
+constexpr Duration kTrial = 300ms;
 constexpr int kRoundTripsOfATrial = 8;
 // As long as a transfer bears silence.
 constexpr Duration kTrialOfLastAddress = 1500ms;
