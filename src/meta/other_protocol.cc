@@ -7,14 +7,12 @@
 namespace kvtarn::meta {
 namespace {
 
-constexpr Duration kEtcdPatience = 2s;
 constexpr Duration kServerPatience = 500ms;
 
 }  // namespace
 
-absl::Status CheckNoServerOfOtherProtocol(const EtcdAccess& etcd, const net::Identity& identity) {
-  const std::vector<ServerRecord> servers =
-      ParseRecord(Gateway(etcd).Glance(kEtcdPatience).value_or("")).value_or(PoolRecord()).servers;
+absl::Status CheckNoServerOfOtherProtocol(const std::string& record, const net::Identity& identity) {
+  const std::vector<ServerRecord> servers = ParseRecord(record).value_or(PoolRecord()).servers;
   std::vector<absl::Status> outcomes(servers.size());
   InParallel(servers.size(), servers.size(),
              [&](size_t i) { outcomes[i] = net::Greet(servers[i].address, identity, kServerPatience); });

@@ -5,13 +5,14 @@
 
 #include <absl/status/status.h>
 
-#include "meta/control/gateway.h"
+#include <string>
+
 #include "net/identity.h"
 
 namespace kvtarn::meta {
 
-// Fails if a server that etcd lists answers in another protocol. It writes nothing, and blocks for a moment
-// if one is silent.
-absl::Status CheckNoServerOfOtherProtocol(const EtcdAccess& etcd, const net::Identity& identity);
+// Fails if a server that etcd's record lists answers in another protocol. It writes nothing, and blocks for a
+// moment if one is silent.
+absl::Status CheckNoServerOfOtherProtocol(const std::string& record, const net::Identity& identity);
 
 }  // namespace kvtarn::meta

@@ -28,13 +28,16 @@ constexpr Duration kEtcdPatience = 15s;
 constexpr int kMostLanes = 4;
 
 // Once any member has shown that it holds a pool, --etcd is right, and a quorum is waited for however long it
-// takes. So it is while a member is there but silent. Returns Cancelled if told to stop meanwhile.
-absl::Status AwaitEtcd(const EtcdAccess& etcd, const std::function<bool(Duration)>& await_stop) {
+// takes. So it is while a member is there but silent. Returns the pool's record, or Cancelled if told to stop
+// meanwhile.
+absl::StatusOr<std::string> AwaitEtcd(const EtcdAccess& etcd,
+                                      const std::function<bool(Duration)>& await_stop) {
   Gateway gateway(etcd);
   const Instant began = Now();
   for (bool warned = false, holds_pool = false;;) {
-    const absl::Status status = gateway.Glance(1s).status();
-    if (status.ok()) return status;
+    absl::StatusOr<std::string> record = gateway.Glance(1s);
+    if (record.ok()) return record;
+    const absl::Status& status = record.status();
     holds_pool = holds_pool || gateway.HasHeldPool(1s);
     if (!holds_pool && Now() - began > kEtcdPatience && !gateway.HasSilentMember(1s)) {
       return absl::UnavailableError(
@@ -51,15 +54,14 @@ absl::Status AwaitEtcd(const EtcdAccess& etcd, const std::function<bool(Duration
 
 absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<wire::MetaStatus>& window,
                      std::function<bool(Duration)> await_stop) {
-  if (const absl::Status status = AwaitEtcd(options.etcd, await_stop); !status.ok()) {
-    return absl::IsCancelled(status) ? absl::OkStatus() : status;
-  }
+  const absl::StatusOr<std::string> record = AwaitEtcd(options.etcd, await_stop);
+  if (!record.ok()) return absl::IsCancelled(record.status()) ? absl::OkStatus() : record.status();
   net::Identity identity = options.identity;
   identity.metadata_server = true;
   net::ActorLoop loop(std::move(identity));
   // Handshakes are answered from here on, so servers that start together do not wait for each other's check.
   loop.Serve(std::move(listener), options.socket_threads);
-  KVTARN_TRY(CheckNoServerOfOtherProtocol(options.etcd, options.identity));
+  KVTARN_TRY(CheckNoServerOfOtherProtocol(*record, options.identity));
   LastWrite last_write(options.config.name);
   GatewayEtcd etcd(options.etcd, loop, last_write);
   GatewayArchive archive(options.etcd, loop, last_write);

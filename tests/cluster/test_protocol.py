@@ -92,12 +92,16 @@ def test_a_node_waits_until_the_pool_matches(pool: Pool, valve: Valve) -> None:
             node.kill()
 
 
-def test_a_metadata_server_stays_out_of_a_running_pool_of_another(pool: Pool) -> None:
+@pytest.mark.parametrize("broken_etcd_calls", [set(), {2}])
+def test_a_metadata_server_stays_out_of_a_running_pool_of_another(
+    pool: Pool, broken_etcd_calls: set[int]
+) -> None:
     def names() -> list[str]:
         return [server["name"] for server in pool.status()["meta"]]
 
     with (
         contextlib.closing(Valve(listen := free_address())) as valve,
+        contextlib.closing(Valve(pool.servers("etcd")[0].listen.removeprefix("http://"))) as etcd,
         start(
             "meta", "--name=old", f"--listen={listen}", f"--advertise={valve.address}", etcd_flag(pool)
         ) as old,
@@ -105,7 +109,9 @@ def test_a_metadata_server_stays_out_of_a_running_pool_of_another(pool: Pool) ->
         try:
             wait_until(lambda: "old" in names(), "the server to join")
             valve.protocols_behind = 1
-            new = run("meta", "--name=new", f"--listen={free_address()}", etcd_flag(pool), code=5, timeout=60)
+            etcd.hangs_up_on = broken_etcd_calls
+            flags = f"--listen={free_address()}", f"--etcd={etcd.address}"
+            new = run("meta", "--name=new", *flags, code=5, timeout=60)
             assert BOTH_NAMED in new.stderr
             assert names() == ["meta-a", "old"]
         finally:

@@ -1,6 +1,7 @@
 """A TCP relay that can hold a transfer at an exact byte, so that a test can act in mid-Put or mid-Get."""
 
 import contextlib
+import itertools
 import math
 import socket
 import threading
@@ -18,6 +19,8 @@ class Valve:
         """Set it to {}, and it keeps what each connection has "sent" and "received"."""
         self.protocols_behind = 0
         """Set it, and on new connections each side takes the target's protocol to be so much older."""
+        self.hangs_up_on: set[int] = set()
+        """The connections, counted from 1, that are closed at once."""
         self.release()
         threading.Thread(target=self._accept, daemon=True).start()
 
@@ -49,8 +52,11 @@ class Valve:
 
     def _accept(self) -> None:
         with contextlib.suppress(OSError):
-            while True:
+            for number in itertools.count(1):
                 caller, _ = self._listener.accept()
+                if number in self.hangs_up_on:
+                    caller.close()
+                    continue
                 threading.Thread(target=self._relay, args=(caller,), daemon=True).start()
 
     def _relay(self, caller: socket.socket) -> None:
