@@ -95,6 +95,7 @@ absl::StatusOr<Explained> AskLeader(const std::string& addresses, const net::Ide
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     const absl::StatusOr<wire::ShardMap> map = launch::AskForMap(addresses, identity, 1s);
     KVTARN_TRY(map.status());
+    question.set_pool(map->pool());
     const uint32_t shard = Raw(ShardOf(key, map->shards_size()));
     const std::string& leader = map->shards(shard).leader();
     const auto server = std::ranges::find(map->servers(), leader, &wire::ShardMap::Server::address);
@@ -254,6 +255,7 @@ absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::M
   if (stayer == survey.meta.end()) return absl::FailedPreconditionError("no other metadata server is up");
   if (leaver.up && flags.dead) return NotDead(leaver.name);
   wire::Message order;
+  order.set_pool(survey.map.pool());
   order.mutable_retire()->set_server(leaver.name);
   order.mutable_retire()->set_dead(flags.dead);
   const auto ask = [&](const std::string& address, const wire::Message& question) {
@@ -270,10 +272,10 @@ absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::M
     // Any of the others may have left as well, or have restarted and have yet to join the pool.
     wire::ShardMap map;
     for (const Survey::Meta& other : survey.meta) {
-      if (other.up && other.name != leaver.name && map.servers().empty())
+      if (other.up && other.name != leaver.name && map.pool() != survey.map.pool())
         map = ask(other.address, question).value_or(wire::Message()).meta_status().map();
     }
-    if (map.servers().empty()) return std::nullopt;
+    if (map.pool() != survey.map.pool()) return std::nullopt;
     if (std::ranges::none_of(map.servers(), [&](const auto& s) { return s.name() == leaver.name; })) return 0;
     const uint32_t copies = ask(leaver.address, question).value_or(wire::Message()).meta_status().in_sync();
     return copies > 0 ? std::optional(copies) : std::nullopt;

@@ -132,6 +132,7 @@ absl::Status SendClear(const NamespaceFlags& flags, const net::Identity& identit
   const absl::StatusOr<wire::ShardMap> map = launch::AskForMap(flags.pool.address, identity, kServerPatience);
   KVTARN_TRY(map.status());
   wire::Message request;
+  request.set_pool(map->pool());
   wire::ClearNamespace& clear = *request.add_clears();
   IsPrefixPattern(flags.pattern) ? clear.set_pattern(flags.pattern)
                                  : clear.set_name_space(Raw(HashNamespace(flags.pattern)));

@@ -33,6 +33,7 @@ absl::Status ReleasePool(const ReleaseFlags& flags, const Survey& survey) {
     return absl::OkStatus();
   }
   wire::Message request;
+  request.set_pool(survey.map.pool());
   request.mutable_release_hold()->set_hold(survey.hold);
   const Instant deadline = Now() + flags.timeout;
   for (size_t turn = 0; Now() < deadline; ++turn, std::this_thread::sleep_for(kPollInterval)) {

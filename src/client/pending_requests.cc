@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "wire/joint_lookups.h"
+#include "wire/meant_pool.h"
 
 namespace kvtarn::client {
 namespace {
@@ -110,13 +111,13 @@ void PendingRequests::Receive(Instant now, const Address& connection, const wire
 bool PendingRequests::IsFromAnotherPool(Instant now, const Address& connection,
                                         const wire::Message& message) {
   const wire::ShardMap& map = message.map();
-  if (pool() == PoolId{} || map.shards().empty() || PoolId{map.pool()} == pool())
-    return strangers_.contains(connection);
+  if (pool() == PoolId{}) return !IsMeantBy(leaders_.seeds(), map);
+  if (map.shards().empty() || PoolId{map.pool()} == pool()) return strangers_.contains(connection);
   if (strangers_.insert_or_assign(connection, PoolId{map.pool()}).second) {
     KVTARN_LOG(kError, "ignoring a metadata server of another pool", {"server", connection});
     NoteRefusal(now, connection);
   }
-  if (!HasBeenReplacedBy(PoolId{map.pool()})) return true;
+  if (!IsMeantBy(leaders_.servers(), map) || !HasBeenReplacedBy(PoolId{map.pool()})) return true;
   KVTARN_LOG(kWarn, "the pool has been made anew; carrying on with the new one");
   strangers_.clear();
   refusing_.clear();

@@ -13,11 +13,12 @@ constexpr Duration kServerPatience = 2s;
 constexpr Duration kPoolPatience = 10s;
 constexpr Duration kPollInterval = 10ms;
 
-absl::StatusOr<uint64_t> VersionAt(const Address& server, const net::Identity& identity) {
+absl::StatusOr<uint64_t> VersionAt(const Address& server, uint64_t pool, const net::Identity& identity) {
   wire::Message question;
   question.mutable_map_request();
   const absl::StatusOr<wire::Message> answer = net::AskMeta(server, identity, question, kServerPatience / 2);
   KVTARN_TRY(answer.status());
+  if (answer->map().pool() != pool) return absl::UnavailableError(server + " is of another pool");
   return answer->map().version();
 }
 
@@ -25,7 +26,7 @@ absl::StatusOr<uint64_t> VersionAt(const Address& server, const net::Identity& i
 void AwaitVersion(const wire::ShardMap& map, const net::Identity& identity, uint64_t version) {
   for (const wire::ShardMap::Server& server : map.servers()) {
     const Instant deadline = Now() + kServerPatience;
-    while (VersionAt(server.address(), identity).value_or(version) < version && Now() < deadline)
+    while (VersionAt(server.address(), map.pool(), identity).value_or(version) < version && Now() < deadline)
       std::this_thread::sleep_for(kPollInterval);
   }
 }
@@ -35,12 +36,13 @@ void AwaitVersion(const wire::ShardMap& map, const net::Identity& identity, uint
 absl::Status GiveOrder(const wire::ShardMap& map, const net::Identity& identity, const std::string& node,
                        wire::NodeOrder::Kind kind) {
   wire::Message request;
+  request.set_pool(map.pool());
   request.mutable_node_order()->set_node(node);
   request.mutable_node_order()->set_kind(kind);
   const Instant deadline = Now() + kPoolPatience;
   for (int turn = 0; Now() < deadline && map.servers_size() > 0; std::this_thread::sleep_for(kPollInterval)) {
     const Address& server = map.servers(turn % map.servers_size()).address();
-    const absl::StatusOr<uint64_t> version = VersionAt(server, identity);
+    const absl::StatusOr<uint64_t> version = VersionAt(server, map.pool(), identity);
     request.mutable_node_order()->set_as_of(version.value_or(0));
     const absl::StatusOr<wire::Message> reply =
         version.ok() ? net::AskMeta(server, identity, request, kServerPatience) : version.status();

@@ -124,7 +124,16 @@ std::vector<std::string> Problems(const Survey& survey) {
        "are refused.");
   note(survey.rebuilding_shards, "shard",
        "being rebuilt: Puts there are refused until old leases have run out.");
-  name(Naming(survey.meta, [](const auto& m) { return !m.up; }), "not answering. Restart it, or retire it.");
+  name(Naming(survey.meta, [](const auto& m) { return !m.up && !m.of_another_pool; }),
+       "not answering. Restart it, or retire it.");
+  name(Naming(survey.meta, [](const auto& m) { return !m.up && m.of_another_pool; }),
+       "a server of another pool answers at its address. Check its --etcd, or retire it.");
+  name(Naming(survey.meta,
+              [](const auto& m) {
+                return m.status.map().rival() == wire::ShardMap::HAS_RIVAL && m.status.nodes().empty();
+              }),
+       "another running pool lists its address, and it has no nodes, so it takes no clients. Check its "
+       "--etcd.");
   name(Naming(survey.meta,
               [](const auto& m) { return m.up && !m.status.etcd_reachable() && !m.status.etcd_full(); }),
        survey.unserved_shards() == 0

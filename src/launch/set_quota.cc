@@ -25,6 +25,7 @@ absl::StatusOr<wire::ShardMap> MapAt(const Address& server, const net::Identity&
 absl::Status SetQuota(const wire::ShardMap& map, const net::Identity& identity, const std::string& pattern,
                       uint64_t limit_bytes, Duration timeout) {
   wire::Message request;
+  request.set_pool(map.pool());
   request.mutable_set_quota()->set_pattern(pattern);
   request.mutable_set_quota()->set_limit_bytes(limit_bytes);
   const Instant deadline = Now() + timeout;

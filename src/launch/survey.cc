@@ -12,6 +12,7 @@
 #include "net/ask.h"
 #include "net/clock.h"
 #include "net/socket.h"
+#include "wire/meant_pool.h"
 
 namespace kvtarn::launch {
 namespace {
@@ -96,6 +97,26 @@ void AskServersAgain(const net::Identity& identity, Duration patience, Survey& s
   });
 }
 
+// Of the pools that have answered, the one that the seeds mean; of several, the one with most answers.
+uint64_t ChoosePool(const std::vector<std::string>& seeds, const Survey& survey) {
+  std::map<uint64_t, std::pair<bool, int>> claims;
+  for (const Survey::Meta& server : survey.meta) {
+    if (!server.status.has_map()) continue;
+    auto& [meant, answers] = claims[server.status.map().pool()];
+    meant |= IsMeantBy(seeds, server.status.map());
+    ++answers;
+  }
+  const auto best = std::ranges::max_element(claims, {}, [](const auto& claim) { return claim.second; });
+  return best == claims.end() ? 0 : best->first;
+}
+
+void DisregardOtherPools(uint64_t pool, Survey& survey) {
+  for (Survey::Meta& server : survey.meta) {
+    if (pool != 0 && server.status.has_map() && server.status.map().pool() != pool)
+      server = {.address = server.address, .of_another_pool = true};
+  }
+}
+
 // The servers of the map that have not been asked, under this address or another.
 std::set<std::string> Unasked(const wire::ShardMap& map, const Survey& survey) {
   std::set<std::string> addresses;
@@ -154,9 +175,12 @@ absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Ident
   for (const Instant give_up_at = Now() + kLongestHandover;;) {
     Survey survey;
     absl::Status status = AskServers({seeds->begin(), seeds->end()}, identity, patience, survey);
+    const uint64_t pool = ChoosePool(*seeds, survey);
+    DisregardOtherPools(pool, survey);
     status.Update(AskServers(Unasked(NewestMap(survey), survey), identity, patience, survey));
     if (!status.ok()) return status;
     AskServersAgain(identity, patience, survey);
+    DisregardOtherPools(pool, survey);
     TallyMap(survey);
 
     const bool all_up = std::ranges::all_of(survey.meta, &Survey::Meta::up);

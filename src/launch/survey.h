@@ -20,8 +20,9 @@ struct Survey {
     std::string name;  // Empty if it did not answer and no other server knows it.
     std::string address;
     bool up = false;
-    bool indirect = false;    // It answered only through another server.
-    wire::MetaStatus status;  // Empty unless it is up.
+    bool indirect = false;         // It answered only through another server.
+    wire::MetaStatus status;       // Empty unless it is up.
+    bool of_another_pool = false;  // Such a server answered at its address, so it is not up.
   };
 
   std::vector<Meta> meta;  // By name.

@@ -10,6 +10,7 @@
 #include "net/ask.h"
 #include "net/clock.h"
 #include "net/socket.h"
+#include "wire/meant_pool.h"
 
 namespace kvtarn::launch {
 namespace {
@@ -108,9 +109,17 @@ absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net
   question.mutable_map_request();
   absl::Status failure = absl::UnavailableError("the pool is down; see `kvtarn status`");
   for (const std::string& seed : *seeds) {
-    const absl::StatusOr<wire::Message> answer = net::AskMeta(seed, identity, question, patience);
-    if (answer.ok() && answer->map().shards_size() > 0) return answer->map();
-    if (net::IsRefusal(answer.status())) failure = answer.status();
+    for (const Instant until = Now() + 2 * kSettling; Now() < until;
+         std::this_thread::sleep_for(kRetakePause)) {
+      const absl::StatusOr<wire::Message> answer = net::AskMeta(seed, identity, question, patience);
+      if (net::IsRefusal(answer.status())) failure = answer.status();
+      if (!answer.ok()) break;
+      const wire::ShardMap& map = answer->map();
+      if (map.shards_size() > 0 && IsMeantBy(*seeds, map)) return map;
+      if (map.rival() == wire::ShardMap::HAS_RIVAL)
+        failure = absl::UnavailableError("two pools list the server at " + seed + "; check its --etcd");
+      if (map.rival() != wire::ShardMap::TOO_SOON_TO_TELL) break;
+    }
   }
   return failure;
 }
@@ -122,6 +131,7 @@ absl::StatusOr<Listing> ListNamespaces(const std::string& addresses, const net::
   std::vector<std::string> servers;
   for (const wire::ShardMap::Server& server : map->servers()) servers.push_back(server.address());
   wire::Message question;
+  question.set_pool(map->pool());
   question.mutable_namespaces_request()->add_patterns(pattern);
 
   for (const Instant settled = Now() + kSettling;; std::this_thread::sleep_for(kRetakePause)) {

@@ -10,7 +10,9 @@
 
 namespace kvtarn::launch {
 
-// The metadata servers' map, from the first of these addresses to answer. Any token may ask for it.
+// The metadata servers' map, from the first of these addresses to answer for the pool that they mean. Any
+// token may ask for it. Name its pool in each request to its servers, since another pool may have one's
+// address.
 absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net::Identity& identity,
                                          Duration patience);
 

@@ -50,23 +50,29 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   for (const wire::AwaitedNode& report : message.awaited_nodes()) {
     if (shards_) shards_->HearOfAwaitedNode(report);
   }
+  if (message.has_replication() && shards_ && PoolId{message.replication().pool()} != record().id) {
+    if (rivals_.Verdict(now) != wire::ShardMap::HAS_RIVAL)
+      KVTARN_LOG(kError, "another running pool lists this server's address; check --etcd");
+    rivals_.HearRival(now);
+  }
   if (message.has_replication()) return replicator_.Receive(now, message.replication());
   if (message.has_status_request()) AnswerStatus(now, from, message.status_request());
   if (!shards_) return;
   if (message.pool() != 0 && PoolId{message.pool()} != record().id) {
-    *outbox().To(from).mutable_map() = map();
+    *outbox().To(from).mutable_map() = map(now);
     return;
   }
 
   if (message.ping()) replicator_.ListPeersInTouch(*outbox().To(from).mutable_pong());
   if (message.detoured()) detoured_at_[from] = now;
   const PoolId nodes_pool{message.heartbeat().pool()};
+  if (nodes_pool == record().id) rivals_.HearOwnNode();
   if (nodes_pool == record().id) replicator_.witnesses().Hear(now, from, message.heartbeat());
   if (message.has_notebook()) replicator_.witnesses().Hear(message.notebook());
   if (nodes_pool == PoolId{} || nodes_pool == record().id) PassToShards(now, from, message);
-  if (message.has_map_request()) AnswerMapRequest(from, message.map_request());
+  if (message.has_map_request()) AnswerMapRequest(now, from, message.map_request());
   if (message.has_heartbeat() && !HasMap(Raw(nodes_pool), message.heartbeat().map_version(), record()))
-    *outbox().To(from).mutable_map() = map();
+    *outbox().To(from).mutable_map() = map(now);
   if (message.has_release_hold()) replicator_.Release(from, message.release_hold());
   for (const wire::ClearNamespace& clear : message.clears()) replicator_.Clear(from, clear);
   if (message.has_set_quota()) replicator_.SetQuota(from, message.set_quota());
@@ -85,16 +91,18 @@ void MetaServer::PassToShards(Instant now, const Address& from, const wire::Mess
   shards_->Receive(now, from, rest);
 }
 
-void MetaServer::AnswerMapRequest(const Address& from, const wire::MapRequest& request) {
+void MetaServer::AnswerMapRequest(Instant now, const Address& from, const wire::MapRequest& request) {
+  if (request.pool() == 0 && rivals_.TurnsClientsAway(now))
+    return outbox().To(from).mutable_map()->set_rival(wire::ShardMap::HAS_RIVAL);
   have_map_from_here_.insert(from);
   // Every client that waits for an answer asks, so this is cheap just when the server is behind.
   wire::ShardMap& answer = *outbox().To(from).mutable_map();
   if (!HasMap(request.pool(), request.version(), record())) {
-    answer = map();
+    answer = map(now);
   } else if (!record().eras.IsOwn(request.version()) && !replicator_.record_store().era_due()) {
     // The asker's map is from a history that etcd has lost, unless an era has only just begun. It then goes
     // back to an older map for a moment, which costs it one more request.
-    answer = map();
+    answer = map(now);
     answer.set_replaces(request.version());
   }
 }
@@ -143,7 +151,13 @@ void MetaServer::HasUnread(Duration period) {
   if (shards_) shards_->HasUnread(period);
 }
 
+void MetaServer::Join(Instant now) {
+  held_back_ = false;
+  rivals_.Listen(now);
+}
+
 Instant MetaServer::Poll(Instant now) {
+  if (held_back_) return kNever;
   if (replicator_.record_store().found_behind() && !restitution_)
     restitution_.emplace(now, replicator_.self(), record(), etcd_, archive_, random_);
   if (restitution_) return restitution_->Poll(now);
@@ -161,7 +175,7 @@ Instant MetaServer::Poll(Instant now) {
   if (shards_) shards_->FollowQuotas(record(), replicator_.self());
   if (shards_) shards_->TellOfAwaitedNodes(now, record(), replicator_.self());
   const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
-  if (shards_) Redirect();
+  if (shards_) Redirect(now);
   return std::min(index_wakes, replicator_.Flush(now));
 }
 
@@ -178,7 +192,7 @@ void MetaServer::FollowWrites(Instant now) {
 
 // A client that asked for the map in mid-handover would get the old one, and wait before it asked again. So
 // it is sent the new one as soon as there is one.
-void MetaServer::Redirect() {
+void MetaServer::Redirect(Instant now) {
   const bool news = std::exchange(redirected_in_, record().version) != record().version;
   // An idle client may be in touch with no server but this one. So it is told of each new address, while the
   // old ones still work.
@@ -190,10 +204,10 @@ void MetaServer::Redirect() {
     addresses_told_ = std::move(addresses);
   }
   if (has_newcomer) {
-    for (const Address& client : have_map_from_here_) *outbox().To(client).mutable_map() = map();
+    for (const Address& client : have_map_from_here_) *outbox().To(client).mutable_map() = map(now);
   }
   if (!news && replicator_.BetweenLeaders()) return;
-  for (const Address& client : shards_->TakeMisdirected()) *outbox().To(client).mutable_map() = map();
+  for (const Address& client : shards_->TakeMisdirected()) *outbox().To(client).mutable_map() = map(now);
 }
 
 wire::MetaStatus MetaServer::Status(Instant now) const {
@@ -201,6 +215,7 @@ wire::MetaStatus MetaServer::Status(Instant now) const {
   status.set_release(KVTARN_VERSION);
   status.set_ignores_secrets(ignored_secrets.any());
   replicator_.FillStatus(status);
+  if (status.has_map()) status.mutable_map()->set_rival(rivals_.Verdict(now));
   leaves_.Report(now, status);
   if (shards_) shards_->FillStatus(now, status);
   (*status.mutable_counters())["requests_shed"] += frames_shed_;  // Unread, so each counts as one.
@@ -209,8 +224,9 @@ wire::MetaStatus MetaServer::Status(Instant now) const {
   return status;
 }
 
-const wire::ShardMap& MetaServer::map() {
+const wire::ShardMap& MetaServer::map(Instant now) {
   if (map_.version() != record().version) map_ = MapOf(record());
+  map_.set_rival(rivals_.Verdict(now));
   return map_;
 }
 

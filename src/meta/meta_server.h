@@ -4,6 +4,7 @@
 #include "meta/control/restitution.h"
 #include "meta/leaves.h"
 #include "meta/replicator.h"
+#include "meta/rivals.h"
 #include "meta/shards.h"
 
 namespace kvtarn::meta {
@@ -22,6 +23,11 @@ class MetaServer : public Actor {
   void Overwhelmed(size_t frames) override;
   void HasUnread(Duration period) override;
   Instant Poll(Instant now) override;
+
+  // Between these two it only says who it is, and leaves etcd alone. Call the first before any turn.
+  void HoldBack() { held_back_ = true; }
+  void Join(Instant now);
+  Incarnation self() const { return replicator_.self(); }
 
   // Begins to hand this server's shards to the others, as an event of a turn.
   void Stop(Instant now) { replicator_.Stop(now); }
@@ -44,11 +50,11 @@ class MetaServer : public Actor {
   void AnswerStatus(Instant now, const Address& from, const wire::StatusRequest& request);
   void Retire(const Address& from, const wire::Retire& request);
   void Order(const Address& from, const wire::NodeOrder& request);
-  void AnswerMapRequest(const Address& from, const wire::MapRequest& request);
+  void AnswerMapRequest(Instant now, const Address& from, const wire::MapRequest& request);
   void PassToShards(Instant now, const Address& from, const wire::Message& message);
   void FollowWrites(Instant now);
-  void Redirect();
-  const wire::ShardMap& map();
+  void Redirect(Instant now);
+  const wire::ShardMap& map(Instant now);
 
   Random& random_;
   Etcd& etcd_;
@@ -58,6 +64,8 @@ class MetaServer : public Actor {
   absl::btree_map<Address, std::pair<NamespaceId, std::string>> early_clients_;
   Replicator replicator_;
   Leaves leaves_;
+  Rivals rivals_;
+  bool held_back_ = false;
   wire::ShardMap map_;
   uint64_t redirected_in_ = 0;  // A version of the record.
   uint64_t frames_shed_ = 0;

@@ -14,6 +14,7 @@
 #include "meta/control/last_write.h"
 #include "meta/meta_server.h"
 #include "meta/other_protocol.h"
+#include "meta/predecessors.h"
 #include "meta/tenants/saved_names.h"
 #include "net/actor_loop.h"
 #include "net/clock.h"
@@ -80,7 +81,12 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   const auto open = window.Open(loop, {.unready = [&](Instant) { return server.Unready(); },
                                        .status = [&](Instant now) { return server.Status(now); }});
 
+  const ServerRecord self{config.name, config.address, server.self()};
+  server.HoldBack();
   auto running = std::async(std::launch::async, [&] { loop.Run(server); });
+  absl::Status vacant = CheckPredecessorsHaveStopped(*record, self, options.identity);
+  loop.Post([&, joins = vacant.ok()](Instant now) { joins ? server.Join(now) : loop.Stop(); });
+  if (!vacant.ok()) return vacant;
   for (bool stopping = false; running.wait_for(stopping ? 5ms : 0ms) != std::future_status::ready;) {
     stopping = stopping || await_stop(100ms);
     loop.Post([&, stopping](Instant now) {

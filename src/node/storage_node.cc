@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "base/probe.h"
 #include "base/release.h"
+#include "wire/meant_pool.h"
 
 namespace kvtarn::node {
 namespace {
@@ -108,6 +109,7 @@ KeptMemory StorageNode::KeepMemory(Instant now) const {
 bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::ShardMap& map) {
   if (map.shards().empty()) return false;
   if (pool_ == PoolId{} && map.pool() != 0) {
+    if (!IsMeantBy(leaders_.seeds(), map)) return false;
     if (may_join_ && !may_join_(PoolId{map.pool()})) return false;
     Join(now, PoolId{map.pool()});
   }

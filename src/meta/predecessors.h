@@ -1,0 +1,19 @@
+// Keeps a metadata server from taking the place of one that is still running.
+//
+// Enrolling drops the servers that have the newcomer's name or address, which fences their shards (R10). But
+// settings get copied, and a server that is cut off from etcd cannot object there. So they are dialled first.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "meta/control/record.h"
+#include "net/identity.h"
+
+namespace kvtarn::meta {
+
+// Fails if such a server answers. If one of another name has this one's address, it also fails unless that
+// address leads here. So `self` must be answering requests for its status. `record` is as etcd holds it.
+absl::Status CheckPredecessorsHaveStopped(const std::string& record, const ServerRecord& self,
+                                          const net::Identity& identity);
+
+}  // namespace kvtarn::meta
