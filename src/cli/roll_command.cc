@@ -135,7 +135,7 @@ std::string ChooseBatch(const Survey& survey, const Group& group, launch::Restar
   };
   std::string objection = ObjectionToRoll(survey);
   if (!objection.empty()) return objection;
-  const launch::Findings findings = {.on_leave = launch::OnLeave(survey)};
+  const launch::Findings findings = {.on_leave = launch::OnLeave(survey), .probe_follows = true};
   const bool nodes_only = group.role == "node";
   batch.clear();
   for (const std::string& name : group.names) {

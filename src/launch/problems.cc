@@ -198,8 +198,8 @@ std::vector<std::string> Problems(const Survey& survey) {
     return IsAttaching(n) || survey.just_returned.contains(n.name());
   };
   name(Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_drives_deleted() > 0; }),
-       "an SSD's files have been deleted, and will end with the process. Drain the node, and then restart "
-       "it.");
+       "an SSD's files have been deleted or moved, or are read-only, so a restart would lose them. Drain the "
+       "node, and then restart it.");
   name(Naming(survey.nodes, attaching), "not yet attached to every shard.");
   note(survey.under_replicated, "object", "short of a replica.");
   note(survey.rack_exposed.value_or(0), "object",

@@ -109,10 +109,11 @@ uint64_t NeededBeside(const wire::NodeStatus& node, const Survey& survey, const 
 std::string ObjectionForMemory(const Survey& survey, const Findings& findings, const Nodes& leaving) {
   for (const wire::NodeStatus* node : leaving) {
     if (!node->up()) continue;
-    if (node->stats().ssd_drives_deleted() > 0 && node->stats().ssd_used_bytes() > 0) {
-      return absl::StrCat(
-          node->name(),
-          " would lose what is on its SSD, whose files have been deleted. Drain the node first.");
+    if (!findings.probe_follows && node->stats().ssd_drives_deleted() > 0 &&
+        node->stats().ssd_used_bytes() > 0) {
+      return absl::StrCat(node->name(),
+                          " would lose what is on its SSD, whose files have been deleted or moved, or are "
+                          "read-only. Drain the node first.");
     }
     if (const uint64_t lacking = node->stats().memory_dir_lacks_bytes(); lacking > 0) {
       return absl::StrCat(node->name(), " could not keep its memory: its --memory-dir lacks ",

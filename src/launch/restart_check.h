@@ -15,6 +15,8 @@ struct Findings {
   // question.
   std::map<std::string, std::set<std::string>> unheard;
   std::set<std::string> unproven;  // Metadata servers that have not gone through etcd's log since then.
+  // What the last probe found of a drive's files may have been mended since, so it is left to the next.
+  bool probe_follows = false;
 };
 
 // Why not, as a sentence; or empty if they may. Each name is a node's, a metadata server's or a rack's, and

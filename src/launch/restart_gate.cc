@@ -94,7 +94,7 @@ absl::StatusOr<std::string> RestartGate::Ask(const Names& names, bool nodes_only
   absl::StatusOr<Survey> survey = SurveyMeta(addresses_, identity_, patience_);
   KVTARN_TRY(survey.status());
   absl::StatusOr<std::string> objection =
-      ObjectionToRestart(*survey, names, {.on_leave = OnLeave(*survey)}, nodes_only);
+      ObjectionToRestart(*survey, names, {.on_leave = OnLeave(*survey), .probe_follows = true}, nodes_only);
   if (!objection.ok() || !objection->empty()) return objection;
 
   Question question{names, nodes_only};
@@ -160,10 +160,11 @@ absl::StatusOr<std::string> RestartGate::Confirm(Question& question, Survey& sur
     if (!waits || Now() >= give_up_at) break;
   }
   AddOnLeave(survey, earlier, findings.on_leave);
+  findings.probe_follows = asker_ != Asker::kRestarter || !IsGrantedToRoll(leave_, earlier);
   absl::StatusOr<std::string> objection =
       ObjectionToRestart(survey, question.names, findings, question.nodes_only);
   if (!objection.ok() || !objection->empty() || !question.of_nodes) return objection;
-  if (asker_ == Asker::kRestarter && IsGrantedToRoll(leave_, earlier)) return "";
+  if (!std::exchange(findings.probe_follows, false)) return "";
 
   Survey asked = survey;
   for (wire::NodeStatus& node : asked.nodes) {
@@ -199,7 +200,7 @@ absl::StatusOr<std::string> RestartGate::Announce(Question& question, const Surv
 
     // The loser of a race must stop here. At the next server it might be ahead, and make the winner give way
     // too.
-    Findings findings;
+    Findings findings{.probe_follows = true};
     AddOnLeave(survey, earlier, findings.on_leave);
     absl::StatusOr<std::string> objection =
         ObjectionToRestart(survey, question.names, findings, question.nodes_only);

@@ -101,7 +101,8 @@ class Disk {
   virtual void Open(PoolId pool, Opened opened) = 0;
   // Grows while Open is getting on, which with millions of entries takes longer than any other call may.
   virtual uint64_t progress() const { return 0; }
-  // Once open: whether a write has found its files deleted. It still works, but will not outlive the process.
+  // Once open: whether a write has found its files deleted, moved or read-only. It still works, but will not
+  // outlive the process.
   virtual bool deleted() const { return false; }
 
   // Makes the payload durable, and only then its entry. After a failure the entry may exist all the same.

@@ -27,6 +27,10 @@ std::string TakeNotebook(std::vector<CatalogueEntry>& entries) {
   return notebook;
 }
 
+bool SaysOpenedWhole(const CatalogueEntry& entry) {
+  return entry.replica == kSpareHorizonsEntry && entry.horizons == Horizons::Final();
+}
+
 uint64_t EndOf(const std::vector<CatalogueEntry>& entries) {
   uint64_t end = 0;
   for (const CatalogueEntry& entry : entries) {
@@ -111,6 +115,7 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
   }
   whole_mark_ = WholeMark(folder_.label(), contents.entries);
   contents.opened_whole = whole_mark_.IsSet();
+  if (std::ranges::any_of(contents.entries, SaysOpenedWhole)) whole_mark_.Clear();
   // Only a safeguard, and no reason to do without what a full disk holds.
   if (const absl::Status recorded = folder_.RecordUse(); !recorded.ok()) {
     KVTARN_LOG(kWarn, "the SSD's folder may not say what its format is, or which node uses it",
@@ -135,7 +140,14 @@ void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
   Enqueue([this, entry = std::move(entry), payload = std::move(payload),
            done = OnActor(std::move(done))](const Buffers& buffers) {
     const uint64_t failed_flushes = committer_->failed_flushes();
-    if (entry.replica == kSpareHorizonsEntry && entry.horizons == Horizons::Final()) whole_mark_.Set();
+    if (SaysOpenedWhole(entry)) {
+      whole_mark_.Set();
+      return committer_->Add(entry, failed_flushes,
+                             [mark = whole_mark_, done](const absl::Status& committed) {
+                               if (committed.ok()) mark.Clear();
+                               done(committed);
+                             });
+    }
     absl::Status written = entry.object.is_run() ? RecordFormat() : absl::OkStatus();
     if (written.ok() && !HoldsHorizons(entry.replica))
       written = WritePayload(*segments_, buffers.for_writes, entry, payload);
@@ -172,7 +184,7 @@ void FileDisk::Rewrite(uint64_t offset, bool is_free, Done done) {
       return result->get_future().get();
     };
     const uint64_t failed_flushes = committer_->failed_flushes();
-    segments_deleted_ = segments_->deleted();
+    lost_to_next_start_ = segments_->deleted() || folder_.IsLostToNextStart();
     absl::Status status = is_free ? absl::OkStatus() : move(IoDirection::kRead);
     if (status.ok()) status = move(IoDirection::kWrite);
     if (!status.ok()) return done(status);

@@ -32,7 +32,7 @@ class FileDisk final : public Disk {
   std::string name() const override { return folder_.path().string(); }
   void Open(PoolId pool, Opened opened) override;
   uint64_t progress() const override { return progress_; }
-  bool deleted() const override { return segments_deleted_ || committer_->deleted(); }
+  bool deleted() const override { return lost_to_next_start_ || committer_->deleted(); }
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
   void StoreNotebook(std::string notebook, Done done) override;
   void Load(CatalogueEntry entry, Pieces into, Loaded loaded) override;
@@ -68,7 +68,7 @@ class FileDisk final : public Disk {
   std::vector<Event> fetched_;  // Until the end of their burst.
   const std::shared_ptr<Staging> serving_buffers_;
   std::atomic<uint64_t> progress_ = 0;
-  std::atomic<bool> segments_deleted_ = false;
+  std::atomic<bool> lost_to_next_start_ = false;
   std::unique_ptr<Segments> segments_;
   std::unique_ptr<Committer> committer_;
   bool vouched_for_ = false;

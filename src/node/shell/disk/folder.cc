@@ -241,14 +241,26 @@ absl::Status Folder::JoinPool(PoolId pool) {
   return Sync();
 }
 
-absl::Status Folder::MarkClean() const {
-  // This comes first, so that it cannot match a drive which is mounted after the check.
-  const std::string fingerprint = DataFingerprint(path_);
+absl::Status Folder::CheckStillAtPath() const {
   struct stat locked = {}, named = {};
   if (fstat(lock_.get(), &locked) != 0 || stat(path_.c_str(), &named) != 0)
     return FileError("examine", path_);
   if (locked.st_dev != named.st_dev || locked.st_ino != named.st_ino)
     return absl::FailedPreconditionError(path_.string() + " is no longer the folder that the node opened");
+  return absl::OkStatus();
+}
+
+bool Folder::IsLostToNextStart() const {
+  if (!CheckStillAtPath().ok()) return true;
+  const net::Fd file(open(label().c_str(), O_RDWR | O_CLOEXEC));
+  if (file.get() < 0) return errno == ENOENT || errno == EROFS || errno == EIO;
+  return ParseLabel(ReadRest(file.get(), label(), 4096).value_or("")) != pool_;
+}
+
+absl::Status Folder::MarkClean() const {
+  // This comes first, so that it cannot match a drive which is mounted after the check.
+  const std::string fingerprint = DataFingerprint(path_);
+  KVTARN_TRY(CheckStillAtPath());
   KVTARN_TRY(WriteDurably(path_ / kCleanFile, fingerprint));
   return Sync();
 }

@@ -42,6 +42,8 @@ class Folder {
   // Whether there is such a note, and no file has been changed, replaced or copied since. Removes the note,
   // durably, so call it before anything is written.
   absl::StatusOr<bool> TakeCleanMark() const;
+  // Whether the next start would not find it at its path, with its label, on a file system that takes writes.
+  bool IsLostToNextStart() const;
   // Makes the creation and removal of files durable.
   absl::Status Sync() const;
   std::filesystem::path label() const;
@@ -49,6 +51,8 @@ class Folder {
  private:
   Folder(std::filesystem::path path, net::Fd lock, PoolId pool)
       : path_(std::move(path)), lock_(std::move(lock)), pool_(pool) {}
+
+  absl::Status CheckStillAtPath() const;
 
   std::filesystem::path path_;
   net::Fd lock_;

@@ -20,6 +20,11 @@ bool WholeMark::IsSet() const {
   return std::filesystem::last_write_time(label_, unreadable) == time_;
 }
 
+void WholeMark::Clear() const {
+  std::error_code ignored;  // The mark is still true.
+  std::filesystem::last_write_time(label_, std::chrono::file_clock::now(), ignored);
+}
+
 void WholeMark::Set() const {
   std::error_code error;
   std::filesystem::last_write_time(label_, time_, error);

@@ -18,6 +18,8 @@ class WholeMark {
 
   bool IsSet() const;
   void Set() const;
+  // Once the row is stored. A clean-up by age would take the label for decades old.
+  void Clear() const;
 
  private:
   std::filesystem::path label_;

@@ -1,0 +1,15 @@
+# The gate let a node restart whose drive could not be opened again
+
+**How it showed.** With a read-only file system, a deleted label or a renamed folder, the gate said yes, and 46 of 60 single copies missed afterwards.
+Every label was also dated before 1980, which invites a clean-up by age.
+
+**Found by** a tester of the operator's tools.
+
+**Cause.** The probe asked only whether the open files had been deleted. The label kept the date that stands in for a row, even once the row was stored.
+
+**Fix.** The probe also checks what the next start needs: the same folder at its path, and its label, which must open for writing. The gate judges that
+only after its own probe, so it says yes again once the drive is mended. The label gets the present time when the row is stored, and at each later start.
+
+**Cost.** Two small reads in a probe. A node still cannot start on a read-only drive. A drive that only fails or delays writes does not hold up its own node's restart.
+
+**Test.** `tests/bugs/gate_read_only_drive.py`.
