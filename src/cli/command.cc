@@ -136,8 +136,7 @@ class Parser {
       }
     }
     if (command.reads_settings_) status.Update(CheckVariableNames(variables_));
-    status.Update(ReadVariables(command.options_));
-    if (!command.config_file_.empty()) status.Update(ReadConfigFile(command.config_file_, command.options_));
+    status.Update(ReadSettings(command.config_file_, OtherKeys::kRefuse, command.options_));
     for (const Option& option : command.options_) {
       if (option.required && !option.given) {
         status.Update(absl::InvalidArgumentError(absl::StrCat(option.name, " is required: ", option.help)));
@@ -159,6 +158,11 @@ void Command::ReadsSettings() {
   reads_settings_ = true;
   Add("--config", config_file_, "A TOML file of settings, named as the flags are").Shown("FILE");
   Footer("A setting comes from its flag (--log-level), else its variable (KVTARN_LOG_LEVEL), else the file.");
+}
+
+absl::Status Command::ReadSettingsOfServer(const std::string& config_file) {
+  for (Option& option : options_) option.FromVariable();
+  return ReadSettings(config_file, OtherKeys::kPassOver, options_);
 }
 
 int Command::Execute(int argc, char** argv) { return Parser(*this).Execute(argc, argv); }

@@ -92,6 +92,9 @@ class Command {
   // Each option --some-name then comes from the first of: the flag, the variable KVTARN_SOME_NAME, and the
   // key some-name of the TOML file that --config names.
   void ReadsSettings();
+  // For a command that is not run, and has some of a server's options: fills them in as that server would,
+  // from their variables and else from this file. The file's other keys are passed over.
+  absl::Status ReadSettingsOfServer(const std::string& config_file);
 
   // An error's message is printed, and its code becomes the exit code:
   //   1 NotFound   2 InvalidArgument, std::invalid_argument   4 PermissionDenied, Rejected

@@ -54,7 +54,7 @@ std::string AsText(const toml::node& value) {
 }
 
 absl::Status ReadKey(const std::string& key, const toml::node& value, const std::string& place,
-                     std::list<Option>& options) {
+                     OtherKeys other_keys, std::list<Option>& options) {
   const std::string flag = "--" + absl::StrReplaceAll(key, {{"_", "-"}});
   std::set<std::string> keys;
   for (Option& option : options) {
@@ -63,6 +63,7 @@ absl::Status ReadKey(const std::string& key, const toml::node& value, const std:
     if (option.name != flag || value.is_table()) continue;
     return option.given ? absl::OkStatus() : SetOption(option, AsText(value), place + ": " + key);
   }
+  if (other_keys == OtherKeys::kPassOver) return absl::OkStatus();
   const std::string meant = NearMiss(key, keys);
   return absl::InvalidArgumentError(
       absl::StrFormat("%s: there is no setting '%s'; %s", place, key,
@@ -91,7 +92,7 @@ absl::Status SetOption(Option& option, const std::string& text, const std::strin
   return status.ok() ? status : absl::InvalidArgumentError(absl::StrCat(source, ": ", status.message()));
 }
 
-absl::Status ReadVariables(std::list<Option>& options) {
+absl::Status ReadSettings(const std::string& config_file, OtherKeys other_keys, std::list<Option>& options) {
   for (Option& option : options) {
     if (option.given || !option.from_variable) continue;
     const std::string variable = VariableOf(option);
@@ -99,26 +100,19 @@ absl::Status ReadVariables(std::list<Option>& options) {
     if (text == nullptr || *text == '\0') continue;
     KVTARN_TRY(SetOption(option, text, variable));
   }
-  return absl::OkStatus();
-}
-
-absl::StatusOr<std::map<std::string, std::string>> ReadConfigValues(const std::string& path) {
-  const absl::StatusOr<toml::table> table = ParseFile(path);
-  KVTARN_TRY(table.status());
-  std::map<std::string, std::string> values;
-  for (const auto& [key, value] : *table)
-    values[absl::StrReplaceAll(std::string(key.str()), {{"_", "-"}})] = AsText(value);
-  return values;
-}
-
-absl::Status ReadConfigFile(const std::string& path, std::list<Option>& options) {
-  const absl::StatusOr<toml::table> table = ParseFile(path);
+  if (config_file.empty()) return absl::OkStatus();
+  const absl::StatusOr<toml::table> table = ParseFile(config_file);
   KVTARN_TRY(table.status());
   for (const auto& [key, value] : *table) {
-    const std::string place = absl::StrCat(path, ":", key.source().begin.line);
-    KVTARN_TRY(ReadKey(std::string(key.str()), value, place, options));
+    const std::string place = absl::StrCat(config_file, ":", key.source().begin.line);
+    KVTARN_TRY(ReadKey(std::string(key.str()), value, place, other_keys, options));
   }
   return absl::OkStatus();
+}
+
+bool HasKey(const std::string& config_file, const std::string& key) {
+  const absl::StatusOr<toml::table> table = ParseFile(config_file);
+  return table.ok() && table->contains(key);
 }
 
 absl::Status CheckVariableNames(const std::set<std::string>& known) {

@@ -4,7 +4,6 @@
 #include <absl/status/statusor.h>
 
 #include <list>
-#include <map>
 #include <set>
 #include <string>
 
@@ -18,12 +17,13 @@ std::string VariableOf(const Option& option);
 // Gives the option a value. An error names `source`.
 absl::Status SetOption(Option& option, const std::string& text, const std::string& source);
 
-// Both leave alone the options that already have a value.
-absl::Status ReadVariables(std::list<Option>& options);
-absl::Status ReadConfigFile(const std::string& path, std::list<Option>& options);
+enum class OtherKeys { kRefuse, kPassOver };
 
-// Each key of such a file, with its value as it would follow the flag.
-absl::StatusOr<std::map<std::string, std::string>> ReadConfigValues(const std::string& path);
+// Gives each option that has no value yet that of its variable, or else that of the file, if one is named.
+absl::Status ReadSettings(const std::string& config_file, OtherKeys other_keys, std::list<Option>& options);
+
+// Whether the file can be read, and has this key.
+bool HasKey(const std::string& config_file, const std::string& key);
 
 // Fails if a KVTARN_* variable is nearly one of `known`. Any other stranger only gets a warning, because
 // other software sets such variables too: Kubernetes does, for every service whose name begins "kvtarn".

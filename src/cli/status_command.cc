@@ -37,6 +37,7 @@ struct StatusFlags {
   bool json = false;
   bool all = false;
   Duration patience = 1s;
+  std::string server_config;
   std::string may_restart;
   bool of_node = false;  // It is known to be a node's name, whoever else has it.
   Duration wait{};
@@ -192,23 +193,32 @@ absl::Status AnswerMayRestart(const StatusFlags& flags) {
   return objection->empty() ? absl::OkStatus() : absl::UnavailableError("");
 }
 
-// For a service manager, which knows a server only by its settings file.
-absl::Status AskAboutServer(const std::string& config_file, StatusFlags& flags) {
-  absl::StatusOr<std::map<std::string, std::string>> read = ReadConfigValues(config_file);
-  KVTARN_TRY(read.status());
-  std::map<std::string, std::string>& settings = *read;
-  flags.may_restart = settings["name"].empty() ? HostName() : settings["name"];
-  flags.pool.tls_dir = settings["tls-dir"];
-  // A node's file lists metadata servers. A metadata server is asked itself.
-  flags.of_node = !settings["address"].empty();
-  for (const char* key : {"address", "advertise", "listen"}) {
-    if (flags.pool.address.empty()) flags.pool.address = settings[key];
-  }
-  if (flags.pool.address.empty()) flags.pool.address = kDefaultMetaAddress;
+// For a service manager, which knows a server only by its settings file and its variables. This command's
+// own flags beat both, as the server's would.
+absl::Status AskAboutServer(StatusFlags& flags) {
+  ServerFlags server{.listen = kDefaultMetaAddress, .identity = flags.pool.identity()};
+  std::string meta_servers;
+  std::string etcd;
+  Command settings("", "");
+  AddServerFlags(settings, server);
+  AddAddressList(settings, "--address", meta_servers, "");
+  settings.Add("--etcd", etcd, "");
+  KVTARN_TRY(settings.ReadSettingsOfServer(flags.server_config));
+
+  flags.may_restart = server.name.empty() ? HostName() : server.name;
+  // A machine's variables may be meant for both kinds of server. A file is for one.
+  flags.of_node = HasKey(flags.server_config, "address") || (!meta_servers.empty() && etcd.empty());
+  // A metadata server is asked itself.
+  const std::string& own_address = server.advertise.empty() ? server.listen : server.advertise;
+  if (flags.pool.address.empty()) flags.pool.address = flags.of_node ? meta_servers : own_address;
+  if (flags.pool.tls_dir.empty()) flags.pool.tls_dir = server.identity.tls_dir;
+  flags.pool.token = server.identity.token;
+  flags.pool.token_file = server.identity.token_file;
   return absl::OkStatus();
 }
 
 absl::Status ShowStatus(StatusFlags& flags) {
+  if (!flags.server_config.empty()) KVTARN_TRY(AskAboutServer(flags));
   KVTARN_TRY(Resolve(flags.pool));
   if (!flags.may_restart.empty()) return AnswerMayRestart(flags);
   if (flags.wait > 0s) return absl::InvalidArgumentError("--wait goes with --may-restart");
@@ -252,7 +262,10 @@ void AddStatusCommand(Command& kvtarn) {
                       return names.empty() ? absl::InvalidArgumentError("expected a name") : absl::OkStatus();
                     }});
   status.AddCustom({"--may-restart-config", "The same for the server that has this --config, in its pool",
-                    "FILE", "", [&flags](const std::string& file) { return AskAboutServer(file, flags); }});
+                    "FILE", "", [&flags](const std::string& file) {
+                      flags.server_config = file;
+                      return file.empty() ? absl::InvalidArgumentError("expected a file") : absl::OkStatus();
+                    }});
   status.Add("--wait", flags.wait, "With --may-restart, wait this long for the answer to be yes", 0s);
   // Keeps a stop hook from giving up while etcd is down, when stopping one metadata server would stop the
   // pool; that gain was not measured. Off, since it can hold up a stop for all of this time. Turn it on in a
