@@ -117,8 +117,16 @@ class Joiner {
   Joiner(MemoryKeeper& keeper, SharedNode& node, std::function<void()> stop)
       : keeper_(keeper), node_(node), stop_(std::move(stop)) {}
 
+  // Once the node has what the keeper loaded at its start.
+  void WatchForExpiry() {
+    if (const Instant due = keeper_.LastMomentToLoad(); due != kNever)
+      early_loader_ = std::jthread([this, due](const std::stop_token& ended) { LoadAt(due, ended); });
+  }
+
   // Under the node's lock.
   bool MayJoin(PoolId pool) {
+    if (loading_early_) return false;
+    knows_pool_ = true;
     if (thread_.joinable()) return pool == ready_for_;
     if (keeper_.IsReadyFor(pool)) return true;
     thread_ = std::jthread([this, pool] { Prepare(pool); });
@@ -127,11 +135,26 @@ class Joiner {
 
   // Once the node's actor has stopped.
   absl::Status Finish() {
+    early_loader_ = {};
     thread_ = {};
     return absl::IsCancelled(status_) ? absl::OkStatus() : status_;
   }
 
  private:
+  void LoadAt(Instant due, const std::stop_token& ended) {
+    while (Now() < due && !knows_pool_ && !ended.stop_requested()) std::this_thread::sleep_for(50ms);
+    if (ended.stop_requested()) return;
+    if (!node_.With([&](StorageNode&, Instant) { return loading_early_ = !knows_pool_; })) return;
+    KeptMemory kept;
+    const absl::Status status = keeper_.LoadBeforeExpiry(kept);
+    if (!status.ok() && !absl::IsCancelled(status))
+      KVTARN_LOG(kWarn, "the kept memory cannot be loaded", {"error", std::string(status.message())});
+    node_.With([&](StorageNode& logic, Instant) {
+      logic.RestoreMemory(std::move(kept));
+      loading_early_ = false;
+    });
+  }
+
   void Prepare(PoolId pool) {
     KeptMemory kept = node_.With([](StorageNode& logic, Instant now) { return logic.KeepMemory(now); });
     status_ = keeper_.PrepareFor(pool, kept);
@@ -147,7 +170,10 @@ class Joiner {
   const std::function<void()> stop_;
   PoolId ready_for_{};
   absl::Status status_;
+  std::atomic<bool> knows_pool_ = false;
+  bool loading_early_ = false;  // Under the node's lock.
   std::jthread thread_;
+  std::jthread early_loader_;
 };
 
 // Returns how soon the node is to be back, or zero.
@@ -195,6 +221,7 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Driv
     logic.RestoreMemory(std::move(kept));
     logic.AskBeforeJoining(std::bind_front(&Joiner::MayJoin, &joiner));
   });
+  joiner.WatchForExpiry();
   DataServer server(node, carrier, std::move(listener));
   std::jthread actor([&] { loop.Run(node); });
   KVTARN_LOG(kInfo, "node is serving", {"name", options.name}, {"address", options.address},

@@ -108,6 +108,25 @@ absl::Status MemoryKeeper::PrepareFor(PoolId pool, KeptMemory& kept) {
   return absl::OkStatus();
 }
 
+Instant MemoryKeeper::LastMomentToLoad() const {
+  constexpr Duration kMargin = 3s;
+  if (touched_ || waiting_.empty() || waiting_.front().verdict.kind != ImageVerdict::kUsable) return kNever;
+  return waiting_.front().verdict.expires - kMargin;
+}
+
+absl::Status MemoryKeeper::LoadBeforeExpiry(KeptMemory& kept) {
+  const std::lock_guard lock(mutex_);
+  if (stopping_) return absl::CancelledError("the node is stopping");
+  const Found found = waiting_.front();
+  // A namesake may have loaded it, and left a later one.
+  const absl::StatusOr<MemoryImage> image = MemoryImage::OpenUnlocked(found.folder);
+  if (!image.ok() || image->written() != found.written) return absl::OkStatus();
+  waiting_.erase(waiting_.begin());
+  KVTARN_TRY(Take(found, kept));
+  if (loaded_) Touch(kept);
+  return absl::OkStatus();
+}
+
 absl::Status MemoryKeeper::Take(const Found& found, KeptMemory& kept) {
   absl::StatusOr<MemoryImage> image = MemoryImage::Open(found.folder);
   if (!image.ok()) return absl::IsNotFound(image.status()) ? absl::OkStatus() : image.status();

@@ -5,7 +5,8 @@
 //
 // A node learns its pool only from a metadata server, and that may start later. So a lone image is loaded at
 // once if the node could write it again, and is put back if the pool turns out to be another. Any other image
-// waits until the pool is known. Of several images of that pool, the newest is loaded.
+// waits until the pool is known, or until it is about to expire, when no namesake can want it any more. Of
+// several images of that pool, the newest is loaded.
 #pragma once
 
 #include <mutex>
@@ -31,6 +32,10 @@ class MemoryKeeper {
   // The node may join a pool if the first is true, or once the second has succeeded. That one blocks.
   bool IsReadyFor(PoolId pool) const;
   absl::Status PrepareFor(PoolId pool, KeptMemory& kept);
+
+  // If the pool is still unknown at that time, which may be kNever, call the second. It blocks.
+  Instant LastMomentToLoad() const;
+  absl::Status LoadBeforeExpiry(KeptMemory& kept);
 
   // Call it while the node still has its port (memory_image.h). It waits for PrepareFor, and cancels a later
   // one. Returns whether the memory can be kept.
