@@ -281,7 +281,7 @@ absl::Status StopForGood(Launcher& launcher, const std::vector<Process*>& server
   return status;
 }
 
-// Its successor could not join the others.
+// A server that this program started could not join that one, or those that it runs with.
 absl::Status CheckSameProtocol(const PoolFile& pool, const Process& server) {
   const auto is_running_meta = [](const Process& p) { return p.role == Role::kMeta && IsRunning(p.id); };
   if (!IsRunning(server.id) || std::ranges::none_of(pool.processes, is_running_meta)) return absl::OkStatus();
@@ -360,6 +360,8 @@ absl::StatusOr<PoolFile> AddServer(const std::string& dir, Role role, const Laun
   absl::StatusOr<Launcher> launcher = Launcher::Open(dir, options);
   KVTARN_TRY(launcher.status());
   KVTARN_TRY(CheckToken(launcher->pool()));
+  for (const Process* server : launcher->All(Role::kMeta))
+    KVTARN_TRY(CheckSameProtocol(launcher->pool(), *server));
   KVTARN_TRY(Enrol(launcher->pool(), role, 1));
   return Conclude(*launcher, StartAndJoin(*launcher, launcher->pool().processes.back()));
 }
