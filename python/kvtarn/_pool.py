@@ -55,13 +55,14 @@ class LocalPool:
 
     def run(self, command: str, *arguments: str) -> str:
         """Runs a kvtarn command on this pool, such as run("restart", "store-a"), and returns its output."""
+        credentials = ("KVTARN_TOKEN", "KVTARN_TOKEN_FILE", "KVTARN_TLS_DIR")
+        variables = {name: value for name, value in os.environ.items() if name not in credentials}
         ended = subprocess.run(
             [BINARY, command, "--dir", self.dir, *arguments],
             stdin=subprocess.DEVNULL,
             capture_output=True,
             text=True,
-            env=os.environ
-            | {"KVTARN_TOKEN": self._token or "", "KVTARN_TOKEN_FILE": "", "KVTARN_TLS_DIR": ""},
+            env=variables | ({"KVTARN_TOKEN": self._token} if self._token else {}),
             start_new_session=True,  # Interrupting a notebook's cell must not stop the servers.
         )
         if ended.returncode != 0:

@@ -68,7 +68,9 @@ absl::Status Watch(launch::PoolFile pool) {
 }
 
 absl::Status Up(UpFlags& flags) {
-  if (launch::LoadPoolFile(flags.dir).value_or(launch::PoolFile()).was_ever_ready) {
+  const bool exists = launch::LoadPoolFile(flags.dir).value_or(launch::PoolFile()).was_ever_ready;
+  if (!exists && flags.spec.token.empty()) KVTARN_TRY(CheckNoTokenWasMeant());
+  if (exists) {
     if (std::ranges::any_of(flags.shape, &Option::given)) {
       Say("This folder holds a pool already, which keeps the settings that it was made with.");
     }

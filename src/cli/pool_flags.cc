@@ -54,6 +54,14 @@ void AddTokenFlags(Command& command, std::string& token, std::string* token_file
   command.AddCustom({"--token-file", "A file that holds the token", "FILE", "", read}).FromVariable();
 }
 
+absl::Status CheckNoTokenWasMeant() {
+  for (const char* variable : {"KVTARN_TOKEN", "KVTARN_TOKEN_FILE"}) {
+    if (std::getenv(variable) != nullptr)
+      return absl::InvalidArgumentError(absl::StrCat(variable, ": it is empty; for no token, unset it"));
+  }
+  return absl::OkStatus();
+}
+
 // TLS keeps whoever is on the network from reading or altering the traffic, which a token alone does not;
 // that gain has no figure. Off, since it needs certificates and more than doubles the cost of a byte: 1.76
 // CPU-seconds per GB, against 0.77. Turn it on, for all servers and clients at once, where the network is not

@@ -14,6 +14,10 @@ namespace kvtarn::cli {
 // --token and --token-file, or their variables. Either leaves the secret itself in `token`.
 void AddTokenFlags(Command& command, std::string& token, std::string* token_file = nullptr);
 
+// For a server or a new pool that has no token: fails if a token's variable is there but empty, as when the
+// command that should have filled it has failed.
+absl::Status CheckNoTokenWasMeant();
+
 // --tls-dir, or its variable.
 void AddTlsFlag(Command& command, std::string& tls_dir);
 

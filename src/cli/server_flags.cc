@@ -58,6 +58,7 @@ absl::Status Check(const ServerFlags& flags) {
     return absl::InvalidArgumentError(
         absl::StrCat("--name: expected ", kServerNameRule, "; not '", flags.name, "'"));
   }
+  if (flags.identity.token.empty() && !flags.insecure) KVTARN_TRY(CheckNoTokenWasMeant());
   for (const auto& [flag, address] : {std::pair{"--listen", flags.listen}, {"--http", flags.http}}) {
     if (address.empty() || IsLoopback(HostOf(address)) || !flags.identity.token.empty() || flags.insecure)
       continue;
