@@ -32,6 +32,7 @@ void FromJson(const Json& json, PoolFile& pool) {
   pool.spec.tls = spec.value("tls", false);
   json.at("was_ever_ready").get_to(pool.was_ever_ready);
   pool.spec.meta = pool.spec.nodes = 0;
+  pool.saved_in = pool.dir;
   for (const Json& entry : json.at("processes")) {
     const Process& process = pool.processes.emplace_back(Process{
         .name = entry.at("name"),
@@ -43,6 +44,7 @@ void FromJson(const Json& json, PoolFile& pool) {
         .dir = absl::StrCat(pool.dir, "/", entry.at("name").get<std::string>()),
         .tls_dir = entry.value("demands_certificates", false) ? pool.tls_dir() : "",
     });
+    pool.saved_in = std::filesystem::path(entry.value("dir", process.dir)).parent_path();
     pool.spec.meta += process.role == Role::kMeta;
     pool.spec.nodes += process.role == Role::kNode;
   }
@@ -88,6 +90,41 @@ bool IsOurs(const std::string& path) {
   return true;
 }
 
+absl::StatusOr<PoolFile> ReadPoolFile(const std::string& dir) {
+  KVTARN_TRY(CheckOwner(dir));
+  const std::string path = dir + "/pool.json";
+  const absl::StatusOr<std::string> text = ReadFile(path);
+  if (!text.ok()) {
+    return absl::InvalidArgumentError(
+        absl::StrCat(text.status().message(), "; start a pool there with: kvtarn up --dir ", dir));
+  }
+  PoolFile pool = {.dir = std::filesystem::canonical(dir)};
+  try {
+    FromJson(Json::parse(*text), pool);
+  } catch (const Json::exception& error) {
+    return absl::InvalidArgumentError(absl::StrCat(path, " is not what `kvtarn up` wrote: ", error.what()));
+  }
+  if (!std::ranges::all_of(pool.processes, IsServerName, &Process::name))
+    return absl::InvalidArgumentError(path + " is not what `kvtarn up` wrote: a process has an odd name");
+  pool.spec.token = ReadFile(pool.token_file()).value_or("");
+  pool.has_token |= !pool.spec.token.empty();
+  return pool;
+}
+
+// A copy has the original's process ids and ports, so every command would act on the original.
+absl::Status CheckNoCopyOfRunningPool(const PoolFile& pool) {
+  std::error_code gone;
+  if (std::filesystem::equivalent(pool.saved_in, pool.dir, gone) || gone) return absl::OkStatus();
+  const absl::StatusOr<PoolFile> original = ReadPoolFile(pool.saved_in);
+  const auto runs_for_both = [&](const Process& process) {
+    return IsRunning(process.id) && std::ranges::count(pool.processes, process.listen, &Process::listen) > 0;
+  };
+  if (!original.ok() || std::ranges::none_of(original->processes, runs_for_both)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrCat(pool.dir, " is a copy of ", pool.saved_in,
+                   ", whose pool is running on the same ports; name that folder, or stop that pool first"));
+}
+
 }  // namespace
 
 std::string PoolFile::address() const {
@@ -122,28 +159,13 @@ absl::Status CheckToken(const PoolFile& pool) {
 }
 
 absl::StatusOr<PoolFile> LoadPoolFile(const std::string& dir) {
-  KVTARN_TRY(CheckOwner(dir));
-  const std::string path = dir + "/pool.json";
-  const absl::StatusOr<std::string> text = ReadFile(path);
-  if (!text.ok()) {
-    return absl::InvalidArgumentError(
-        absl::StrCat(text.status().message(), "; start a pool there with: kvtarn up --dir ", dir));
-  }
-  PoolFile pool = {.dir = std::filesystem::canonical(dir)};
-  try {
-    FromJson(Json::parse(*text), pool);
-  } catch (const Json::exception& error) {
-    return absl::InvalidArgumentError(absl::StrCat(path, " is not what `kvtarn up` wrote: ", error.what()));
-  }
-  if (!std::ranges::all_of(pool.processes, IsServerName, &Process::name))
-    return absl::InvalidArgumentError(path + " is not what `kvtarn up` wrote: a process has an odd name");
-  pool.spec.token = ReadFile(pool.token_file()).value_or("");
-  pool.has_token |= !pool.spec.token.empty();
+  absl::StatusOr<PoolFile> pool = ReadPoolFile(dir);
+  if (pool.ok()) KVTARN_TRY(CheckNoCopyOfRunningPool(*pool));
   return pool;
 }
 
 absl::Status SavePoolFile(const PoolFile& pool) {
-  // A folder's name need not be UTF-8. Loading takes none from the file, so nothing is lost by mending it.
+  // A folder's name need not be UTF-8. Loading uses it only to tell a copy, so it may be mended.
   const std::string text = ToJson(pool).dump(2, ' ', false, Json::error_handler_t::replace);
   return ReplaceFile(pool.dir + "/pool.json", text + "\n");
 }

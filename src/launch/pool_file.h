@@ -53,6 +53,7 @@ struct PoolFile {
   // Until then it holds nothing, and the next `up` makes it anew: perhaps a setting was wrong.
   bool was_ever_ready = false;  // Or may have been: its servers were started, and that was not undone.
   bool has_token = false;       // Even if DIR/token has gone.
+  std::string saved_in;         // Once loaded. It differs from `dir` if the folder has been moved or copied.
 
   // The metadata servers' addresses, as a client takes them.
   std::string address() const;
