@@ -202,9 +202,15 @@ absl::Status CancelDrain(const AdminFlags& flags, const Survey& survey, const Ad
   return absl::OkStatus();
 }
 
+// A drain stays with a name after the pool has forgotten the node.
+bool HasDrainOrder(const AdminFlags& flags, const Survey& survey) {
+  return std::ranges::count(survey.map.draining(), flags.name) > 0;
+}
+
 absl::Status Drain(AdminFlags& flags, const Survey& survey) {
   const auto node = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
   if (node == survey.nodes.end()) {
+    if (flags.cancel && HasDrainOrder(flags, survey)) return Order(flags, survey, wire::NodeOrder::CANCEL);
     return absl::InvalidArgumentError(
         absl::StrCat("the pool has no node '", flags.name, "'; see `kvtarn status`"));
   }
@@ -295,8 +301,8 @@ absl::Status CallNodeDead(const AdminFlags& flags, const Survey& survey) {
 // Whoever mistyped the name of a metadata server must not be left to believe that it is fenced.
 absl::Status RetireDeadNode(const AdminFlags& flags, const Survey& survey) {
   if (const auto node = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
-      node != survey.nodes.end()) {
-    if (node->up()) return NotDead(flags.name);
+      node != survey.nodes.end() || HasDrainOrder(flags, survey)) {
+    if (node != survey.nodes.end() && node->up()) return NotDead(flags.name);
     KVTARN_TRY(CallNodeDead(flags, survey));
     absl::PrintF("%s is retired. What it held is copied again from the other nodes, if they have it.\n",
                  flags.name);
