@@ -7,6 +7,7 @@
 
 #include <cstdio>
 #include <cstring>
+#include <filesystem>
 
 #include "base/units.h"
 
@@ -47,7 +48,15 @@ absl::Status ReplaceFile(const std::string& path, std::string_view contents, uns
       std::rename(draft.c_str(), path.c_str()) != 0) {
     return absl::UnavailableError(absl::StrCat("cannot write ", path, ": ", std::strerror(errno)));
   }
-  return absl::OkStatus();
+  return SyncFolderOf(path);
+}
+
+absl::Status SyncFolderOf(const std::string& path) {
+  const std::string folder = std::filesystem::path(path).parent_path() / ".";
+  const int fd = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const absl::Cleanup closer = [fd] { close(fd); };
+  if (fd >= 0 && fsync(fd) == 0) return absl::OkStatus();
+  return absl::UnavailableError(absl::StrCat("cannot sync the folder of ", path, ": ", std::strerror(errno)));
 }
 
 }  // namespace kvtarn

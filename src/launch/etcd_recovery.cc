@@ -156,6 +156,7 @@ absl::Status Bootstrap(Launcher& launcher) {
       meta::RecoverPool(Access(launcher.pool()), meta::Servers::kKnownStopped, launcher.options().notebook)
           .status());
   fs::remove(SalvageFile(launcher));
+  KVTARN_TRY(SyncFolderOf(SalvageFile(launcher)));
   launcher.Say("Every object is now held. Repeat any recent Remove or Clear, and then run `kvtarn release`.");
   return absl::OkStatus();
 }

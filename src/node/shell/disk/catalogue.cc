@@ -173,6 +173,11 @@ absl::Status Catalogue::Replace(const std::filesystem::path& file, const std::ve
   const absl::Cleanup tidy = [&] { Delete(draft); };
   {
     Catalogue rebuilt;
+    KVTARN_TRY(MakePrivate(draft));
+    // Root may be reading another user's drive, for `--from-ssd`. SQLite gives a log the owner of its file.
+    if (struct stat old = {}; geteuid() == 0 && stat(file.c_str(), &old) == 0 && old.st_uid != 0 &&
+                              lchown(draft.c_str(), old.st_uid, old.st_gid) != 0)
+      return FileError("change the owner of", draft);
     KVTARN_TRY(rebuilt.Connect(draft, progress));
     KVTARN_TRY(rebuilt.Commit({.added = entries}));
   }
