@@ -16,6 +16,7 @@
 #include "client/client_thread.h"
 #include "client/sharing/sharing_thread.h"
 #include "net/machine.h"
+#include "net/thread.h"
 
 namespace kvtarn {
 namespace {
@@ -108,6 +109,12 @@ std::function<void(Result)> Callback(std::function<void(Result)> callback) {
   };
 }
 
+template <typename Result>
+std::function<void(Result)> Done(std::function<void(Result)> done) {
+  Require(done != nullptr, "`done` must not be empty");
+  return Callback(std::move(done));
+}
+
 }  // namespace
 
 class Client::Impl {
@@ -122,8 +129,11 @@ class Client::Impl {
     if (!options.share_with.empty()) sharing.emplace(options, identity, thread);
   }
 
-  ~Impl() {
+  ~Impl() { BeginClosing(); }
+
+  void BeginClosing() {
     if (sharing) sharing->Stop();
+    thread.BeginClosing();
   }
 
   HashedKey Hash(std::string_view key) const {
@@ -152,7 +162,7 @@ class Client::Impl {
 
   CallId Lookup(std::span<const std::string> keys, client::LookupTerms terms,
                 std::function<void(ReadResult)> done, const CallOptions& options) {
-    return Start(options, [hashed = Hash(keys, keys.size()), terms, done = Callback(std::move(done))](
+    return Start(options, [hashed = Hash(keys, keys.size()), terms, done = Done(std::move(done))](
                               ClientActor& logic, CallStart start) mutable {
       logic.Lookup(start, hashed, std::move(done), terms);
     });
@@ -160,7 +170,7 @@ class Client::Impl {
 
   CallId Restore(client::RestoreRequest request, std::function<void(ReadResult)> done,
                  const CallOptions& options) {
-    return Start(options, [request = std::move(request), done = Callback(std::move(done))](
+    return Start(options, [request = std::move(request), done = Done(std::move(done))](
                               ClientActor& logic, CallStart start) mutable {
       logic.Restore(start, std::move(request), std::move(done));
     });
@@ -210,7 +220,14 @@ Client::Client(ClientOptions options, const Client& inherited) {
 
 Client::~Client() {
   // Its threads might never end, and the process is about to.
-  if (OpenSslHasEnded()) std::ignore = impl_.release();
+  if (OpenSslHasEnded()) {
+    std::ignore = impl_.release();
+  } else if (impl_->thread.IsCurrent()) {
+    // A thread cannot wait for its own end. If there is no other to be had, the calls end all the same.
+    Impl* const impl = impl_.release();
+    impl->BeginClosing();
+    net::StartDetached([impl] { delete impl; });
+  }
 }
 
 CallId Client::LookupAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
@@ -244,16 +261,10 @@ CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const B
                                  .past_gaps = options.past_gaps,
                                  .optional = true,
                                  .on_ready = Callback(options.on_ready),
-                                 .wait = options.wait};
+                                 .wait = options.wait,
+                                 .shared = options.shared && !options.past_gaps};
   Require(options.wait >= 0s, "the wait must not be negative");
   Require(!Overlap(buffers), "the buffers of a restore must not overlap, nor the parts of one buffer");
-  if (impl_->sharing && options.shared && !options.past_gaps) {
-    return impl_->sharing->Restore(impl_->TimeoutOf(options), {.keys = std::move(request.keys),
-                                                               .buffers = {buffers.begin(), buffers.end()},
-                                                               .wait = options.wait,
-                                                               .on_ready = std::move(request.on_ready),
-                                                               .done = Callback(std::move(done))});
-  }
   request.ReadInto(buffers);
   return impl_->Restore(std::move(request), std::move(done), options);
 }
@@ -289,7 +300,7 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
   for (const auto& key : options.prefix) request.prefix.push_back(impl_->Hash(key).key);
   if (!request.prefix.empty()) request.position.parent = request.prefix.back();
   if (!keys.empty()) request.position.proposal = static_cast<GroupId>(HashKey("", keys.back()).key.low | 1);
-  return impl_->Start(options, [request = std::move(request), done = Callback(std::move(done))](
+  return impl_->Start(options, [request = std::move(request), done = Done(std::move(done))](
                                    ClientActor& logic, CallStart start) mutable {
     logic.Publish(start, std::move(request), std::move(done));
   });
@@ -298,17 +309,16 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
 CallId Client::RemoveAsync(std::string_view key, std::function<void(bool)> done, const CallOptions& options) {
   impl_->ThrowIfReadOnly();
   const Key hashed = impl_->Hash(key).key;
-  return impl_->Start(options,
-                      [hashed, done = Callback(std::move(done))](ClientActor& logic, CallStart start) {
-                        logic.Remove(start, hashed, done);
-                      });
+  return impl_->Start(options, [hashed, done = Done(std::move(done))](ClientActor& logic, CallStart start) {
+    logic.Remove(start, hashed, done);
+  });
 }
 
 CallId Client::ClearAsync(std::function<void(bool)> done, const CallOptions& options) {
   impl_->ThrowIfReadOnly();
   const NamespaceId name_space = HashNamespace(impl_->name_space);
   return impl_->Start(options,
-                      [name_space, done = Callback(std::move(done))](ClientActor& logic, CallStart start) {
+                      [name_space, done = Done(std::move(done))](ClientActor& logic, CallStart start) {
                         logic.Clear(start, name_space, done);
                       });
 }
@@ -360,17 +370,10 @@ bool Client::Clear(const CallOptions& options) {
   return impl_->Await<bool>([&](auto done) { ClearAsync(done, options); });
 }
 
-void Client::Cancel(CallId call) {
-  impl_->thread.Cancel(call);
-  if (impl_->sharing) impl_->sharing->Cancel(call);
-}
+void Client::Cancel(CallId call) { impl_->thread.Cancel(call); }
 
 void Client::ThrowIfRejected() const { impl_->ThrowIfRejected(); }
 
-std::map<std::string, uint64_t> Client::Counters() const {
-  std::map<std::string, uint64_t> named = impl_->thread.counters().ByName();
-  named["bytes_from_shared_buffers"] = impl_->sharing ? impl_->sharing->copied_bytes() : 0;
-  return named;
-}
+std::map<std::string, uint64_t> Client::Counters() const { return impl_->thread.counters().ByName(); }
 
 }  // namespace kvtarn

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "node/replicas/long_lists.h"
 
 namespace kvtarn::node {
 namespace {
@@ -65,10 +66,12 @@ void SsdStore::Restore(const CatalogueEntry& entry) {
   }
   table_.owners().Learn(entry.object.key.name_space, entry.name_space);
   replica->last_used = replica->rank = restoring_.used -= 1us;
-  if (const auto kept = restoring_.standings->find(replica->id); kept != restoring_.standings->end()) {
-    replica->last_used = restoring_.began - kept->second.idle;
-    replica->rank = restoring_.began - kept->second.rank;
-    replica->merit = std::min(kept->second.merit, Recency::kMostMerit);
+  const Standings& standings = *restoring_.standings;
+  if (const auto kept = std::ranges::lower_bound(standings, replica->id, {}, &Standing::replica);
+      kept != standings.end() && kept->replica == replica->id) {
+    replica->last_used = restoring_.began - kept->idle;
+    replica->rank = restoring_.began - kept->rank;
+    replica->merit = std::min(kept->merit, Recency::kMostMerit);
   }
   scrubber_.Restored(*replica, restoring_.contents.closed_cleanly);
   events_.restored(*replica);
@@ -77,8 +80,10 @@ void SsdStore::Restore(const CatalogueEntry& entry) {
 void SsdStore::RestoreSome() {
   // Newest first, since of two entries that claim one sector it is the newer that is right.
   std::vector<CatalogueEntry>& entries = restoring_.contents.entries;
-  for (size_t step = 0; step < kReplicasPerStep && !entries.empty(); ++step, entries.pop_back())
+  for (size_t step = 0; step < kReplicasPerStep && !entries.empty(); ++step, PopAndRelease(entries)) {
+    restoring_.records += 1 + RecordsOfList(entries.back().object);
     Restore(entries.back());
+  }
   if (!entries.empty()) return;
 
   // Replicas that were kept in memory remember their counterparts, which the catalogue does not.
@@ -239,6 +244,8 @@ void SsdStore::StoreHorizons(ReplicaId entry) {
 
 Instant SsdStore::Poll(Instant now) {
   if (state_ == State::kRestoring) RestoreSome();
+  const uint64_t listed = opening() ? disk_.listed_records() : 0;
+  table_.ExpectRecords(drive_, listed - std::min(listed, restoring_.records));
   if (giving_up()) GiveUpSome();
   for (const ReplicaId id : table_.TakeErasable(drive_)) {
     if (!failed()) Erase(id);
@@ -269,6 +276,7 @@ void SsdStore::KeepNotebook(Instant now, const std::shared_ptr<const std::string
 
 void SsdStore::Tick(Instant now) {
   reads_.Tick(now);
+  disk_.SetSpareBuffers(table_.UnusedRoomOfADrive());
   if (state_ == State::kOpening) {
     const uint64_t progress = disk_.progress();
     if (std::exchange(open_progress_, progress) != progress) health_.Advanced();
@@ -277,7 +285,7 @@ void SsdStore::Tick(Instant now) {
     health_.Tick(now);
     if (!health_.failure().ok()) Fail(health_.failure());
   }
-  if (evacuating()) ReviewEvacuation(now);
+  if (evacuating()) ReviewEvacuation();
   if (takes_writes()) {
     for (size_t step = 0; step < kReplicasPerStep && !erase_again_.empty(); ++step, erase_again_.pop_back())
       Erase(erase_again_.back());
@@ -286,27 +294,17 @@ void SsdStore::Tick(Instant now) {
   }
 }
 
-// There may be no other place for the replicas, and the gate allows no restart beside a drive in doubt.
-void SsdStore::ReviewEvacuation(Instant now) {
+void SsdStore::ReviewEvacuation() {
   const uint64_t left = table_.drive(drive_).replicas;
-  if (!left_to_evacuate_) {
+  if (!std::exchange(evacuation_logged_, true)) {
     KVTARN_LOG(kError, "SSD takes no writes; moving its replicas to other nodes", {"folder", disk_.name()},
                {"replicas", left});
-  } else if (now - evacuation_reviewed_ > timing_.node_absent) {
-    ExcuseEvacuation(now);  // The node was paused.
   }
-  evacuation_reviewed_ = now;
-  if (std::exchange(left_to_evacuate_, left) != left)
-    evacuate_until_ = std::max(evacuate_until_, now + timing_.grace + timing_.max_lease);
-  if (left == 0 || now >= evacuate_until_) Fail(health_.write_failure());
-}
-
-// The first grace is for the rebuild that may follow, in which no replica moves.
-void SsdStore::ExcuseEvacuation(Instant now) {
-  evacuate_until_ = now + 2 * timing_.grace + timing_.max_lease;
+  if (left == 0) Fail(health_.write_failure());
 }
 
 void SsdStore::Fail(const absl::Status& why) {
+  KVTARN_INVARIANT(!health_.failure().ok() || table_.drive(drive_).replicas == 0);  // R7
   KVTARN_REACHED("disk_failed");
   LogSsdFailure(disk_.name(), why);
   restoring_ = {};

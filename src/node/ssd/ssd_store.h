@@ -40,12 +40,13 @@ class SsdStore {
   bool opening() const { return state_ == State::kOpening || state_ == State::kRestoring; }
   bool usable() const { return state_ == State::kOpen; }
   bool failed() const { return state_ == State::kFailed; }
-  // Whether its writes have failed for good, so that its replicas are to move to other nodes before it is
-  // given up.
+  // Whether its writes have failed for good. Its replicas are then to move to other nodes, and it is given up
+  // only once they all have, however long that takes (R7).
   bool evacuating() const { return usable() && !health_.write_failure().ok(); }
-  // The pool can move nothing just now, which says nothing of whether it has a place for the replicas.
-  void ExcuseEvacuation(Instant now);
+  // Whether it takes writes, or may again.
+  bool in_service() const { return usable() && !evacuating(); }
   bool takes_writes() const { return usable() && health_.takes_writes(); }
+  bool erases_promptly() const { return takes_writes() && longest_wait() <= timing_.claim_term / 4; }
   // Whether the disk takes no writes through a fault of its own, for now or for good.
   bool ailing() const { return usable() ? health_.ailing() : failed(); }
   bool idle() const { return !opening() && !evacuating() && health_.idle(); }
@@ -112,6 +113,7 @@ class SsdStore {
     Instant began;
     Instant used;  // Of the last replica that had no standing.
     uint64_t rejected = 0;
+    uint64_t records = 0;  // What the entries so far count as.
   };
 
   void Opened(Instant now, absl::StatusOr<DiskContents> contents, std::shared_ptr<const Standings> standings);
@@ -126,7 +128,7 @@ class SsdStore {
   void Verified(Replica& replica, bool sound);
   void Erase(ReplicaId id);
   void StoreHorizons(ReplicaId entry);
-  void ReviewEvacuation(Instant now);
+  void ReviewEvacuation();
   void Fail(const absl::Status& why);
 
   ReplicaTable& table_;
@@ -138,9 +140,7 @@ class SsdStore {
   uint64_t open_progress_ = 0;
   Restoring restoring_;
   std::optional<ReplicaId> walked_;  // How far, in a walk over the table to restore the drive or give it up.
-  std::optional<uint64_t> left_to_evacuate_;
-  Instant evacuation_reviewed_{};
-  Instant evacuate_until_{};  // Unless another replica leaves by then.
+  bool evacuation_logged_ = false;
   DiskHealth health_;
   SsdReads reads_;
   Scrubber scrubber_;

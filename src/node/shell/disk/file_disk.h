@@ -31,7 +31,8 @@ class FileDisk final : public Disk {
 
   std::string name() const override { return folder_.path().string(); }
   void Open(PoolId pool, Opened opened) override;
-  uint64_t progress() const override { return progress_; }
+  uint64_t progress() const override { return progress_.steps; }
+  uint64_t listed_records() const override { return progress_.records; }
   bool deleted() const override { return lost_to_next_start_ || committer_->deleted(); }
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
   void StoreNotebook(std::string notebook, Done done) override;
@@ -40,6 +41,7 @@ class FileDisk final : public Disk {
   void Rewrite(uint64_t offset, bool is_free, Done done) override;
   void Read(ReplicaId replica, const Extents& extents, uint64_t offset, uint64_t length,
             Fetched fetched) override;
+  void SetSpareBuffers(uint64_t bytes) override;
   void TrimBuffers() override { serving_buffers_->Trim(); }
   // The other buffers are for what has been handed to the link.
   size_t read_places() const override { return buffers_.serving - buffers_.serving / 5; }
@@ -67,7 +69,7 @@ class FileDisk final : public Disk {
   std::mutex fetched_mutex_;
   std::vector<Event> fetched_;  // Until the end of their burst.
   const std::shared_ptr<Staging> serving_buffers_;
-  std::atomic<uint64_t> progress_ = 0;
+  Catalogue::Progress progress_;
   std::atomic<bool> lost_to_next_start_ = false;
   std::unique_ptr<Segments> segments_;
   std::unique_ptr<Committer> committer_;
