@@ -22,7 +22,7 @@ void Fuzz(std::string_view input) {
   options.push_back({.name = "--address", .set = parse, .kind = cli::Option::Kind::kList});
   const auto folder = EmptyFolder();
   WriteFile(folder / "pool.json", input);
-  cli::ReadConfigFile(folder / "pool.json", options).IgnoreError();
+  cli::ReadSettings(folder / "pool.json", cli::OtherKeys::kRefuse, options).IgnoreError();
   if (const auto pool = launch::LoadPoolFile(folder); pool.ok()) pool->address();
 }
 
