@@ -95,6 +95,7 @@ absl::StatusOr<Explained> AskLeader(const std::string& addresses, const net::Ide
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     const absl::StatusOr<wire::ShardMap> map = launch::AskForMap(addresses, identity, 1s);
     KVTARN_TRY(map.status());
+    question.set_pool(map->pool());
     const uint32_t shard = Raw(ShardOf(key, map->shards_size()));
     const std::string& leader = map->shards(shard).leader();
     const auto server = std::ranges::find(map->servers(), leader, &wire::ShardMap::Server::address);
@@ -201,9 +202,15 @@ absl::Status CancelDrain(const AdminFlags& flags, const Survey& survey, const Ad
   return absl::OkStatus();
 }
 
+// A drain stays with a name after the pool has forgotten the node.
+bool HasDrainOrder(const AdminFlags& flags, const Survey& survey) {
+  return std::ranges::count(survey.map.draining(), flags.name) > 0;
+}
+
 absl::Status Drain(AdminFlags& flags, const Survey& survey) {
   const auto node = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
   if (node == survey.nodes.end()) {
+    if (flags.cancel && HasDrainOrder(flags, survey)) return Order(flags, survey, wire::NodeOrder::CANCEL);
     return absl::InvalidArgumentError(
         absl::StrCat("the pool has no node '", flags.name, "'; see `kvtarn status`"));
   }
@@ -254,6 +261,7 @@ absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::M
   if (stayer == survey.meta.end()) return absl::FailedPreconditionError("no other metadata server is up");
   if (leaver.up && flags.dead) return NotDead(leaver.name);
   wire::Message order;
+  order.set_pool(survey.map.pool());
   order.mutable_retire()->set_server(leaver.name);
   order.mutable_retire()->set_dead(flags.dead);
   const auto ask = [&](const std::string& address, const wire::Message& question) {
@@ -270,10 +278,10 @@ absl::Status RetireMeta(AdminFlags& flags, const Survey& survey, const Survey::M
     // Any of the others may have left as well, or have restarted and have yet to join the pool.
     wire::ShardMap map;
     for (const Survey::Meta& other : survey.meta) {
-      if (other.up && other.name != leaver.name && map.servers().empty())
+      if (other.up && other.name != leaver.name && map.pool() != survey.map.pool())
         map = ask(other.address, question).value_or(wire::Message()).meta_status().map();
     }
-    if (map.servers().empty()) return std::nullopt;
+    if (map.pool() != survey.map.pool()) return std::nullopt;
     if (std::ranges::none_of(map.servers(), [&](const auto& s) { return s.name() == leaver.name; })) return 0;
     const uint32_t copies = ask(leaver.address, question).value_or(wire::Message()).meta_status().in_sync();
     return copies > 0 ? std::optional(copies) : std::nullopt;
@@ -293,8 +301,8 @@ absl::Status CallNodeDead(const AdminFlags& flags, const Survey& survey) {
 // Whoever mistyped the name of a metadata server must not be left to believe that it is fenced.
 absl::Status RetireDeadNode(const AdminFlags& flags, const Survey& survey) {
   if (const auto node = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
-      node != survey.nodes.end()) {
-    if (node->up()) return NotDead(flags.name);
+      node != survey.nodes.end() || HasDrainOrder(flags, survey)) {
+    if (node != survey.nodes.end() && node->up()) return NotDead(flags.name);
     KVTARN_TRY(CallNodeDead(flags, survey));
     absl::PrintF("%s is retired. What it held is copied again from the other nodes, if they have it.\n",
                  flags.name);

@@ -124,7 +124,16 @@ std::vector<std::string> Problems(const Survey& survey) {
        "are refused.");
   note(survey.rebuilding_shards, "shard",
        "being rebuilt: Puts there are refused until old leases have run out.");
-  name(Naming(survey.meta, [](const auto& m) { return !m.up; }), "not answering. Restart it, or retire it.");
+  name(Naming(survey.meta, [](const auto& m) { return !m.up && !m.of_another_pool; }),
+       "not answering. Restart it, or retire it.");
+  name(Naming(survey.meta, [](const auto& m) { return !m.up && m.of_another_pool; }),
+       "a server of another pool answers at its address. Check its --etcd, or retire it.");
+  name(Naming(survey.meta,
+              [](const auto& m) {
+                return m.status.map().rival() == wire::ShardMap::HAS_RIVAL && m.status.nodes().empty();
+              }),
+       "another running pool lists its address, and it has no nodes, so it takes no clients. Check its "
+       "--etcd.");
   name(Naming(survey.meta,
               [](const auto& m) { return m.up && !m.status.etcd_reachable() && !m.status.etcd_full(); }),
        survey.unserved_shards() == 0
@@ -189,8 +198,8 @@ std::vector<std::string> Problems(const Survey& survey) {
     return IsAttaching(n) || survey.just_returned.contains(n.name());
   };
   name(Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_drives_deleted() > 0; }),
-       "an SSD's files have been deleted, and will end with the process. Drain the node, and then restart "
-       "it.");
+       "an SSD's files have been deleted or moved, or are read-only, so a restart would lose them. Drain the "
+       "node, and then restart it.");
   name(Naming(survey.nodes, attaching), "not yet attached to every shard.");
   note(survey.under_replicated, "object", "short of a replica.");
   note(survey.rack_exposed.value_or(0), "object",

@@ -105,7 +105,8 @@ class Disk {
   // What the entries that Open is reading count as (replica_table.h), so far as it knows yet. The node pays
   // for them out of its memory meanwhile.
   virtual uint64_t listed_records() const { return 0; }
-  // Once open: whether a write has found its files deleted. It still works, but will not outlive the process.
+  // Once open: whether a write has found its files deleted, moved or read-only. It still works, but will not
+  // outlive the process.
   virtual bool deleted() const { return false; }
 
   // Makes the payload durable, and only then its entry. After a failure the entry may exist all the same.
