@@ -135,3 +135,4 @@ If you read only three, read the first of each of the first three tables.
 - [When a memory image is loaded, and when it is deleted](keeping-refused-memory.md)
 - [Which ways for an old object to return are true limits](limits-on-removed-objects.md)
 - [Tokens take turns at a metadata server](turns-for-tokens.md)
+- [A restore has one implementation, and two sources of bytes](one-restore.md)

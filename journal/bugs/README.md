@@ -387,3 +387,56 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [The status said that all was given back, and calls were still undone](all-given-back-too-soon.md)
 - [A relay on a busy server stalls its crowd](busy-relay-stalls-crowd.md)
 - [A seed did not always replay exactly](seed-replays-differently.md)
+- [`kvtarn add` changed a local pool of another protocol](add-across-protocols.md)
+- [One broken link between two servers stopped Clears and quotas](broken_link_blocks_clear.md)
+- [A stream of Clears kept a failover from happening](clears_starve_failover.md)
+- [A client that its own callback destroyed ended the process](client_dropped_in_callback.md)
+- [A copied `advertise` retired a running metadata server](copied-advertise-retires-server.md)
+- [A command on a copied `--dir` acted on the original pool](copied-dir-stops-pool.md)
+- [While a node crashed in every start, its keys could not be put again](crash-loop-blocks-puts.md)
+- [A dead waiter inherited a whole term](dead_waiter_inherits.md)
+- [A Python call that was done still held its buffers](done_call_holds_buffers.md)
+- [An empty `KVTARN_TOKEN` started an open pool](empty-token-opens-pool.md)
+- [An empty `done` ended the process](empty_done_aborts.md)
+- [Servers kept etcd's old addresses for a minute](etcd_changes_address.md)
+- [A readable drive was given up because time had passed](evacuation-ends-in-pause.md)
+- [`kvtarn explain` said that a saved key misses, during a failover](explain-misses-failover.md)
+- [One failed drive hid all of its node's other replicas](failed-drive-hides-node.md)
+- [A stale first glance began a hold](first_glance_holds_objects.md)
+- [The drain of a forgotten node could not be ended](forgotten-node-stays-drained.md)
+- [The gate let a node restart whose drive could not be opened again](gate-read-only-drive.md)
+- [The namespace missed what a worker writes to the configuration](generation_config_changes_state.md)
+- [A chunk that the shared buffers handed back got no fan-out](handed-back-gets-no-relays.md)
+- [A restore did not wait for the Put that replaces a held object](held-key-not-awaited.md)
+- [The stop hook asked about the wrong server](hook-ignores-variables.md)
+- [A hung drive held up the rest of its node](hung-drive-blocks-frees.md)
+- [An image that came with another got the state of that image alone](image_count_changes_state.md)
+- [A lookup of over 8,192 keys starved behind small ones](large_lookup_starves.md)
+- [A keep that had timed out undid a later one](late_keeps_undo_later_ones.md)
+- [LMCache's server grew with every key that it stored](lmcache_server_grows.md)
+- [A local pool outlived its killed owner](local_pool_outlives_owner.md)
+- [A path that had grown longer was taken for a queue](longer-path-throttles.md)
+- [A handshake that was never answered kept a client from a node for 30 s](lost-handshake-wedges-client.md)
+- [Kept memory depended on a guess at the right token](monitor-token-signs-image.md)
+- [Nodes never found a server that had only just joined](nodes_miss_new_server.md)
+- [One hung server hid the others that share its name](one-name-hung-server.md)
+- [Two wrong assumptions about the software around the pool](outside-assumptions.md)
+- [Probes, reads and dead connections kept a client's calls from sound nodes](places-for-connections.md)
+- [One failed read let a server into a pool of another protocol](protocol_check_skipped.md)
+- [A lower quota left holes in a prompt](quota_leaves_holes.md)
+- [Readers of an SSD took a node past its memory bound](readers-pass-memory-bound.md)
+- [A recovery left files that were root's, or not durable](recovery-takes-catalogue.md)
+- [A node took twice its memory to restart](restart-doubles-memory.md)
+- [A second `up` deleted secrets that the operator had put there since the first](retried-up-deletes-secrets.md)
+- [A node refused the rootless containers of its own host](rootless-engine-refused.md)
+- [A server that had lost etcd alone kept its shards](server_without_etcd_keeps_shards.md)
+- [In SGLang, an image's state depended on where a step ended](sglang_cuts_images.md)
+- [SGLang found nothing in the pool after a hit in its own cache](sglang_local_hit_hides_pool.md)
+- [A restore through shared buffers kept few of a restore's promises](shared_restores_break_promises.md)
+- [A server behind a slow link kept losing its copies](slow_link_never_in_sync.md)
+- [A stall ended in a frame that no client takes](stall_overfills_frame.md)
+- [A node on a new port lost its kept memory while it waited for its pool](started-node-loses-image.md)
+- [`status` called a pool healthy that needed its operator](status-says-too-little.md)
+- [A storm beside a cut-off node had no winner](storm_at_cut_off_node.md)
+- [A restore stopped waiting at key 1,024 of a long publish](wait_stops_at_1024.md)
+- [A server with a wrong `--etcd` confirmed Removes that removed nothing](wrong-etcd-confirms-removes.md)
