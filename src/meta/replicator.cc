@@ -156,7 +156,7 @@ void Replicator::PlanEra(PoolRecord& next) {
 
 void Replicator::PlanMark(Instant now, PoolRecord& next) {
   if (!record_store_.mark_due() || KVTARN_MUTANT("removes_leave_no_mark")) return;
-  if (now < next_mark_ && next == record()) return;
+  if ((now < next_mark_ || swap_turns_.MustWait(record_store_.overtaken())) && next == record()) return;
   next.mark = random_.Next();
   next_mark_ = now + config_.timing.node_heartbeat +
                Duration(1s) * std::ssize(record_store_.bytes()) / kMarkedBytesPerSecond;
@@ -166,6 +166,7 @@ void Replicator::PlanMark(Instant now, PoolRecord& next) {
 // shards then go on as they are. Returns whether a plan was made, which may have begun work for the next
 // turn.
 bool Replicator::TalkToEtcd(Instant now) {
+  peers_.NoteEtcdProofs(record_store_.logged_calls());
   if (record_store_.MayHaveLapsed(now) && !KVTARN_MUTANT("swap_follows_pause")) {
     record_store_.Glance();
     if (copies_) copies_->EtcdAsked(/*proves=*/false);
@@ -202,7 +203,7 @@ bool Replicator::TalkToEtcd(Instant now) {
   }
   if (!record_store_.busy() &&
       record_store_.ReadDue(now, rounds_wait ? Duration::zero() : EtcdPollInterval())) {
-    rounds_wait && !glance_will_do ? record_store_.Read() : record_store_.Glance();
+    (rounds_wait && !glance_will_do) || peers_.OneLacksEtcd() ? record_store_.Read() : record_store_.Glance();
     proves = rounds_wait;
   }
   if (record_store_.busy() && copies_) copies_->EtcdAsked(proves);

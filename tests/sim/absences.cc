@@ -26,7 +26,9 @@ void Absences::Received(const Packet& packet) {
   hearing.heard_at = now;
   if (absent) hearing.absent_at = now;
   const wire::Heartbeat& heartbeat = packet.message->heartbeat();
-  if (heartbeat.map_version() != 0 && heartbeat.unattached_shards().empty()) hearing.starts.clear();
+  if (heartbeat.map_version() == 0 || !heartbeat.unattached_shards().empty()) return;
+  hearing.starts.clear();
+  hearing.attached_at = now;
 }
 
 void Absences::CountStarts(const Packet& packet) {
@@ -76,8 +78,9 @@ void Absences::Judge(Shard& shard, size_t node) {
   if (standing.attached_in < shard.emptied_in && now - shard.emptied_at >= grace)
     standing.written_off_at = now;
   if (shard.leader == nullptr) return;
-  const Time heard_at = std::max(hearings_[{shard.leader->index(), node}].heard_at, shard.leader_started_at);
-  const bool keeps_dying = hearings_[{shard.leader->index(), node}].starts.size() > 4;  // R3
+  const Hearing& hearing = hearings_[{shard.leader->index(), node}];
+  const Time heard_at = std::max(hearing.heard_at, shard.leader_started_at);
+  const bool keeps_dying = hearing.starts.size() > 4 && now - hearing.attached_at >= grace;  // R3
   if (now - heard_at >= grace || keeps_dying) standing.written_off_at = now;
 }
 

@@ -35,6 +35,7 @@ class Absences {
   struct Hearing {
     absl::flat_hash_set<uint64_t> starts;  // Its incarnations since it was last attached to every shard.
     Time heard_at{};
+    Time attached_at{};
     Time absent_at = kNotYet;
     // After a heartbeat of an earlier life, the true ones may be disbelieved until the node has been absent.
     Duration doubted_for{};

@@ -199,9 +199,14 @@ void Peers::Greet(const Greeting& greeting, Incarnation id, wire::Replication& f
   }
 }
 
+bool Peers::OneLacksEtcd() const {
+  return std::ranges::any_of(peers_,
+                             [&](const auto& peer) { return peer.second.etcd_lost && !Silent(peer.first); });
+}
+
 // When etcd returns from an outage, one server may find that out a call's timeout later than another.
 bool Peers::CutOffFromEtcd(Incarnation id) const {
-  return EtcdLost(id) && awake_ - Of(id).lacks_etcd_since >= 10 * timing_.copy_silence;
+  return etcd_just_proven_ && EtcdLost(id) && awake_ - Of(id).lacks_etcd_since >= 10 * timing_.copy_silence;
 }
 
 bool Peers::Responsive(Incarnation id) const { return id == self_ || (Of(id).echo != 0 && !Silent(id)); }

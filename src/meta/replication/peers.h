@@ -91,8 +91,11 @@ class Peers {
 
   bool Stopping(Incarnation id) const { return Of(id).stopping; }
   bool EtcdLost(Incarnation id) const { return Of(id).etcd_lost; }
-  // For a long time, in all of which this server has had etcd.
+  bool OneLacksEtcd() const;
+  // For a long time, in all of which this server has had etcd. It holds only just after a call through etcd's
+  // log, since a backup that resigns and then cannot swap stalls a shard that was serving.
   bool CutOffFromEtcd(Incarnation id) const;
+  void NoteEtcdProofs(uint64_t total) { etcd_just_proven_ = std::exchange(etcd_proofs_, total) != total; }
   // Whether `id` has said that it finds `other` silent.
   bool Misses(Incarnation id, Incarnation other) const {
     return std::ranges::count(Of(id).unheard, Raw(other)) > 0;
@@ -158,6 +161,8 @@ class Peers {
   Instant next_beat_{};
   uint64_t beat_ = 1;
   uint32_t nodes_heard_ = 0;
+  uint64_t etcd_proofs_ = 0;
+  bool etcd_just_proven_ = false;
 };
 
 }  // namespace kvtarn::meta
