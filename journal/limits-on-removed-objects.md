@@ -27,10 +27,4 @@ Nothing stored tells them apart, so a release must serve the object in both or i
 
 ## A run's member that was put again
 
-Both objects are completed Puts of the key, and no Remove is undone. It is one form of a key's earlier object returning after a loss.
-
-| Option | Why it lost |
-|---|---|
-| A bar for each displaced member | Bars stay until a Clear. Under a hold every Put may displace one, so Puts would use up the room for Removes, which would then be refused. |
-| Drop the whole run | It loses the other members, which a returning node or a release would make readable. |
-| Note dropped members on the nodes | It changes two stored formats. The run is unreadable because its nodes are away, and those cannot be told. It would narrow the case, and is the one to try. |
+It was no limit, but [a bug](bugs/superseded-member-returns.md).

@@ -43,6 +43,9 @@ void ChunkRead::Found(Chunk& chunk, const wire::LookupAnswer& answer, Instant le
   if (!chunk.found || chunks_.empty()) Join(chunk, answer);
   if (chunk.outcome) return;
   chunk.lost.reset();
+  chunk.pass = answer.pass();  // It comes as only its proof.
+  chunk.pass.set_members(answer.live_members());
+  chunk.pass.set_object_id(answer.object().id());
 
   for (Source& source : sources_) source.listed = source.listed && source.location.relay();
   for (const wire::Location& location : answer.locations()) {
@@ -219,7 +222,19 @@ ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
   part.request.set_relay(range.relay);
   if (range.relay) *part.request.mutable_plan() = source.plan;
   part.request.set_local(source.location.local());
+  AddPasses(part.request);
   return part;
+}
+
+void ChunkRead::AddPasses(wire::Read& request) const {
+  MemberSet named = 0;
+  const uint64_t end = uint64_t{request.offset()} + request.length();
+  for (uint64_t member = request.offset() / grid_.stride(); member * grid_.stride() < end; ++member) {
+    const wire::Pass& pass = members_[member]->pass;
+    if ((pass.members() & ~named & OnlyMember(member)) == 0) continue;
+    *request.add_passes() = pass;
+    named |= pass.members();
+  }
 }
 
 void ChunkRead::Finish(Instant now, const Range& range, const PartResult& result, bool cancelled) {

@@ -43,7 +43,8 @@ struct Chunk {
   // The rest belong to its ChunkRead.
   uint32_t member = 0;
   Checksum checksum = {};
-  Pieces memory = {};  // Its buffer, and then its padding.
+  wire::Pass pass = {};  // From its own latest hit. A neighbour's may be from after its Remove.
+  Pieces memory = {};    // Its buffer, and then its padding.
   Padding padding = {};
   std::array<Checksum, kMaxDataPieces> sums = {};  // Of the blocks that have landed, by piece.
   bool spoiled = false;                            // All have, and they do not add up.
@@ -164,6 +165,7 @@ class ChunkRead {
   void Set(Block& block, uint64_t bytes, Block state);
   static bool IsLacking(Block block) { return block != Block::kUnneeded && block != Block::kLanded; }
   Pieces MemoryOf(uint32_t piece, uint64_t offset, uint64_t length) const;
+  void AddPasses(wire::Read& request) const;
 
   void Begin(const Object& object);
   void Join(Chunk& chunk, const wire::LookupAnswer& answer);

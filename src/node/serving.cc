@@ -81,6 +81,9 @@ std::unique_ptr<Source> StorageNode::OpenRead(Instant now, const wire::Read& req
     replica = nullptr;
   if (replica != nullptr && replica->object.grid().Floor(request.offset()) != request.offset())
     return RefuseRead(wire::NO_REPLICA);
+  // An honest reader then looks the key up again, and does not blame the replica.
+  if (replica != nullptr && reader.narrow() && !HasPasses(request, replica->object))
+    return RefuseRead(wire::BUSY);
   const bool sealed = replica != nullptr && replica->state >= ReplicaState::kSealed;
   if (request.relay() && !request.local()) counters_.set_relayed_reads(counters_.relayed_reads() + 1);
   if (!sealed && request.relay()) return relays_.Open(now, request, reader, std::move(wake));

@@ -4,6 +4,7 @@
 #include <google/protobuf/wire_format_lite.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/key.h"
 #include "base/namespaces.h"
@@ -36,6 +37,17 @@ std::string ProofOf(const std::string& pool_token, const wire::Object& object, c
 
 std::string ProofOf(const std::string& pool_token, const wire::SignedPlan& plan) {
   return RepeatedMac(pool_token, {"plan", plan.plan()});
+}
+
+wire::Pass ProofOfPass(const std::string& pool_token, const wire::Key& run, uint64_t object_id,
+                       MemberSet members) {
+  const uint64_t numbers[] = {run.name_space(), run.high(), run.low(), object_id, members};
+  uint64_t proof[2];
+  std::memcpy(proof, RepeatedMac(pool_token, {"pass", Packed<uint64_t>(numbers)}).data(), sizeof proof);
+  wire::Pass pass;
+  pass.set_proof_high(proof[0]);
+  pass.set_proof_low(proof[1]);
+  return pass;
 }
 
 // What is kept takes space from others, as a Put does.
@@ -87,7 +99,7 @@ bool Rights::MayRead(const wire::Read& read,
   const auto signed_with = [&](const std::string& token) {
     return SameSecret(read.plan().proof(), ProofOf(token, read.plan()));
   };
-  return MayUse(read.key(), Level::kRead) &&
+  return MayUse(read.key(), Level::kRead) && read.passes_size() <= int{kMaxRunMembers} &&
          (!read.has_plan() || signed_with(pool_token_) || std::ranges::any_of(pool_tokens(), signed_with));
 }
 
@@ -193,10 +205,27 @@ bool Rights::Allows(const wire::NodeMessage& request, std::string_view node,
   return std::ranges::all_of(request.reads(), may_read) && std::ranges::all_of(request.writes(), may_write);
 }
 
+void Rights::VoidFalsePasses(wire::NodeMessage& request,
+                             absl::FunctionRef<std::vector<std::string>()> pool_tokens) const {
+  for (wire::Read& read : *request.mutable_reads()) {
+    const auto genuine = [&](const wire::Pass& pass) {
+      const auto signed_with = [&](const std::string& token) {
+        const wire::Pass own = ProofOfPass(token, read.key(), pass.object_id(), pass.members());
+        return ((own.proof_high() ^ pass.proof_high()) | (own.proof_low() ^ pass.proof_low())) == 0;
+      };
+      return signed_with(pool_token_) || std::ranges::any_of(pool_tokens(), signed_with);
+    };
+    if (!std::ranges::all_of(read.passes(), genuine)) read.clear_passes();
+  }
+}
+
 void Rights::Sign(wire::Message& batch) const {
   if (unlimited()) return;
   for (wire::LookupAnswer& answer : *batch.mutable_lookup_answers()) {
     if (answer.has_plan()) answer.mutable_plan()->set_proof(ProofOf(pool_token_, answer.plan()));
+    if (answer.live_members() != 0)
+      *answer.mutable_pass() =
+          ProofOfPass(pool_token_, answer.object().key(), answer.object().id(), answer.live_members());
   }
   for (wire::ClaimAnswer& answer : *batch.mutable_claim_answers()) {
     for (wire::Target& target : *answer.mutable_targets())

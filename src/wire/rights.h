@@ -43,8 +43,11 @@ class Rights {
   // A write needs a ticket for this very `node`. During a rotation its proof may be under any of the tokens.
   bool Allows(const wire::NodeMessage& request, std::string_view node,
               absl::FunctionRef<std::vector<std::string>()> pool_tokens) const;
+  // For a narrow token. A false pass is no offence: its pool token may have been withdrawn in mid-restore.
+  void VoidFalsePasses(wire::NodeMessage& request,
+                       absl::FunctionRef<std::vector<std::string>()> pool_tokens) const;
 
-  // Adds to each ticket and plan for this peer the proof that a node will demand of it.
+  // Adds to each ticket, plan and hit of a run for this peer the proof that a node will demand of it.
   void Sign(wire::Message& batch) const;
 
  private:

@@ -2,7 +2,7 @@
 another member and reading the whole replica.
 
 Passes if the node no longer gives out those bytes, once every earlier lease has ended. With `control`, both
-members are removed after the lookup.
+members are removed after the lookup. With `relay`, the read goes to a fan-out copy.
 """
 
 import hashlib
@@ -10,6 +10,7 @@ import os
 import struct
 import sys
 import time
+from typing import Any
 
 import kvtarn
 from harness.wire import BLOCK_BYTES, namespace_id
@@ -33,17 +34,36 @@ kept, removed = kvtarn.group_keys(map(str, range(18)))[16:]
 client.publish([kept, removed], [bytes(BLOCK_BYTES), secret])
 assert client.remove(removed)
 
+relay = "relay" in sys.argv
+if relay:
+    pool.add_node("relay")
 token = pool.token(f"--read={NAME}")
 with Raw(pool.address, token, NAME) as meta:
-    meta.put(Message(lookups=[{"key": grouped(kept)}]))
-    (hit,) = meta.until("lookup_answers")
+    # Two readers on one server share a copy in their node.
+    readers: list[dict[str, Any]] = [{"will_read": True, "local_node": "relay"}] * 2 if relay else [{}]
+    meta.put(Message(lookups=[{"key": grouped(kept)} | reader for reader in readers]))
+    hit = meta.until("lookup_answers", len(readers))[-1]
 assert hit.object.member_count == 2
 if "control" in sys.argv:
     assert client.remove(kept)
-time.sleep(LONGEST_LEASE_S)
-(place,) = hit.locations
+time.sleep(0 if relay else LONGEST_LEASE_S)
+place = hit.locations[0]
+assert place.relay == relay
+read = {"key": hit.object.key, "replica": place.replica}
+if relay:
+    read |= {"relay": True, "local": True, "plan": hit.plan}
+given = getattr(hit, "pass")
+given.members, given.object_id = hit.live_members, hit.object.id
+data = b""
 with NodeLine(place.node, token, NAME) as node:
-    _, data = node.read(key=hit.object.key, replica=place.replica, length=2 * BLOCK_BYTES)
+    for passes in [given], []:
+        data += node.read(**read, passes=passes, length=2 * BLOCK_BYTES)[1]
+        data += node.read(**read, passes=passes, offset=BLOCK_BYTES, length=BLOCK_BYTES)[1]
+    if "control" not in sys.argv:
+        assert node.read(**read, passes=[given], length=BLOCK_BYTES)[1] == bytes(BLOCK_BYTES)
+        assert pool.client(token=token).get(kept) == bytes(BLOCK_BYTES)
+    given.members = 0b11
+    data += node.read(**read, passes=[given], length=2 * BLOCK_BYTES)[1]
 verdict(
     secret in data, f"the node gave out {len(data)} bytes; the removed key's among them: {secret in data}"
 )

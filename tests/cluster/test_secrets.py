@@ -167,3 +167,23 @@ def test_a_node_that_refused_a_client_serves_it_later(make_pool, tmp_path):
     assert client.get("key-0", timeout=2) is None
     replace(behind, OLD, NEW)
     assert not missing(client, objects)
+
+
+def test_a_restore_of_runs_outlasts_the_token_that_signed_its_passes(make_pool, tmp_path):
+    pool = make_pool(token=OLD, meta=1, nodes=1, replicas=1, node_flag=["--max-rate=2MiB"])
+    keys = kvtarn.group_keys(map(str, range(96)))
+    chunks = [payload(str(number), 256 * KIB) for number in range(len(keys))]
+    assert {each.value for each in pool.client(timeout=120).publish(keys, chunks)} == {"stored"}
+    wide_file, narrow_file = pool.dir / "token", tmp_path / "narrow"
+    replace(narrow_file, pool.token("--read=default"))
+    replace(wide_file, NEW, OLD)
+    wait_until(lambda: all(admits(server, NEW) for server in addresses(pool)), "the new token")
+    next_narrow = pool.token("--read=default")
+
+    buffers = [bytearray(256 * KIB) for _ in keys]
+    restore = pool.client(token=None, token_file=narrow_file, timeout=120).start_restore(keys, buffers)
+    wait_until(lambda: buffers[0] == chunks[0], "the first chunk")
+    replace(narrow_file, next_narrow)
+    replace(wide_file, NEW)
+    assert restore.result().count == len(keys)
+    assert buffers == chunks

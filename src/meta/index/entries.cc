@@ -170,6 +170,7 @@ void Layout(Io& io, Kind& entry) {
   } else if constexpr (std::is_same_v<Bare, SetBarState>) {
     io.Fields(entry.horizon, entry.stored, entry.written_back_in);
     io.Flag(entry.format_unsaved);
+    io.Flag(entry.drops_unsaved);
   } else {
     static_assert(std::is_same_v<Bare, SetGrace>);
     io.Deadline(entry.until);

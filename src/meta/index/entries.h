@@ -97,6 +97,7 @@ struct SetBarState {
   uint64_t stored = 0;  // The size of the packs, in bars, including those that have been covered since.
   bool format_unsaved = false;   // It has no pack of this version's.
   uint64_t written_back_in = 0;  // The record's, when the archive was read.
+  bool drops_unsaved = false;    // It may lack bars for which no Remove waits.
 };
 
 // Creates or replaces the wish to keep an object. It is ignored if there is no record, and goes with that.

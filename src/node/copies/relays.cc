@@ -18,6 +18,7 @@ class Relays::Relay final : public Source {
         hearsay(party.token != 0 && !(reader.narrow() && reader.same_host)),
         wake(std::move(waker)),
         relays_(relays),
+        needs_passes_(reader.narrow()),
         number_(relays.opened_++) {
     relays_.readers_.emplace(std::pair(id(), number_), this);
     AskForCopy(now);
@@ -35,6 +36,7 @@ class Relays::Relay final : public Source {
     const uint64_t end = uint64_t{request.offset()} + request.length();
     if (replica != nullptr && (end > replica->object.piece_bytes() || replica->tier != wire::MEMORY))
       return {wire::NO_REPLICA};
+    if (replica != nullptr && needs_passes_ && !HasPasses(request, replica->object)) return {wire::BUSY};
     if (replica == nullptr || replica->readable_bytes <= next_)
       return IsComing() ? Slice{.awaits_source = true} : Slice{wire::BUSY};
     const uint64_t length = std::min({most, end - next_, replica->readable_bytes - next_});
@@ -72,6 +74,7 @@ class Relays::Relay final : public Source {
   }
 
   Relays& relays_;
+  const bool needs_passes_;
   const uint64_t number_;
   uint64_t next_ = request.offset();
   Instant wanted_at_ = opened_at;

@@ -47,6 +47,17 @@ std::unique_ptr<Source> RefuseRead(wire::TransferStatus status, bool unreadable)
   return std::make_unique<Refusal>(status, unreadable);
 }
 
+bool HasPasses(const wire::Read& request, const Object& object) {
+  if (!object.is_run()) return true;
+  const uint64_t end = uint64_t{request.offset()} + request.length();
+  MemberSet lacking = FirstMembers((end + object.stride() - 1) / object.stride()) &
+                      ~FirstMembers(request.offset() / object.stride());
+  for (const wire::Pass& pass : request.passes()) {
+    if (ObjectId{pass.object_id()} == object.id) lacking &= ~pass.members();
+  }
+  return lacking == 0;
+}
+
 std::unique_ptr<Source> ReadMemory(ReplicaTable& table, Replica& replica, uint64_t offset, uint64_t length) {
   return std::make_unique<MemorySource>(table, replica, offset, length);
 }

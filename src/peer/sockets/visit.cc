@@ -96,6 +96,7 @@ class SocketCarrier::Visit final : private FrameReader::Listener {
       header_bytes_ += kEmptyHeaderBytes + bytes;
       // Flows keep their requests, and in memory an unknown field takes thirty times its size in the frame.
       frame.DiscardUnknownFields();
+      channel_.rights->VoidFalsePasses(frame, tokens);
     }
     work_bytes_ += kFrameBytes;
     has_news_ = true;

@@ -1,5 +1,6 @@
 // Each promise holds for each key of a run.
 #include "unit/meta/leader_fixture.h"
+#include "unit/meta/played_archive.h"
 #include "wire/joint_lookups.h"
 
 namespace kvtarn::meta {
@@ -10,7 +11,9 @@ using wire::ClaimAnswer;
 
 class LeaderRunsTest : public LeaderTest {
  protected:
-  LeaderRunsTest() { AddNodes({"a", "b"}); }
+  explicit LeaderRunsTest(Archive* archive = nullptr) : LeaderTest(/*default_replicas=*/2, archive) {
+    AddNodes({"a", "b"});
+  }
 
   wire::Claim RunOf(const Keys& keys) {
     std::vector<RunMember> list;
@@ -208,6 +211,55 @@ TEST_F(LeaderRunsTest, TheYoungerObjectWinsEachKeyWhicheverIsOfferedFirst) {
   Rebuild();
   Pass(2 * timing_.grace);
   EXPECT_EQ(Objects({1, 2, 3}), (Keys{older, younger, younger}));
+}
+
+// Key 2 has been put again, while the nodes of its first run were away.
+class SupersededMemberTest : protected WithArchive, public LeaderRunsTest {
+ protected:
+  SupersededMemberTest() : LeaderRunsTest(&etcd_) {
+    Pass(timing_.node_absent);
+    older_ = PutRun({1, 2}).object().id();
+    LoseFirstNodes();
+    younger_ = PutRun({2, 3}).object().id();
+  }
+
+  void RebuildWithoutTheYounger() {
+    Pass(2s);
+    for (const char* node : {"c", "d", "e"}) nodes_[node].silent = true;
+    Rebuild();
+    Pass(2 * timing_.grace);
+  }
+
+  uint64_t older_ = 0;
+  uint64_t younger_ = 0;
+};
+
+TEST_F(SupersededMemberTest, StaysOutOfARebuild) {
+  BringFirstNodesBack();
+  RebuildWithoutTheYounger();
+  EXPECT_EQ(Objects({1, 2}), (Keys{older_, 0}));
+}
+
+TEST_F(SupersededMemberTest, IsBarredInEtcdByTheNextLeader) {
+  etcd_.down = true;
+  BringFirstNodesBack();
+  Pass(1s);
+  FailOver();
+  etcd_.down = false;
+  RebuildWithoutTheYounger();
+  EXPECT_EQ(Objects({1, 2}), (Keys{older_, 0}));
+}
+
+TEST_F(SupersededMemberTest, TakesItsRunIfItsBarWouldUseTheRoomOfRemoves) {
+  most_bars_ = 7;
+  FailOver();
+  Pass(1s);
+  BringFirstNodesBack();
+  Pass(1s);
+  EXPECT_EQ(Objects({1, 2}), (Keys{0, younger_}));
+  EXPECT_EQ(Status().counters().at("bars"), 0);
+  RebuildWithoutTheYounger();
+  EXPECT_EQ(Objects({1, 2}), (Keys{0, 0}));
 }
 
 TEST_F(LeaderRunsTest, APublishMustRepeatItsTicketsKeys) {

@@ -14,7 +14,7 @@ constexpr int kMaxReplicasPerPage = 1'024;
 }  // namespace
 
 Inventories::Inventories(Leadership& leadership, Sessions& sessions, Removals& removals, Claims& claims,
-                         const Bars& bars, Rebuild& rebuild)
+                         Bars& bars, Rebuild& rebuild)
     : leadership_(leadership),
       sessions_(sessions),
       removals_(removals),
@@ -211,16 +211,23 @@ std::optional<Record> Inventories::MakeWayFor(const Object& object) {
   if (!HasSoundList(object, leadership_.shared_state().shard_count)) return std::nullopt;
   leadership_.index().records().PrefetchHomes(object);
   Record record{.object = object, .dropped = Barred(object)};
+  MemberSet won = 0;
+  MemberSet lost = 0;
   ForEachPlace(record.live(), [&](uint32_t place) {
-    std::optional<Removals::Found> other = removals_.FindKey(object.KeyAt(place));
+    const std::optional<Removals::Found> other = removals_.FindKey(object.KeyAt(place));
     if (!other) return;
-    if (Supersedes(object, other->record.object) || KVTARN_MUTANT("offered_member_always_wins")) {
-      removals_.DropKey(other->record, Cause::kSuperseded, other->home.place);
-    } else {
-      record.dropped |= OnlyMember(place);
-    }
+    const bool wins = Supersedes(object, other->record.object) || KVTARN_MUTANT("offered_member_always_wins");
+    (wins ? won : lost) |= OnlyMember(place);
   });
-  return record.live() != 0 ? std::optional(std::move(record)) : std::nullopt;
+  record.dropped |= lost;
+  bool stays = record.live() != 0;
+  ForEachPlace(lost, [&](uint32_t place) { stays = stays && bars_.BarMember(object, object.KeyAt(place)); });
+  if (!stays) return std::nullopt;
+  ForEachPlace(won, [&](uint32_t place) {
+    if (std::optional<Removals::Found> other = removals_.FindKey(object.KeyAt(place)))
+      bars_.DropForGood(other->record, Cause::kSuperseded, other->home.place);
+  });
+  return record;
 }
 
 void Inventories::EndClaimsOn(const Object& object, MemberSet keys) {

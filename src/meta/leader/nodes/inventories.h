@@ -24,8 +24,8 @@ namespace kvtarn::meta {
 
 class Inventories {
  public:
-  Inventories(Leadership& leadership, Sessions& sessions, Removals& removals, Claims& claims,
-              const Bars& bars, Rebuild& rebuild);
+  Inventories(Leadership& leadership, Sessions& sessions, Removals& removals, Claims& claims, Bars& bars,
+              Rebuild& rebuild);
 
   // Sees to it that a present node gets an open session.
   void Review(NodeId node);
@@ -64,7 +64,7 @@ class Inventories {
   Sessions& sessions_;
   Removals& removals_;
   Claims& claims_;
-  const Bars& bars_;
+  Bars& bars_;
   Rebuild& rebuild_;
   std::deque<NodeId> waiting_;
   std::vector<Taking> taking_;

@@ -200,6 +200,7 @@ class Answering {
     AddLocations(candidates, leadership_.shared_state().spare_locations, answer);
     if (record.object.is_run()) {
       answer.set_member(home.place);
+      answer.set_live_members(record.live());
       ToWire(records_.MemberAt(home).checksum, answer.mutable_member_checksum());
       runs_.push_back({{home.position, home.place + 1}, OnlyMember(home.place), on_ssd, &answer});
     }

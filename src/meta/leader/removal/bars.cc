@@ -10,6 +10,8 @@ namespace kvtarn::meta {
 namespace {
 
 constexpr size_t kBarsPerSweepStep = 256;
+// Nobody asks for the bars of superseded members, so they may use only one part in so many of the room.
+constexpr uint64_t kPartForMembers = 8;
 
 }  // namespace
 
@@ -29,18 +31,35 @@ bool Bars::Covers(const Object& object, const Key& key) const {
          !KVTARN_MUTANT("barred_replica_adopted");
 }
 
-bool Bars::HasRoomFor(const Key& key) const {
+bool Bars::HasRoomFor(const Key& key) const { return FitsWithin(key, leadership_.shared_state().most_bars); }
+
+bool Bars::FitsWithin(const Key& key, uint64_t most_bars) const {
   const BarTable& bars = leadership_.index().bars();
   const SharedState& shared_state = leadership_.shared_state();
   const uint64_t tenants = bars.RoomUsedBy(TenantOf(leadership_.namespaces().NameOf(key.name_space)));
-  return bars.Find(key) != nullptr ||
-         bars.room_used() + tenants < shared_state.most_bars / shared_state.shard_count;
+  return bars.Find(key) != nullptr || bars.room_used() + tenants < most_bars / shared_state.shard_count;
 }
 
 void Bars::Add(const Key& key, Birth cutoff, const Caller& remover) {
   KVTARN_CHECK(known());
   Raise({key, cutoff, LatestGeneration(key.name_space)}, leadership_.namespaces().NameOf(key.name_space));
   saved_.Save(key, cutoff, remover);
+}
+
+bool Bars::BarMember(const Object& run, const Key& key) {
+  KVTARN_CHECK(known());
+  if (!FitsWithin(key, leadership_.shared_state().most_bars / kPartForMembers)) return false;
+  saved_.SaveUnasked(key);
+  Raise({key, {run.epoch, ObjectId{Raw(run.id) + 1}}, LatestGeneration(key.name_space)},
+        leadership_.namespaces().NameOf(key.name_space));
+  return true;
+}
+
+void Bars::DropForGood(Record& record, Cause cause, uint32_t place) {
+  if (record.live_keys() == 1 ||
+      BarMember(record.object, leadership_.index().WithList(record.object).KeyAt(place)))
+    return removals_.DropKey(record, cause, place);
+  removals_.DropAll(record, cause);
 }
 
 void Bars::Raise(const Bar& bar, std::string_view name) {
@@ -156,6 +175,7 @@ Instant Bars::Load() {
       return read_again_after(leadership_.timing().grace);
     }
   }
+  reading_->state.drops_unsaved = saved_.has_unasked();
   leadership_.Commit(std::exchange(reading_, nullptr)->state);
   must_read_ = false;
   return now;

@@ -8,6 +8,9 @@
 // Room for bars is bounded, and so a Remove that finds none is refused. A tenant may take no more of the room
 // than it leaves free for the others.
 //
+// A run's replicas keep the bytes of a member that is superseded or damaged, where a plain object's would be
+// freed. So such a member gets a bar too, which covers its run and nothing younger.
+//
 // Earlier versions did forget Removes. nodes/inventories.h says what becomes of the replicas that they
 // stored.
 #pragma once
@@ -41,6 +44,12 @@ class Bars {
   // Needs both of those. `remover` gets Done once the bar is in the archive.
   void Add(const Key& key, Birth cutoff, const Caller& remover);
 
+  // Sees to it that no later adoption finds that member of the run live (R14). Returns false if there is no
+  // room for that, and then the run must go.
+  [[nodiscard]] bool BarMember(const Object& run, const Key& key);
+  // Takes a key from its object for good, other than for a Remove.
+  void DropForGood(Record& record, Cause cause, uint32_t place);
+
   // Whether there may be bars that a Clear covers. Each step erases some.
   bool sweeping();
   void SweepStep();
@@ -56,6 +65,8 @@ class Bars {
   };
 
   const Eras& eras() const { return leadership_.shared_state().log.eras(); }
+  // Whether the key has a bar, or its tenant could add one if the pool had room for only so many.
+  bool FitsWithin(const Key& key, uint64_t most_bars) const;
   // Logs the bar, unless one that the index has covers it.
   void Raise(const Bar& bar, std::string_view name);
   Generation LatestGeneration(NamespaceId id) const;

@@ -22,7 +22,14 @@ constexpr size_t kRewrittenPerRemove = 4;
 
 }  // namespace
 
-SavedBars::SavedBars(Leadership& leadership) : leadership_(leadership), places_(kMostWaiting, kFewWaiting) {}
+SavedBars::SavedBars(Leadership& leadership) : leadership_(leadership), places_(kMostWaiting, kFewWaiting) {
+  const Index& index = leadership.index();
+  if (!index.bar_state() || !index.bar_state()->drops_unsaved) return;
+  // Only the earlier leader knew which they were.
+  for (size_t row = 0; row < index.bars().rows(); ++row) {
+    if (const Bar* bar = index.bars().InRow(row)) unasked_.push_back(bar->key);
+  }
+}
 
 std::string SavedBars::Prefix() const {
   return absl::StrCat(leadership_.shared_state().archive_root, "bars/", Raw(leadership_.shard()), "/");
@@ -49,6 +56,13 @@ void SavedBars::Save(const Key& key, Birth cutoff, const Caller& remover) {
   if (!has_archive || KVTARN_MUTANT("remove_confirmed_early")) leadership_.Answer<wire::Done>(remover);
 }
 
+void SavedBars::SaveUnasked(const Key& key) {
+  if (leadership_.shared_state().archive == nullptr) return;
+  unasked_.push_back(key);
+  SetBarState state = *leadership_.index().bar_state();
+  if (!std::exchange(state.drops_unsaved, true)) leadership_.Commit(state);
+}
+
 void SavedBars::BeginRewriteIfDue() {
   const Index& index = leadership_.index();
   const uint64_t before_tail = index.bar_state()->stored - progress_.tail.size;
@@ -58,9 +72,12 @@ void SavedBars::BeginRewriteIfDue() {
   if (KVTARN_MUTANT("bars_erased_before_rewrite")) progress_.rewrite->next.reset();
 }
 
+size_t SavedBars::EnoughForAWrite() const {
+  return std::max(kRemovesInAServersWrites / leadership_.shared_state().shards_led, kFewWaiting);
+}
+
 std::vector<Key> SavedBars::ChooseRemoves(Write& write) const {
-  const size_t enough =
-      std::max(kRemovesInAServersWrites / leadership_.shared_state().shards_led, kFewWaiting);
+  const size_t enough = EnoughForAWrite();
   std::vector<Key> keys;
   for (size_t turn = 0; keys.size() < std::min(enough, waiting_.size()); ++turn) {
     for (const auto& [tenant, line] : lines_) {
@@ -84,6 +101,9 @@ void SavedBars::BeginWrite() {
   std::optional<Rewrite>& rewrite = write_->progress.rewrite;
 
   std::vector<Key> keys = ChooseRemoves(*write_);
+  // They take only the places that Removes leave.
+  while (write_->unasked < unasked_.size() && keys.size() < std::min(EnoughForAWrite(), kMostRemovesPerWrite))
+    keys.push_back(unasked_[write_->unasked++]);
   const bool ends_rewrite = rewrite && !rewrite->next;
   if (ends_rewrite) {
     KVTARN_REACHED("bars_rewritten");
@@ -134,6 +154,8 @@ void SavedBars::EndWrite(Write& write) {
   SetBarState state = *leadership_.index().bar_state();
   state.stored = write.stored;
   state.format_unsaved = false;
+  unasked_.erase(unasked_.begin(), unasked_.begin() + static_cast<ptrdiff_t>(write.unasked));
+  state.drops_unsaved = has_unasked();
   leadership_.Commit(state);
   for (const uint64_t tenant : write.tenants) {
     std::deque<Name>& line = lines_.at(tenant);
@@ -152,7 +174,7 @@ Instant SavedBars::Poll(bool may_begin_rewrite) {
   if (now < retry_at_) return retry_at_;
 
   if (may_begin_rewrite) BeginRewriteIfDue();
-  if (waiting_.empty() && !leadership_.index().bar_state()->format_unsaved) {
+  if (waiting_.empty() && !has_unasked() && !leadership_.index().bar_state()->format_unsaved) {
     if (!progress_.rewrite) return kNever;
     // A server's rewrites take turns, since its other shards' Removes wait in the same line for the archive.
     if (now < shared_state.next_rewrite_of_bars.get()) return shared_state.next_rewrite_of_bars;

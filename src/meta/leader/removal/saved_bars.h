@@ -32,6 +32,9 @@ class SavedBars {
   bool HasPlaceFor(const Key& key, Birth cutoff) const;
   // The index must have the bar. A successor knows nothing of this call, so the client repeats its request.
   void Save(const Key& key, Birth cutoff, const Caller& remover);
+  // Call this before logging a bar for which no Remove waits. A successor finishes the work.
+  void SaveUnasked(const Key& key);
+  bool has_unasked() const { return !unasked_.empty(); }
   // The archive may have packs that the index lacks. Gives up any merge or rewrite, and keeps the Removes.
   void StartAfresh() {
     progress_ = {};
@@ -63,6 +66,7 @@ class SavedBars {
   // It may outlast this leader.
   struct Write {
     std::vector<uint64_t> tenants;  // Of its Removes, which are the first in their lines.
+    size_t unasked = 0;             // It has so many from the front of that line.
     Progress progress;
     uint64_t stored = 0;
     std::optional<bool> written;
@@ -70,6 +74,7 @@ class SavedBars {
 
   std::string NewKey() const;
   void BeginRewriteIfDue();
+  size_t EnoughForAWrite() const;
   // Gives the write its Removes, and returns their keys.
   std::vector<Key> ChooseRemoves(Write& write) const;
   void BeginWrite();
@@ -79,6 +84,7 @@ class SavedBars {
   const size_t pack_size_ = leadership_.shared_state().bars_per_pack;
   absl::btree_map<Name, Caller> waiting_;
   absl::btree_map<uint64_t, std::deque<Name>> lines_;  // The same Removes, by tenant. None is empty.
+  std::deque<Key> unasked_;
   Shares places_;
   Progress progress_;
   std::shared_ptr<Write> write_;

@@ -78,7 +78,7 @@ void Displace(Leader& leader, const Object& object) {
     std::optional<Removals::Found> earlier = leader.removals.FindKey(object.KeyAt(place));
     if (!earlier) continue;
     if (IsFragment(earlier->record)) KVTARN_REACHED("put_displaces_fragment");
-    leader.removals.DropKey(earlier->record, Cause::kSuperseded, earlier->home.place);
+    leader.bars.DropForGood(earlier->record, Cause::kSuperseded, earlier->home.place);
   }
   if (std::optional<Record> namesake = leader.removals.Find(object.key))
     leader.removals.DropAll(*namesake, Cause::kSuperseded);
