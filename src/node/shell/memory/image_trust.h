@@ -33,6 +33,8 @@ struct ImageVerdict {
     kWorthless,  // No start ever could.
   };
 
+  bool can_be_loaded() const { return kind <= kUsableInItsPool; }
+
   Kind kind = kWorthless;
   std::string why = {};  // It is not usable.
   PoolId pool{};

@@ -439,7 +439,7 @@ KeptMemory MemoryImage::Load(const ImageOwner& owner, std::span<std::byte> memor
   Table table;
   ImageVerdict verdict = Read(owner, table);
   if (ftruncate(table_.get(), 0) != 0) verdict = {.why = "its table cannot be emptied"};
-  if (verdict.kind > ImageVerdict::kUsableInItsPool) {
+  if (!verdict.can_be_loaded()) {
     std::move(*this).Discard(verdict.why);
     return {};
   }

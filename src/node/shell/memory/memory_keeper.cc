@@ -110,7 +110,7 @@ absl::Status MemoryKeeper::PrepareFor(PoolId pool, KeptMemory& kept) {
 
 Instant MemoryKeeper::LastMomentToLoad() const {
   constexpr Duration kMargin = 3s;
-  if (touched_ || waiting_.empty() || waiting_.front().verdict.kind != ImageVerdict::kUsable) return kNever;
+  if (touched_ || waiting_.empty() || !waiting_.front().verdict.can_be_loaded()) return kNever;
   return waiting_.front().verdict.expires - kMargin;
 }
 
