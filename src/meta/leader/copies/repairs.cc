@@ -295,7 +295,7 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   if (!target && has_successor) return true;
   const bool drain = moving != nullptr && sessions_.NodeOf(moving->slot).draining;
   if (const std::optional<Slot> duplicate = target ? std::nullopt : FindDuplicate(*record)) {
-    if (drain || spreading)
+    if (spreading || (moving != nullptr && MayBeLeaving(sessions_, *moving)))
       MakeWay(*record, *std::ranges::find(record->replicas, *duplicate, &Replica::slot));
     // An object that is short may yet need the duplicate, so that stays until the repair takes its place.
     if (moving == nullptr && sessions_.IsOpen(*duplicate)) target = sessions_.NodeIdOf(*duplicate);

@@ -9,7 +9,7 @@ Replicas Surplus::StandIns(const Record& record, Slot holder) const {
   const auto going = std::ranges::find(record.replicas, holder, &Replica::slot);
   if (going == record.replicas.end() || !sessions_.IsReachable(holder)) return {};
   const auto stays = [&](const Replica& replica) {
-    return replica.slot != holder && IsDependable(sessions_, replica);
+    return replica.slot != holder && IsDependable(sessions_, replica) && !MayBeLeaving(sessions_, replica);
   };
   if (CountPieces(record, stays) < object.wanted_replicas) return {};
   if (!leadership_.racks().OutliveAny(record, stays) && !KVTARN_MUTANT("surplus_freed_across_racks"))
@@ -32,7 +32,8 @@ const Replica* Surplus::Knot(const Record& record) const {
   const Object& object = record.object;
   const auto is_well = [&](const Replica& replica) {
     const Node& node = sessions_.NodeOf(replica.slot);
-    return sessions_.IsOpen(replica.slot) && node.takes_replicas() && !node.slow;
+    return sessions_.IsOpen(replica.slot) && node.takes_replicas() && !node.slow &&
+           !MayBeLeaving(sessions_, replica);
   };
   const auto is_duplicated = [&](const Replica& replica) {
     return std::ranges::any_of(record.replicas, [&](const Replica& other) {

@@ -52,14 +52,14 @@ void Unlist(const Proposal& proposal, Record& record, Cause cause) {
 //   N.
 //   2. A loses power. For up to 1.5 s its nodes still count as present.
 //   3. N is drained, and its piece goes since A has that too. The object is lost.
-// So the successors must first answer. From then on the drain is known, and the gate says no.
+// So the successors must first answer. From then on the drain or bad drive is known, and the gate says no.
 void DrainOnceSuccessorsAnswer(Leader& leader, const Record& record, const Replica& leaving) {
   const Replicas successors = StandInsFor(leader.sessions, record, leaving);
   leader.rechecks.Begin(
       record.object, successors, [&leader, key = record.object.key, leaving, successors](const auto&) {
         std::optional<Record> latest = leader.removals.Find(key);
         if (!latest || latest->Find(leaving.id) == nullptr || !leader.sessions.IsOpen(leaving.slot) ||
-            !leader.sessions.NodeOf(leaving.slot).draining || leader.confirmations.IsAwaiting(key) ||
+            !MayBeLeaving(leader.sessions, leaving) || leader.confirmations.IsAwaiting(key) ||
             StandInsFor(leader.sessions, *latest, leaving) != successors ||
             !leader.repairs.MayLeave(*latest, leaving))
           return;

@@ -7,6 +7,11 @@ bool IsDependable(const Sessions& sessions, const Replica& replica) {
          sessions.NodeOf(replica.slot).takes_replicas();
 }
 
+bool MayBeLeaving(const Sessions& sessions, const Replica& replica) {
+  const Node& node = sessions.NodeOf(replica.slot);
+  return node.draining || (replica.tier == Tier::kSsd && node.stats.ssd_drives_in_doubt() > 0);
+}
+
 Replicas StandInsFor(const Sessions& sessions, const Record& record, const Replica& replica) {
   Replicas stand_ins;
   for (const Replica& other : record.replicas) {
