@@ -22,6 +22,6 @@ The first node now stops in 349 MiB and starts in 326. The second starts in 965.
 **Tests.** `tests/bugs/restart_doubles_memory.py`, with and without `no-ssd`, and now without its 10 MiB of grace. `ImageTable.MayBeLargerThanAnyMessage`; no real node was run with so large a table.
 
 **Cost.** Beyond 78,000 replicas in memory, or 32,000 with an SSD, each takes 320 bytes more of `--memory`, and one on SSD takes 32. A start reads the catalogue's tree once more.
-A node whose limit leaves it less than the bound no longer starts.
+A node whose limit leaves it less than the bound no longer started, until [that was undone](upgrade-needs-more-memory.md).
 
 **Limits.** The bound is of the process. The table's file, about 200 bytes for each replica in memory, lies in `--memory-dir`. Salvaging a damaged catalogue still copies its list.

@@ -179,7 +179,7 @@ def test_an_unusable_folder_is_refused():
 def test_more_memory_than_is_available_is_refused_before_any_is_taken():
     sizes = dict(re.findall(r"(\w+): +(\d+) kB", Path("/proc/meminfo").read_text()))
     # All but what the node needs for itself. Some of that is in use, if only by the kernel and this test.
-    memory = (int(sizes["MemTotal"]) * KIB - 129 * MIB) * 100 // 103
+    memory = (int(sizes["MemTotal"]) * KIB - 65 * MIB) * 100 // 101
     result = subprocess.run(
         [BINARY, "node", "--listen", free_address(), "--address", free_address(), f"--memory={memory}"],
         capture_output=True,

@@ -53,7 +53,7 @@ node:
   port: 7101
   # Any of docs/settings.md, such as {max-rate: 5GB}.
   settings: {}
-  # Allow at least 3% and 128 MiB more memory than the node is given above, or it refuses to start.
+  # Allow at least 3% and 128 MiB more memory than the node is given above, or it may run out.
   resources:
     requests: {cpu: "2", memory: 100G}
     limits: {memory: 100G}

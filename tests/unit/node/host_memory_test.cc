@@ -30,8 +30,8 @@ class HostMemoryTest : public testing::Test {
 };
 
 TEST_F(HostMemoryTest, TellsWhatCanNeverFitFromWhatDoesNotFitNow) {
-  EXPECT_TRUE(Check(30).ok());
-  EXPECT_TRUE(absl::IsResourceExhausted(Check(31)));  // With 3% and 128 MiB it is just over.
+  EXPECT_TRUE(Check(31).ok());
+  EXPECT_TRUE(absl::IsResourceExhausted(Check(32)));
   EXPECT_TRUE(absl::IsInvalidArgument(Check(64)));
 }
 

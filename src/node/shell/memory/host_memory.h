@@ -13,7 +13,7 @@ namespace kvtarn::node {
 
 // InvalidArgument if it could never fit, and ResourceExhausted if it does not just now. `held_bytes` is in
 // use but is the node's own to take back. `root` is where /proc and /sys are; what cannot be read there is no
-// limit.
+// limit. It only warns if the node can start, but might outgrow a limit.
 absl::Status CheckMemoryFits(uint64_t memory_bytes, uint64_t held_bytes,
                              const std::filesystem::path& root = "/");
 
