@@ -440,3 +440,10 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A storm beside a cut-off node had no winner](storm_at_cut_off_node.md)
 - [A restore stopped waiting at key 1,024 of a long publish](wait_stops_at_1024.md)
 - [A server with a wrong `--etcd` confirmed Removes that removed nothing](wrong-etcd-confirms-removes.md)
+- [A drive was never emptied if its replicas had to move into a shared rack](evacuation-never-ends.md)
+- [A removed member of a run could be fetched](removed-member-is-fetched.md)
+- [Removes starved a server that is far from etcd, and every Clear waited for it](removes-starve-failover.md)
+- [A node whose token had been replaced lost its kept memory while it waited for its pool](replaced-token-expires-memory.md)
+- [A superseded member of a run returned in a rebuild](superseded-member-returns.md)
+- [Backups resigned just as they lost etcd, and stalled shards that were serving](takeover-stalls-etcd-outage.md)
+- [A node whose limit suited 0.4.0 did not start after the upgrade](upgrade-needs-more-memory.md)

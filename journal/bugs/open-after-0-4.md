@@ -40,6 +40,11 @@ From reading the fixes of 0.5.0, unless a run is named.
 - After 2 s of one-sided resets on etcd's ports, calls failed for 10 to 14 s more (seen once).
 - A storm beside three unlabelled nodes that were cut off took 4.6 s of its 5 s (one run).
 - A shared restore whose first chunks were read directly may still be declined. A delayed wish that reaches a later leader can undo its own cancellation.
+- Six metadata servers, all 50 ms from etcd, mostly reported it out of reach under a stream of Removes (two runs).
+- A restart of a metadata server during a node's crash loop cut SIGTERM's two minutes short: objects were replaced at 19.5 s (seen once).
+- One tenant could fill a shard's 32,768 warnings about nodes. An heir with round trips over 0.5 s might lose its claim.
+- One FREE that lingers for good keeps the node's other lingering FREEs waiting. The gate pairs one drive's deleted files with the bytes of all the node's drives.
+- Neither the simulator nor `spec/runs.pml` checks the bars of superseded members, or the signed lists of live ones.
 - One fresh seed failed "a node cannot be emptied": three copies of 0.44 s went one after another, against the check's 1 s.
 
 ## What second readers asked of the checks

@@ -10,6 +10,7 @@
 
 #include "peer/leaders.h"
 #include "peer/routes.h"
+#include "wire/meant_pool.h"
 
 namespace kvtarn::client {
 
@@ -115,6 +116,7 @@ class PendingRequests {
   absl::btree_map<Address, Instant> refusing_;
   // The open connections on which another pool has answered.
   absl::btree_map<Address, PoolId> strangers_;
+  PoolChoice pool_choice_;
 };
 
 }  // namespace kvtarn::client

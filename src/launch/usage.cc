@@ -108,17 +108,19 @@ absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net
   wire::Message question;
   question.mutable_map_request();
   absl::Status failure = absl::UnavailableError("the pool is down; see `kvtarn status`");
-  for (const std::string& seed : *seeds) {
-    for (const Instant until = Now() + 2 * kSettling; Now() < until;
-         std::this_thread::sleep_for(kRetakePause)) {
+  PoolChoice choice;
+  std::vector<std::string> to_ask = *seeds;
+  const Instant until = Now() + 2 * PoolChoice::kPatience + patience * std::ssize(to_ask);
+  for (; !to_ask.empty() && Now() < until; std::this_thread::sleep_for(kRetakePause)) {
+    for (const std::string& seed : std::exchange(to_ask, {})) {
       const absl::StatusOr<wire::Message> answer = net::AskMeta(seed, identity, question, patience);
       if (net::IsRefusal(answer.status())) failure = answer.status();
-      if (!answer.ok()) break;
+      if (!answer.ok()) continue;
       const wire::ShardMap& map = answer->map();
-      if (map.shards_size() > 0 && IsMeantBy(*seeds, map)) return map;
+      if (map.shards_size() > 0 && choice.Takes(Now(), *seeds, map)) return map;
       if (map.rival() == wire::ShardMap::HAS_RIVAL)
         failure = absl::UnavailableError("two pools list the server at " + seed + "; check its --etcd");
-      if (map.rival() != wire::ShardMap::TOO_SOON_TO_TELL) break;
+      if (map.shards_size() > 0) to_ask.push_back(seed);
     }
   }
   return failure;

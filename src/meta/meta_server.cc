@@ -233,6 +233,7 @@ wire::MetaStatus MetaServer::Status(Instant now) const {
 const wire::ShardMap& MetaServer::map(Instant now) {
   if (map_.version() != record().version) map_ = MapOf(record());
   map_.set_rival(rivals_.Verdict(now));
+  map_.set_has_nodes(rivals_.has_nodes());
   return map_;
 }
 

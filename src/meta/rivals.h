@@ -15,6 +15,7 @@ class Rivals {
   void Listen(Instant now) { listens_until_ = now + kTimeToDial; }
   void HearRival(Instant now) { rival_until_ = now + kTerm; }
   void HearOwnNode() { has_nodes_ = true; }
+  bool has_nodes() const { return has_nodes_; }
 
   wire::ShardMap::Rival Verdict(Instant now) const {
     if (now < rival_until_) return wire::ShardMap::HAS_RIVAL;

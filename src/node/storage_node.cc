@@ -5,7 +5,6 @@
 #include "base/probe.h"
 #include "base/release.h"
 #include "wire/incarnations.h"
-#include "wire/meant_pool.h"
 
 namespace kvtarn::node {
 namespace {
@@ -110,7 +109,7 @@ KeptMemory StorageNode::KeepMemory(Instant now) const {
 bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::ShardMap& map) {
   if (map.shards().empty()) return false;
   if (pool_ == PoolId{} && map.pool() != 0) {
-    if (!IsMeantBy(leaders_.seeds(), map)) return false;
+    if (!pool_choice_.Takes(now, leaders_.seeds(), map)) return false;
     if (may_join_ && !may_join_(PoolId{map.pool()})) return false;
     Join(now, PoolId{map.pool()});
   }

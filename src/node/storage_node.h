@@ -28,6 +28,7 @@
 #include "peer/leaders.h"
 #include "peer/routes.h"
 #include "wire/histogram.h"
+#include "wire/meant_pool.h"
 
 namespace kvtarn::node {
 
@@ -162,6 +163,7 @@ class StorageNode final : public Actor, private Store {
   KeptMemory kept_;                             // Until the node knows its pool, and has taken it up.
   absl::btree_map<Address, Instant> heard_at_;  // Of each metadata server.
   Leaders leaders_;
+  PoolChoice pool_choice_;
   Notebooks notebooks_;
   Routes routes_{config_.timing, random_};
 

@@ -71,7 +71,17 @@ def remove() -> None:
     time.sleep(0.02)
 
 
-slow = ["strace", "-f", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_exit=100000"]
+slow = [
+    "strace",
+    "-f",
+    "--seccomp-bpf",
+    "-o",
+    "/dev/null",
+    "-e",
+    "trace=fdatasync",
+    "-e",
+    "inject=fdatasync:delay_exit=100000",
+]
 subprocess.Popen([*slow * ("disk" in sys.argv), "etcd", f"--data-dir={tempfile.mkdtemp()}"], **quiet)
 multiprocessing.Process(target=relay_to_etcd).start()
 metas = []

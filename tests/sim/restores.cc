@@ -132,6 +132,7 @@ std::optional<Time> Restorer::Read(const KeyFacts& key) {
   last_hit_ = 0;
   tags_.clear();
   const bool read = world_.Get(client(), key.item, 1s) == StopReason::kNone;
+  if (read && last_hit_ == 0) dice_.Fail("undone", "a read succeeded, and none of its lookups hit");
   if (last_hit_ == 0 || world_.ledger.object(last_hit_).key != key.item.key.key) return std::nullopt;
   const Time put_at = world_.ledger.object(last_hit_).puts.front()->began_at;
   if (put_at < key.void_before)
