@@ -25,6 +25,6 @@ A stranger that no real server has reached for 5 s cannot be told from a pool th
 | Script | How it showed | Outcome |
 |---|---|---|
 | `old_etcd_splits_pool` | The wrong etcd had the pool's former record, with the same addresses. New nodes joined the stranger, which then confirmed Removes. | A pool with a rival must also have nodes. |
-| `neighbour_shuts_pool` | A sound pool at a dead neighbour's address shut out callers who knew it by a name. The fix had caused that. | One sign will do after 2 s in which no other pool has answered. Each such caller waits that long. |
+| `neighbour_shuts_pool` | A sound pool at a dead neighbour's address shut out callers who knew it by a name. The fix had caused that. | An address at which the pool answers counts as its own. A caller with a stale one waits 2 s, in which no other pool may answer. |
 | `one_name_wrong_etcd` | The stranger is first under a shared name. Callers refuse it, and never try the others. | Open. The dial would have to learn of the refusal. |
 | `original_dir_clears_copy` | While a copy of a stopped pool's folder runs, commands with the original act on it. | Open, and not tried. |

@@ -110,7 +110,7 @@ void PendingRequests::Receive(Instant now, const Address& connection, const wire
 bool PendingRequests::IsFromAnotherPool(Instant now, const Address& connection,
                                         const wire::Message& message) {
   const wire::ShardMap& map = message.map();
-  if (pool() == PoolId{}) return !pool_choice_.Takes(now, leaders_.seeds(), map);
+  if (pool() == PoolId{}) return !pool_choice_.Takes(now, leaders_.seeds(), connection, map);
   if (map.shards().empty() || PoolId{map.pool()} == pool()) return strangers_.contains(connection);
   if (strangers_.insert_or_assign(connection, PoolId{map.pool()}).second) {
     KVTARN_LOG(kError, "ignoring a metadata server of another pool", {"server", connection});

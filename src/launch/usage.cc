@@ -117,7 +117,7 @@ absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net
       if (net::IsRefusal(answer.status())) failure = answer.status();
       if (!answer.ok()) continue;
       const wire::ShardMap& map = answer->map();
-      if (map.shards_size() > 0 && choice.Takes(Now(), *seeds, map)) return map;
+      if (map.shards_size() > 0 && choice.Takes(Now(), *seeds, seed, map)) return map;
       if (map.rival() == wire::ShardMap::HAS_RIVAL)
         failure = absl::UnavailableError("two pools list the server at " + seed + "; check its --etcd");
       if (map.shards_size() > 0) to_ask.push_back(seed);

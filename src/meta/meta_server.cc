@@ -221,7 +221,7 @@ wire::MetaStatus MetaServer::Status(Instant now) const {
   status.set_release(KVTARN_VERSION);
   status.set_ignores_secrets(ignored_secrets.any());
   replicator_.FillStatus(status);
-  if (status.has_map()) status.mutable_map()->set_rival(rivals_.Verdict(now));
+  if (status.has_map()) rivals_.Report(now, *status.mutable_map());
   leaves_.Report(now, status);
   if (shards_) shards_->FillStatus(now, status);
   (*status.mutable_counters())["requests_shed"] += frames_shed_;  // Unread, so each counts as one.
@@ -232,8 +232,7 @@ wire::MetaStatus MetaServer::Status(Instant now) const {
 
 const wire::ShardMap& MetaServer::map(Instant now) {
   if (map_.version() != record().version) map_ = MapOf(record());
-  map_.set_rival(rivals_.Verdict(now));
-  map_.set_has_nodes(rivals_.has_nodes());
+  rivals_.Report(now, map_);
   return map_;
 }
 

@@ -15,11 +15,14 @@ class Rivals {
   void Listen(Instant now) { listens_until_ = now + kTimeToDial; }
   void HearRival(Instant now) { rival_until_ = now + kTerm; }
   void HearOwnNode() { has_nodes_ = true; }
-  bool has_nodes() const { return has_nodes_; }
 
   wire::ShardMap::Rival Verdict(Instant now) const {
     if (now < rival_until_) return wire::ShardMap::HAS_RIVAL;
     return now < listens_until_ && !has_nodes_ ? wire::ShardMap::TOO_SOON_TO_TELL : wire::ShardMap::NO_RIVAL;
+  }
+  void Report(Instant now, wire::ShardMap& map) const {
+    map.set_rival(Verdict(now));
+    map.set_has_nodes(has_nodes_);
   }
   // No client can mean a pool without nodes rather than its rival.
   bool TurnsClientsAway(Instant now) const { return now < rival_until_ && !has_nodes_; }

@@ -109,7 +109,7 @@ KeptMemory StorageNode::KeepMemory(Instant now) const {
 bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::ShardMap& map) {
   if (map.shards().empty()) return false;
   if (pool_ == PoolId{} && map.pool() != 0) {
-    if (!pool_choice_.Takes(now, leaders_.seeds(), map)) return false;
+    if (!pool_choice_.Takes(now, leaders_.seeds(), from, map)) return false;
     if (may_join_ && !may_join_(PoolId{map.pool()})) return false;
     Join(now, PoolId{map.pool()});
   }

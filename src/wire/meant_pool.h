@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -23,22 +24,31 @@ inline bool IsMeantBy(const std::vector<std::string>& seeds, const wire::ShardMa
   return ListsAll(seeds, map) && (map.has_nodes() || map.rival() == wire::ShardMap::TOO_SOON_TO_TELL);
 }
 
-// A sound pool may have a dead neighbour's address, and be new or known by another name. So one of those two
-// signs will do, once the caller's addresses have long led to no other pool.
+// A sound pool may have a dead neighbour's address, and be new, or its caller have a stale one. So one of
+// those two signs will do, once the caller's addresses have long led to no other pool.
 class PoolChoice {
  public:
   static constexpr Duration kPatience = 2s;
 
-  bool Takes(Instant now, const std::vector<std::string>& seeds, const wire::ShardMap& map) {
+  bool Takes(Instant now, std::vector<std::string> seeds, const std::string& from,
+             const wire::ShardMap& map) {
     if (IsMeantBy(seeds, map)) return true;
     if (map.shards().empty()) return false;
-    if (std::exchange(last_pool_, map.pool()) != map.pool()) alone_since_ = now;
-    return (map.has_nodes() || ListsAll(seeds, map)) && now >= alone_since_ + kPatience;
+    if (std::exchange(last_pool_, map.pool()) != map.pool()) {
+      alone_since_ = now;
+      answered_at_.clear();
+    }
+    // An address at which the pool has answered is its own, however it is spelt.
+    answered_at_.insert(from);
+    if (map.has_nodes()) std::erase_if(seeds, [&](const auto& seed) { return answered_at_.contains(seed); });
+    return IsMeantBy(seeds, map) ||
+           ((map.has_nodes() || ListsAll(seeds, map)) && now >= alone_since_ + kPatience);
   }
 
  private:
   uint64_t last_pool_ = 0;
   Instant alone_since_;
+  std::set<std::string> answered_at_;
 };
 
 }  // namespace kvtarn
