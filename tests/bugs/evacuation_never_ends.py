@@ -1,6 +1,6 @@
 """A drive that takes no writes is never emptied if its replicas' successors have to share a rack.
 
-Its node is alone in one of three racks, and the other four have room. Each successor is made, freed as surplus,
+Its node is alone in one of three racks, and the other four have room. A successor is made, freed as surplus,
 and made again. Passes if the drive is given up within 75 s, and another node may then restart.
 With `full`, the pool is full, and the last line says what that has evicted. With `drain`, the node is drained
 instead. With `control`, its rack has a second node.

@@ -1,6 +1,6 @@
 """A node whose token was once replaced does not take its memory back as it starts, and the image expires.
 
-The token is replaced by the three steps, with no restart. Later the metadata server is stopped and the node is
+The token is replaced by the three steps, with no restart. Then the metadata server is stopped and the node is
 restarted, as in docs/upgrades.md, which says that a node that has started holds its memory for however long
 the metadata servers take. They take longer than --keep-memory. Passes if every object is read.
 With `twice`, the node is restarted again instead of that wait. With `control`, the token is never replaced.
