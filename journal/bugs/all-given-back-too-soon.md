@@ -18,6 +18,7 @@
   Having `recover` drop all payments would have ended every recovery by the guide in repeating the calls.
 - **Cost.** While a node is absent, the status says to repeat the calls.
 - **What is left.** If no node has seen anything later than such a backup, nothing tells it from the record itself. The guide says to repeat the calls after restoring one.
+  The case `unseen` shows it: 32 of 32 removed keys were read. A cure needs state outside etcd and the nodes, such as a receipt that a server keeps until its next start. None has been tried.
 
 ## `quota_set_again_revives_others`
 

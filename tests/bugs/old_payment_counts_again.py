@@ -3,7 +3,8 @@
 The backup is taken just after step 4 of a first recovery. Later keys are removed while their node is down,
 and etcd is recovered from that backup. The node returns after the release. Passes if no removed key is read,
 when the Removes are repeated unless the status says that they need not be. With `control`, the backup is
-taken after the first release.
+taken after the first release. With `unseen`, the node stops just after the backup, and so sees nothing later,
+and returns before the status is read.
 """
 
 import json
@@ -63,9 +64,12 @@ run("quota", "other/*", "4MiB", ADDRESS)
 etcd = restore(etcd)
 meta.wait(60)
 etcdctl("snapshot", "save", f"{folder}/backup")
+if "unseen" in sys.argv:
+    node.terminate()
+    node.wait()
 run("recover", f"--etcd={ETCD}")
 meta = start_meta()
-wait_until(serves, "the pool")
+wait_until(lambda: serves(0 if "unseen" in sys.argv else 1), "the pool")
 run("release", ADDRESS)
 if control:
     etcdctl("snapshot", "save", f"{folder}/backup")
@@ -80,13 +84,16 @@ restore(etcd)
 run("recover", f"--etcd={ETCD}")
 start_meta()
 wait_until(lambda: status().get("hold"), "the metadata server")
+if "unseen" in sys.argv:
+    start_node(0)
 time.sleep(15)
 given_back = status()["all_given_back"]
 print(status()["problems"])
 if not given_back:
     assert all(map(client.remove, removed))
 run("release", ADDRESS)
-start_node(0)
+if "unseen" not in sys.argv:
+    start_node(0)
 wait_until(lambda: serves() and status()["objects"], "the node")
 time.sleep(3)
 print(status()["problems"], len(missing(client, kept)), "kept keys miss")
