@@ -21,6 +21,8 @@ TESTED_VERSIONS = ("0.32", "0.36")
 _BY_CONTENTS = "contents:"
 _BY_CLIENT = "client:"
 _GIVEN = "given:"
+# Their processors pad an image with empty tiles. The model takes only as many as `image_sizes` calls for.
+_DROP_PADDING = ("llava_next",)
 
 
 class _Rendered(str):
@@ -42,9 +44,10 @@ class _Updates(list[Any]):
 class _Forms:
     """Those of one request's media. It stands in for the front end's cache, to see what that gives."""
 
-    def __init__(self, algorithm: str) -> None:
+    def __init__(self, model: Any) -> None:
         self.cache: Any = None
-        self._algorithm = algorithm
+        self._algorithm = model.multimodal_config.mm_hasher_algorithm
+        self._drops_padding = model.hf_config.model_type in _DROP_PADDING
         self._cached: dict[str, str | None] = {}
 
     def __getattr__(self, name: str) -> Any:
@@ -76,6 +79,9 @@ class _Forms:
         if tensors is None:
             return None
         fields = {name: field.data for name, field in tensors.items()}
+        if self._drops_padding and {"pixel_values", "image_sizes"} <= fields.keys():
+            while len(tiles := fields["pixel_values"]) > 1 and not tiles[-1].any():
+                fields["pixel_values"] = tiles[:-1]
         return str(MultiModalHasher.hash_kwargs(self._algorithm, **fields))
 
 
@@ -84,7 +90,8 @@ _forms: ContextVar[_Forms | None] = ContextVar("forms", default=None)
 
 def is_named_by_contents(feature: Any) -> bool:
     """Without the plug-in the two fields are equal, whatever a client sends."""
-    return bool(feature.identifier.rpartition(":")[0] == f"{_BY_CONTENTS}{feature.mm_hash}")
+    name = f"{_BY_CONTENTS}{feature.mm_hash}"
+    return feature.identifier.rpartition(":")[0] in (name, name.rsplit("-", 1)[0])
 
 
 @functools.cache
@@ -128,7 +135,7 @@ def _noting_origins(process: Callable[..., Any]) -> Callable[..., Any]:
             kind: [None if name is None else _BY_CLIENT + name for name in names]
             for kind, names in parse_mm_uuids(mm_uuids).items()
         }
-        before = _forms.set(forms := _Forms(self.config.model_config.multimodal_config.mm_hasher_algorithm))
+        before = _forms.set(forms := _Forms(self.config.model_config))
         try:
             inputs = process(self, prompt, mm_data, uuids, *args, **options)
         finally:
@@ -152,6 +159,9 @@ def _marking_identifiers(process: Callable[..., Any]) -> Callable[..., Any]:
             media = self.vllm_config.model_config.multimodal_config
             in_shared_memory = media is not None and media.mm_processor_cache_type == "shm"
             for feature in request.mm_features:
+                if isinstance(name := feature.mm_hash, _Hashed):
+                    # Keys must not show whether it went past the cache. They get the form in either case.
+                    feature.identifier = feature.identifier.removesuffix(f"-{name.form}")
                 feature.identifier += ":" + _as_given(feature, request.prompt_token_ids or [])
                 _mark(feature, self.renderer.mm_processor_cache, in_shared_memory=in_shared_memory)
         return request

@@ -110,6 +110,7 @@ def settings_of(config: VllmConfig) -> dict[str, Any]:
     """All of them, harmless or not."""
     everything = {field.name: getattr(config, field.name) for field in dataclasses.fields(config)} | {
         "model_config": _as_built(config.model_config),
+        "quant_config": _in_order(config.quant_config),
         "version": vllm.__version__,
         "env": _identity.environment("VLLM_", "PYTHONHASHSEED"),
         # The rest of its section is harmless. In 0.32 the CPU's own RoPE kernel gets latent attention wrong.
@@ -119,6 +120,15 @@ def settings_of(config: VllmConfig) -> dict[str, Any]:
     if config.load_config.load_format == "dummy":
         everything["weights_seed"] = [config.model_config.seed, config.parallel_config.world_size]
     return everything
+
+
+def _in_order(quantization: Any) -> Any:
+    """GPTQ and AWQ list modules in the order of a set, which differs in each process and means nothing."""
+    quantization = copy.copy(quantization)
+    for name in ("modules_in_block_to_quantize", "modules_to_not_convert"):
+        if isinstance(modules := getattr(quantization, name, None), list):
+            setattr(quantization, name, sorted(modules))
+    return quantization
 
 
 def _not_for_sampling(model: ModelConfig) -> dict[str, Any]:
@@ -141,7 +151,7 @@ def _as_built(model: ModelConfig) -> ModelConfig:
 
 def built_facts(settings: VllmSettings, config: VllmConfig) -> _identity.Facts:
     """In a worker, once it has built the model."""
-    sections = {"model_config": config.model_config, "quant_config": config.quant_config}
+    sections = {"model_config": config.model_config, "quant_config": _in_order(config.quant_config)}
     _, facts = _model_and_facts(settings, config, sections)
     return {name: text for name, text in facts.items() if name.startswith(_BUILT)}
 
