@@ -447,3 +447,5 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A superseded member of a run returned in a rebuild](superseded-member-returns.md)
 - [Backups resigned just as they lost etcd, and stalled shards that were serving](takeover-stalls-etcd-outage.md)
 - [A node whose limit suited 0.4.0 did not start after the upgrade](upgrade-needs-more-memory.md)
+- [One image had two names](one_image_two_names.md)
+- [Identical quantized vLLM servers shared nothing](quantized_twins_not_shared.md)

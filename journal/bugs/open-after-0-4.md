@@ -45,6 +45,7 @@ From reading the fixes of 0.5.0, unless a run is named.
 - One tenant could fill a shard's 32,768 warnings about nodes. An heir with round trips over 0.5 s might lose its claim.
 - One FREE that lingers for good keeps the node's other lingering FREEs waiting. The gate pairs one drive's deleted files with the bytes of all the node's drives.
 - Neither the simulator nor `spec/runs.pml` checks the bars of superseded members, or the signed lists of live ones.
+- Models other than LLaVA-NeXT that pad their images may lose hits when a larger image follows. An SGLang decode server with Gemma on `triton` may count on tokens past an image that nothing loads.
 - One fresh seed failed "a node cannot be emptied": three copies of 0.44 s went one after another, against the check's 1 s.
 
 ## What second readers asked of the checks
@@ -55,3 +56,9 @@ From reading the fixes of 0.5.0, unless a run is named.
 - The NIXL test checks that nothing is saved only before its crowd. No test checks that a forgotten drain's order leaves etcd.
 - 20,000 seeds no longer catch the mutant `ssd_entry_outlives_space` by the check `served`, so a unit test is its catcher. That change has had no second reader.
 - `sharing_test.cc` does its own lookups, so no seeded test runs `RestoreCall` with `SlotReads`.
+
+## Tests that failed on an overloaded machine
+
+One whole run shared its 32 cores with a load of 150 to 370, so no test had cores of its own. `line_quadratic` reached 77% of its cap, `shared_restore_waits_for_tail` got 0 chunks in its 0.4 s,
+`restarted_drain_counts_as_empty` had a Put of its set-up not stored, and the wheel's probe of CMake timed out. All passed unchanged in the next run. The load is the likely cause, and was not proved to be.
+`longer_path_throttles` has little slack: restores that it allows 5 s took up to 4.3 s.
