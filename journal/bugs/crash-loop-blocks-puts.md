@@ -14,3 +14,6 @@ Nothing is unlisted, and lookups still say "unavailable". If the node starts aft
 **Tests.** `tests/bugs/crash_loop_blocks_puts.py`, and `ANodeThatKeepsDyingInItsStartsHoldsUpNoPutAndLosesOnlyWhatIsPutAgain`. The simulator now counts such a node as lost.
 
 **Cost.** A Put may replace an object that is intact on that node, as on one that has been silent for 13.5 s.
+
+**What the fix broke.** The simulator's seed 37 failed the check `revived`. The node had at last attached, and its object was readable, while a claim that had been granted over it was still renewed.
+The publish would have been rejected, so nothing was replaced. The inventory that brings such an object back now ends the claim, as an adoption does.

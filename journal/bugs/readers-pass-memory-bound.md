@@ -23,4 +23,5 @@ Nor can three drives have 48 MiB each within 128. There the bound wins, since pa
 
 A drive needs 2 MiB of buffers, so a small node with dozens of drives still passes the bound, as the case `64` shows. One pool for all drives would cure that, but a hung drive could hold it. That was not tried.
 
-By reading, a reader that stops still holds the buffers that its socket has not taken, until it is cut off, and nothing limits those. But 256 readers that were paused together took only 80 MiB with one drive, and 112 with 24.
+**The fix is incomplete even for one drive.** In a whole run of the tests, that case took 144 MiB, so it is marked as open again.
+By reading, a reader that stops still holds the buffers that its socket has not taken, until it is cut off, and nothing limits those. That is the likely cause, though 256 readers that were paused together took only 80 MiB with one drive, and 112 with 24.
