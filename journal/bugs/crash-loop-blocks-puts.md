@@ -6,14 +6,10 @@
 
 **Cause.** Each start's heartbeat kept the node from being given up, and a Put waits for any holder that is not.
 
-**Fix.** Once its grace period is over and it has died in four starts in a row, a Put treats an object that needs the node as it treats a fragment (R3).
-Nothing is unlisted, and lookups still say "unavailable". If the node starts after all, every object that was not put again is served.
+**It is open.** `tests/bugs/crash_loop_blocks_puts.py` shows it. Two fixes were built and undone, since they risked saved objects for the sake of Puts.
 
-**Option that lost.** [To give the node up](../recovery-on-slow-links.md) after one such death turned saved objects into misses in 4 of 1,500 seeds.
+1. [Giving the node up](../recovery-on-slow-links.md) after one such death turned saved objects into misses in 4 of 1,500 seeds.
+2. After the grace period and four deaths in a row, a Put treated an object that needs the node as a fragment. The script passed, but seed 37 failed the check `revived`: the node had attached, and a claim on its readable object was still renewed.
+   Ending claims in the inventory mended only that seed. Three of 10,000 still failed, one of them the check `saved`. With the whole change undone, all three pass, and the simulator again excuses nothing for such a node.
 
-**Tests.** `tests/bugs/crash_loop_blocks_puts.py`, and `ANodeThatKeepsDyingInItsStartsHoldsUpNoPutAndLosesOnlyWhatIsPutAgain`. The simulator now counts such a node as lost.
-
-**Cost.** A Put may replace an object that is intact on that node, as on one that has been silent for 13.5 s.
-
-**What the fix broke.** The simulator's seed 37 failed the check `revived`. The node had at last attached, and its object was readable, while a claim that had been granted over it was still renewed.
-The publish would have been rejected, so nothing was replaced. The inventory that brings such an object back now ends the claim, as an adoption does.
+An object also becomes readable through a repair, or when a session opens. A third attempt needs one place that ends a claim for any of those.

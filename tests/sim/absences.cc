@@ -11,7 +11,6 @@ Absences::Absences(Scheduler& scheduler, Network& network, EtcdCluster& etcd, co
 
 void Absences::Received(const Packet& packet) {
   if (!packet.message->has_heartbeat()) return;
-  CountStarts(packet);
   if (packet.from_life != packet.from.life()) {
     hearings_[{packet.to.index(), packet.from.index()}].doubted_for = 2 * settings_.timing.node_absent;
     return;
@@ -25,15 +24,6 @@ void Absences::Received(const Packet& packet) {
   hearing.doubted_for -= std::min<Duration>(now - hearing.heard_at, settings_.timing.node_heartbeat);
   hearing.heard_at = now;
   if (absent) hearing.absent_at = now;
-  const wire::Heartbeat& heartbeat = packet.message->heartbeat();
-  if (heartbeat.map_version() == 0 || !heartbeat.unattached_shards().empty()) return;
-  hearing.starts.clear();
-  hearing.attached_at = now;
-}
-
-void Absences::CountStarts(const Packet& packet) {
-  hearings_[{packet.to.index(), packet.from.index()}].starts.insert(
-      packet.message->heartbeat().incarnation());
 }
 
 bool Absences::SeemedAbsentSince(const Process& server, const Process& node, Time since) {
@@ -78,10 +68,8 @@ void Absences::Judge(Shard& shard, size_t node) {
   if (standing.attached_in < shard.emptied_in && now - shard.emptied_at >= grace)
     standing.written_off_at = now;
   if (shard.leader == nullptr) return;
-  const Hearing& hearing = hearings_[{shard.leader->index(), node}];
-  const Time heard_at = std::max(hearing.heard_at, shard.leader_started_at);
-  const bool keeps_dying = hearing.starts.size() > 4 && now - hearing.attached_at >= grace;  // R3
-  if (now - heard_at >= grace || keeps_dying) standing.written_off_at = now;
+  const Time heard_at = std::max(hearings_[{shard.leader->index(), node}].heard_at, shard.leader_started_at);
+  if (now - heard_at >= grace) standing.written_off_at = now;
 }
 
 bool Absences::WrittenOffSince(const Key& key, const Process& node, Time since) {

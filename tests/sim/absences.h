@@ -3,7 +3,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "base/key.h"
 #include "sim/etcd.h"
@@ -33,9 +32,7 @@ class Absences {
   };
   // Of one node, at one metadata server.
   struct Hearing {
-    absl::flat_hash_set<uint64_t> starts;  // Its incarnations since it was last attached to every shard.
     Time heard_at{};
-    Time attached_at{};
     Time absent_at = kNotYet;
     // After a heartbeat of an earlier life, the true ones may be disbelieved until the node has been absent.
     Duration doubted_for{};
@@ -50,7 +47,6 @@ class Absences {
 
   size_t IndexOf(const Key& key) const { return Raw(ShardOf(key, settings_.shards)); }
   void Received(const Packet& packet);
-  void CountStarts(const Packet& packet);
   void Sent(const Packet& packet);
   void FollowEtcd();
   void Judge(Shard& shard, size_t node);

@@ -65,24 +65,6 @@ TEST_F(RecoveryTest, ANodeThatDiesInEveryStartIsRepairedOnTimeEvenInAFullPool) {
   EXPECT_EQ(Readable(2), Names{"a"});
 }
 
-TEST_F(RecoveryTest, ANodeThatKeepsDyingInItsStartsHoldsUpNoPutAndLosesOnlyWhatIsPutAgain) {
-  AddNodes({"a"});
-  Put(1, 1);
-  Put(2, 1);
-  AddNodes({"b", "c"});
-  nodes_["a"].pages = 0;
-  for (const Instant end = now_ + 2 * timing_.grace; now_ < end; Pass(1s))
-    Restart("a", /*keeps_replicas=*/true);
-  Put(1, 1);
-  const Names holders = Readable(1);
-  EXPECT_EQ(holders.size(), 1);
-  nodes_["a"].pages = 100;
-  Restart("a", /*keeps_replicas=*/true);
-  Pass(1s);
-  EXPECT_EQ(Readable(1), holders);
-  EXPECT_EQ(Readable(2), Names{"a"});
-}
-
 TEST_F(RecoveryTest, AStartThatNeverEndsIsRepairedOnceTheTimeAskedForIsOver) {
   AddNodes({"a", "b"});
   Put(1);

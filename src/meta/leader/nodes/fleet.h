@@ -40,8 +40,6 @@ struct alignas(64) Node {
   bool takes_replicas() const { return reachable() && !draining && !restarting() && !stuck; }
   // It has died in a start, and has been out of service for as long as a node may be silent.
   bool fails_to_start() const { return overdue && starts > 1; }
-  // It has done so too often for Puts to wait for what it holds (R3).
-  bool keeps_failing_to_start() const { return overdue && starts > 4; }
   double capacity_bytes() const { return static_cast<double>(CapacityOf(stats)); }
   bool full() const { return stats.eviction_age_us() > 0 || RoomOf(stats) == 0; }
 

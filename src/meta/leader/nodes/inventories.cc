@@ -139,9 +139,6 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
       removals_.Condemn(object.key, replica.id, sessions_.NodeOf(listed->slot).name, Cause::kSuperseded,
                         record->leased_until);
     }
-    // A claim may have been granted over it, as over a lost object, and it is about to be readable again.
-    if (sessions_.IsStranded(*record))
-      EndClaimsOn(leadership_.index().WithList(record->object), record->live());
     record->replicas[listed - record->replicas.data()] = replica;
     const auto clashes = [&](const Replica& other) {
       return other.slot == slot && record->object.PieceOf(other.id) != record->object.PieceOf(replica.id);

@@ -48,14 +48,6 @@ std::optional<Slot> Sessions::OpenOf(NodeId node) const {
   return slot && IsOpen(*slot) ? slot : std::nullopt;
 }
 
-bool Sessions::IsStranded(const Record& record) const {
-  const auto awaited = [&](const Replica& replica) {
-    return IsOpen(replica.slot) || IsRelisting(replica.slot) ||
-           !NodeOf(replica.slot).keeps_failing_to_start();
-  };
-  return CountPieces(record, awaited) < record.object.data_pieces;
-}
-
 bool Sessions::IsRelisting(Slot slot) const {
   const auto last = IsEnded(slot) ? last_open_.end() : last_open_.find(NodeIdOf(slot));
   return last != last_open_.end() && ServedThroughout(last->second, NodeOf(slot).incarnation);

@@ -30,9 +30,6 @@ class Sessions {
   bool IsVisible(Slot slot) const { return (IsOpen(slot) || IsRelisting(slot)) && NodeOf(slot).present(); }
   bool IsReachable(Slot slot) const { return IsOpen(slot) && NodeOf(slot).reachable(); }
 
-  // Whether the object needs a node that keeps failing to start. It then makes way for a Put (R3).
-  bool IsStranded(const Record& record) const;
-
   // A node holds at most one piece of an object, perhaps in both its tiers. Otherwise its loss could cost
   // two.
   bool MayAdd(const Record& record, const Replica& replica) const;

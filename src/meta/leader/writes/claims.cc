@@ -115,7 +115,6 @@ Claims::Existing Claims::FindExisting(const Object& wanted) {
     const Record& record = found->record;
     if (KVTARN_MUTANT("held_object_exists") ? IsFragment(record) : leadership_.Hides(record)) continue;
     const bool readable = CountPieces(record, reachable) >= record.object.data_pieces;
-    if (sessions_.IsStranded(record)) continue;
     (readable ? existing.readable : existing.absent) |= OnlyMember(place);
     if (readable && std::ranges::count(existing.objects, record.object.key, &Object::key) == 0)
       existing.objects.push_back(record.object);
@@ -126,7 +125,7 @@ Claims::Existing Claims::FindExisting(const Object& wanted) {
 // A run's own key is random, so only a faulty writer gives it to another object too.
 bool Claims::HasNamesake(const Object& wanted) {
   const std::optional<Record> namesake = removals_.Find(wanted.key);
-  return namesake && !leadership_.Hides(*namesake) && !sessions_.IsStranded(*namesake);
+  return namesake && !leadership_.Hides(*namesake);
 }
 
 bool Claims::IsVacant(const Object& wanted) {
