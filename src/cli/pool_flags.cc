@@ -141,6 +141,7 @@ absl::Status Resolve(PoolFlags& flags) {
   if (flags.dir.empty()) return absl::OkStatus();
   const absl::StatusOr<launch::PoolFile> pool = launch::LoadPoolFile(flags.dir);
   if (!pool.ok()) return pool.status();
+  KVTARN_TRY(launch::CheckNoOtherPoolInItsPlace(*pool));
   flags.address = pool->address();
   if (flags.token.empty()) {
     flags.token = pool->spec.token;

@@ -350,6 +350,7 @@ absl::StatusOr<PoolFile> Restart(const std::string& dir, const std::string& name
   Process* process = launcher->pool().Find(name);
   if (process == nullptr) return NoSuchProcess(launcher->pool(), name);
   KVTARN_TRY(CheckToken(launcher->pool()));
+  KVTARN_TRY(CheckNoOtherPoolInItsPlace(launcher->pool()));
   if (process->role == Role::kEtcd) return Conclude(*launcher, etcd::Rejoin(*launcher, *process));
   KVTARN_TRY(CheckSameProtocol(launcher->pool(), *process));
   KVTARN_TRY(launcher->Stop({process}, process->role == Role::kNode ? kRestartPatience : kStopPatience));
@@ -360,6 +361,7 @@ absl::StatusOr<PoolFile> AddServer(const std::string& dir, Role role, const Laun
   absl::StatusOr<Launcher> launcher = Launcher::Open(dir, options);
   KVTARN_TRY(launcher.status());
   KVTARN_TRY(CheckToken(launcher->pool()));
+  KVTARN_TRY(CheckNoOtherPoolInItsPlace(launcher->pool()));
   for (const Process* server : launcher->All(Role::kMeta))
     KVTARN_TRY(CheckSameProtocol(launcher->pool(), *server));
   KVTARN_TRY(Enrol(launcher->pool(), role, 1));
@@ -379,6 +381,8 @@ absl::Status RemoveServer(const std::string& dir, const std::string& name) {
 absl::Status Down(const std::string& dir) {
   absl::StatusOr<Launcher> launcher = Launcher::Open(dir, {});
   KVTARN_TRY(launcher.status());
+  // Nothing is left to stop then, and memory that is kept under these ports is the other pool's.
+  if (!CheckNoOtherPoolInItsPlace(launcher->pool()).ok()) return absl::OkStatus();
   // Only the nodes have anything to finish. The others would look for successors, and there will be none.
   absl::Status status = StopForGood(*launcher, launcher->All(Role::kNode));
   std::vector<Process*> all;

@@ -10,6 +10,7 @@
 #include "base/files.h"
 #include "base/names.h"
 #include "base/status.h"
+#include "launch/ports.h"
 
 namespace kvtarn::launch {
 
@@ -156,6 +157,17 @@ absl::Status CheckToken(const PoolFile& pool) {
       absl::StrCat("this pool was made with a token, and ", pool.token_file(),
                    " has none; put it back, or write a new one there. If release 0.2.0 made the pool with "
                    "TLS alone, set \"token\": false in the settings of its pool.json"));
+}
+
+absl::Status CheckNoOtherPoolInItsPlace(const PoolFile& pool) {
+  if (std::ranges::any_of(pool.processes, IsRunning, &Process::id)) return absl::OkStatus();
+  for (const Process& process : pool.processes) {
+    if (process.role != Role::kMeta || !IsListening(process.listen)) continue;
+    return absl::InvalidArgumentError(
+        absl::StrCat("the pool in ", pool.dir, " is stopped, and something else listens on ", process.listen,
+                     ", perhaps a copy of it; name that pool's folder, or give its --address"));
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<PoolFile> LoadPoolFile(const std::string& dir) {

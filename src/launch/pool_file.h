@@ -69,6 +69,8 @@ struct PoolFile {
 absl::Status CheckOwner(const std::string& dir);
 // Fails if a server that was started now would let anybody in, though the pool was made with a token.
 absl::Status CheckToken(const PoolFile& pool);
+// Fails if the pool is stopped and another has its ports, as a copy of its folder would.
+absl::Status CheckNoOtherPoolInItsPlace(const PoolFile& pool);
 
 absl::StatusOr<PoolFile> LoadPoolFile(const std::string& dir);
 absl::Status SavePoolFile(const PoolFile& pool);

@@ -22,4 +22,6 @@ running.wait_healthy()
 objects = save(running.client(), "k", 10, KIB)
 result = stopped.run("clear", "default", code=None)
 lost = missing(running.client(), objects)
+for command in (["status"], ["restart", "etcd-a"], ["up", "--detach"]):
+    assert lost or stopped.run(*command, code=None).returncode != 0, command
 verdict(lost, f"`clear` exited with {result.returncode}, and the other folder's pool lost {len(lost)} of 10")
