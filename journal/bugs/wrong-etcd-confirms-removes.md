@@ -16,7 +16,7 @@ Two options lost. A client could wait for all its addresses to answer, but one s
 several servers would stay unprotected. The stranger could exit, but a sound pool that reuses a dead server's address would then lose its server.
 
 **Cost.** A caller that knows a pool by other addresses than its map has waits up to 1.5 s after the pool is made.
-A stranger that no real server has reached for 5 s cannot be told from a pool that was made anew. A node that is given only the stranger's address joins it.
+A stranger that no real server has reached for 5 s has no rival, which is [a bug of its own](unreached-stranger.md). A node that is given only the stranger's address joins it.
 
 **Test.** `tests/bugs/wrong_etcd_confirms_removes.py`.
 
@@ -26,5 +26,5 @@ A stranger that no real server has reached for 5 s cannot be told from a pool th
 |---|---|---|
 | `old_etcd_splits_pool` | The wrong etcd had the pool's former record, with the same addresses. New nodes joined the stranger, which then confirmed Removes. | A pool with a rival must also have nodes. |
 | `neighbour_shuts_pool` | A sound pool at a dead neighbour's address shut out callers who knew it by a name. The fix had caused that. | An address at which the pool answers counts as its own. A caller with a stale one waits 2 s, in which no other pool may answer. |
-| `one_name_wrong_etcd` | The stranger is first under a shared name. Callers refuse it, and never try the others. | Open. The dial would have to learn of the refusal. |
-| `original_dir_clears_copy` | While a copy of a stopped pool's folder runs, commands with the original act on it. | Open, and not tried. |
+| `one_name_wrong_etcd` | The stranger is first under a shared name. Callers refuse it, and never try the others. | [A name counts as its addresses.](one-name-leads-to-neighbour.md) |
+| `original_dir_clears_copy` | While a copy of a stopped pool's folder runs, commands with the original act on it. | [They are refused.](original-dir-clears-copy.md) |

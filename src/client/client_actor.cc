@@ -193,6 +193,10 @@ void ClientActor::Receive(Instant now, const Address& from, const wire::Message&
   prober_.Receive(message);
 }
 
+void ClientActor::Dialled(Instant now, const Address& peer, const std::vector<Address>& pinned) {
+  context_.pending_requests.Dialled(now, peer, pinned);
+}
+
 void ClientActor::Disconnected(Instant now, const Address& peer) {
   context_.pending_requests.Disconnected(now, peer);
 }

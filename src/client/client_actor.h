@@ -42,6 +42,7 @@ class ClientActor final : public Actor {
   bool idle() const { return calls_.empty() && !prober_.stopping(); }
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
+  void Dialled(Instant now, const Address& peer, const std::vector<Address>& pinned) override;
   void Disconnected(Instant now, const Address& peer) override;
   Instant Poll(Instant now) override;
 

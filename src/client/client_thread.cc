@@ -79,6 +79,10 @@ void ClientThread::Receive(Instant now, const Address& from, const wire::Message
     latest_whereabouts_ = &whereabouts_.emplace_back(logic_.whereabouts());
 }
 
+void ClientThread::Dialled(Instant now, const Address& peer, const std::vector<Address>& pinned) {
+  logic_.Dialled(now, peer, pinned);
+}
+
 void ClientThread::Disconnected(Instant now, const Address& peer) {
   logic_.Disconnected(now, peer);
   // One server's refusal may be that server's fault, so every address gets its chance.

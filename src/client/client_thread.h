@@ -36,6 +36,7 @@ class ClientThread : private Actor {
 
  private:
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
+  void Dialled(Instant now, const Address& peer, const std::vector<Address>& pinned) override;
   void Disconnected(Instant now, const Address& peer) override;
   Instant Poll(Instant now) override;
   void EndCallsAfterShortage(Instant now);

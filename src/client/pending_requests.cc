@@ -110,7 +110,7 @@ void PendingRequests::Receive(Instant now, const Address& connection, const wire
 bool PendingRequests::IsFromAnotherPool(Instant now, const Address& connection,
                                         const wire::Message& message) {
   const wire::ShardMap& map = message.map();
-  if (pool() == PoolId{}) return !pool_choice_.Takes(now, leaders_.seeds(), connection, map);
+  if (pool() == PoolId{}) return !pool_choice_.Takes(now, connection, map);
   if (map.shards().empty() || PoolId{map.pool()} == pool()) return strangers_.contains(connection);
   if (strangers_.insert_or_assign(connection, PoolId{map.pool()}).second) {
     KVTARN_LOG(kError, "ignoring a metadata server of another pool", {"server", connection});
@@ -145,6 +145,7 @@ bool PendingRequests::HasBeenReplacedBy(PoolId other) const {
 }
 
 void PendingRequests::Disconnected(Instant now, const Address& connection) {
+  if (pool() == PoolId{}) pool_choice_.Failed(connection);
   strangers_.erase(connection);
   NoteRefusal(now, connection);
 }
@@ -194,6 +195,10 @@ Instant PendingRequests::Poll(Instant now) {
   call_has_waited_ |= !open_.empty();
   Instant wake = gave_up ? now : leaders_.Poll(now, outbox_);  // A call that was given up on needs a turn.
   wake = std::min(wake, seek_map_at_);
+  if (pool() == PoolId{}) {
+    for (const Address& server : pool_choice_.TakeDue(now)) leaders_.Ask(server, outbox_);
+    wake = std::min(wake, pool_choice_.due());
+  }
   if (!schedule_.empty()) wake = std::min(wake, schedule_.begin()->first);
   wake = std::min(wake, routes_.Poll(now, leaders_.known(), outbox_));
   for (const auto& [server, batch] : outbox_.batches()) batch->set_pool(Raw(pool()));

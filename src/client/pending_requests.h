@@ -68,6 +68,9 @@ class PendingRequests {
   void SeekMap() { seeks_map_ = true; }
 
   void Receive(Instant now, const Address& connection, const wire::Message& message);
+  void Dialled(Instant now, const Address& peer, const std::vector<Address>& pinned) {
+    pool_choice_.Dialled(now, peer, pinned);
+  }
   void Disconnected(Instant now, const Address& connection);
   Instant Poll(Instant now);
 
@@ -116,7 +119,7 @@ class PendingRequests {
   absl::btree_map<Address, Instant> refusing_;
   // The open connections on which another pool has answered.
   absl::btree_map<Address, PoolId> strangers_;
-  PoolChoice pool_choice_;
+  PoolChoice pool_choice_{leaders_.seeds()};
 };
 
 }  // namespace kvtarn::client

@@ -54,7 +54,7 @@ absl::Status AskServer(const Address& way, const net::Identity& identity, Durati
                        Survey::Meta& server) {
   wire::Message question;
   question.mutable_status_request();
-  absl::StatusOr<wire::Message> answer = net::AskMeta(way, identity, question, patience);
+  absl::StatusOr<wire::Message> answer = net::AskMeta(way, identity, question, patience, &server.pinned);
   server.up = answer.ok() && answer->has_meta_status();
   if (!server.up) return answer.status();
   server.status = std::move(*answer->mutable_meta_status());
@@ -97,17 +97,25 @@ void AskServersAgain(const net::Identity& identity, Duration patience, Survey& s
   });
 }
 
-// Of the pools that have answered, the one that the seeds mean; of several, the one with most answers.
-uint64_t ChoosePool(const std::vector<std::string>& seeds, const Survey& survey) {
-  std::map<uint64_t, std::pair<bool, int>> claims;
-  for (const Survey::Meta& server : survey.meta) {
-    if (!server.status.has_map()) continue;
-    auto& [meant, answers] = claims[server.status.map().pool()];
-    meant |= IsMeantBy(seeds, server.status.map());
-    ++answers;
+// The pool that the seeds mean. If their answers leave that open, a name's other addresses are asked too.
+uint64_t ChoosePool(const std::vector<std::string>& seeds, const net::Identity& identity, Duration patience,
+                    Survey& survey) {
+  PoolChoice choice(seeds);
+  for (const Survey::Meta& server : survey.meta) choice.Dialled(Now(), server.address, server.pinned);
+  const auto weigh_answers = [&] {
+    bool settled = false;
+    for (const Survey::Meta& server : survey.meta) {
+      if (server.status.map().shards_size() > 0)
+        settled |= choice.Takes(Now(), server.address, server.status.map());
+    }
+    return settled;
+  };
+  if (!weigh_answers()) {
+    const std::vector<std::string> all = choice.Addresses();
+    AskServers({all.begin() + std::ssize(seeds), all.end()}, identity, patience, survey).IgnoreError();
+    weigh_answers();
   }
-  const auto best = std::ranges::max_element(claims, {}, [](const auto& claim) { return claim.second; });
-  return best == claims.end() ? 0 : best->first;
+  return choice.Best();
 }
 
 void DisregardOtherPools(uint64_t pool, Survey& survey) {
@@ -175,7 +183,7 @@ absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Ident
   for (const Instant give_up_at = Now() + kLongestHandover;;) {
     Survey survey;
     absl::Status status = AskServers({seeds->begin(), seeds->end()}, identity, patience, survey);
-    const uint64_t pool = ChoosePool(*seeds, survey);
+    const uint64_t pool = ChoosePool(*seeds, identity, patience, survey);
     DisregardOtherPools(pool, survey);
     status.Update(AskServers(Unasked(NewestMap(survey), survey), identity, patience, survey));
     if (!status.ok()) return status;

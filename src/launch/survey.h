@@ -23,6 +23,7 @@ struct Survey {
     bool indirect = false;         // It answered only through another server.
     wire::MetaStatus status;       // Empty unless it is up.
     bool of_another_pool = false;  // Such a server answered at its address, so it is not up.
+    std::vector<Address> pinned;   // If it was dialled by a name: that name's addresses.
   };
 
   std::vector<Meta> meta;  // By name.

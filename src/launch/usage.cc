@@ -11,6 +11,7 @@
 #include "net/clock.h"
 #include "net/socket.h"
 #include "wire/meant_pool.h"
+#include "wire/pinned.h"
 
 namespace kvtarn::launch {
 namespace {
@@ -108,20 +109,33 @@ absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net
   wire::Message question;
   question.mutable_map_request();
   absl::Status failure = absl::UnavailableError("the pool is down; see `kvtarn status`");
-  PoolChoice choice;
+  PoolChoice choice(*seeds);
   std::vector<std::string> to_ask = *seeds;
-  const Instant until = Now() + 2 * PoolChoice::kPatience + patience * std::ssize(to_ask);
-  for (; !to_ask.empty() && Now() < until; std::this_thread::sleep_for(kRetakePause)) {
-    for (const std::string& seed : std::exchange(to_ask, {})) {
-      const absl::StatusOr<wire::Message> answer = net::AskMeta(seed, identity, question, patience);
+  std::set<std::string> given_up;
+  const Instant until = Now() + 2 * PoolChoice::kPatience;
+  for (; !to_ask.empty() && Now() < until + patience * std::ssize(choice.Addresses());
+       std::this_thread::sleep_for(kRetakePause)) {
+    for (const std::string& address : to_ask) {
+      std::vector<Address> pinned;
+      const absl::StatusOr<wire::Message> answer =
+          net::AskMeta(address, identity, question, patience, &pinned);
+      choice.Dialled(Now(), address, pinned);
       if (net::IsRefusal(answer.status())) failure = answer.status();
-      if (!answer.ok()) continue;
-      const wire::ShardMap& map = answer->map();
-      if (map.shards_size() > 0 && choice.Takes(Now(), *seeds, seed, map)) return map;
+      wire::ShardMap map = answer.ok() ? answer->map() : wire::ShardMap();
+      if (map.shards_size() > 0 && choice.Takes(Now(), address, map)) return map;
       if (map.rival() == wire::ShardMap::HAS_RIVAL)
-        failure = absl::UnavailableError("two pools list the server at " + seed + "; check its --etcd");
-      if (map.shards_size() > 0) to_ask.push_back(seed);
+        failure = absl::UnavailableError("two pools list the server at " + PinnedEnd(address) +
+                                         "; check its --etcd");
+      else if (map.shards_size() > 0 && !map.has_nodes())
+        failure =
+            absl::UnavailableError("the pool at " + PinnedEnd(address) +
+                                   " has no nodes, and lacks most of these addresses; check its --etcd");
+      if (map.shards_size() > 0) continue;
+      choice.Failed(address);
+      given_up.insert(address);
     }
+    to_ask = choice.Addresses();
+    std::erase_if(to_ask, [&](const std::string& address) { return given_up.contains(address); });
   }
   return failure;
 }

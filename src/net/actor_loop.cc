@@ -270,8 +270,12 @@ class ActorLoop::Impl {
     line->peer = peer;
     line->known = true;
     line->id = ++last_line_;
-    stations_.front()->io_thread.Dial(
-        line, [this, line](const absl::Status& outcome) { NoteHandshake(line->peer, outcome); });
+    stations_.front()->io_thread.Dial(line, [this, line](const absl::Status& outcome) {
+      NoteHandshake(line->peer, outcome);
+      if (line->pinned.empty()) return;
+      actor_->Dialled(Now(), line->peer, line->pinned);
+      ScheduleTurn();
+    });
     return line;
   }
 

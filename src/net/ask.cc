@@ -15,13 +15,14 @@ namespace {
 
 template <typename Message>
 Task<void> Exchange(Stream& stream, const Address& server, const Identity& identity, const Message& question,
-                    absl::StatusOr<Message>& outcome) {
+                    absl::StatusOr<Message>& outcome, std::vector<Address>* pinned) {
   absl::Status dialled;
   if (stream.socket().get() < 0) dialled = co_await Dial(stream, server, identity);
   if (!dialled.ok()) {
     outcome = dialled;
     co_return;
   }
+  if (pinned != nullptr) *pinned = PinnedAddresses(stream, server);
   stream.QueueFrame(question);
   Message answer;
   bool answered = co_await stream.Flush();
@@ -36,19 +37,20 @@ Task<void> Exchange(Stream& stream, const Address& server, const Identity& ident
 // After a failure, drop the stream and then the loop.
 template <typename Message>
 absl::StatusOr<Message> AskOn(asio::io_context& io, Stream& stream, const Address& server,
-                              const Identity& identity, const Message& question, Duration timeout) {
+                              const Identity& identity, const Message& question, Duration timeout,
+                              std::vector<Address>* pinned = nullptr) {
   absl::StatusOr<Message> outcome = absl::UnavailableError(absl::StrCat(server, " did not answer in time"));
-  Spawn(io, Exchange(stream, server, identity, question, outcome));
+  Spawn(io, Exchange(stream, server, identity, question, outcome, pinned));
   io.run_for(timeout);
   return outcome;
 }
 
 template <typename Message>
 absl::StatusOr<Message> Ask(const Address& server, const Identity& identity, const Message& question,
-                            Duration timeout) {
+                            Duration timeout, std::vector<Address>* pinned = nullptr) {
   asio::io_context io(1);
   Stream stream(io);
-  return AskOn(io, stream, server, identity, question, timeout);
+  return AskOn(io, stream, server, identity, question, timeout, pinned);
 }
 
 Task<void> Handshake(Stream& stream, const Address& server, const Identity& identity, absl::Status& outcome) {
@@ -97,8 +99,9 @@ absl::StatusOr<wire::NodeMessage> KeptConnections::AskNode(const Address& node, 
 }
 
 absl::StatusOr<wire::Message> AskMeta(const Address& server, const Identity& identity,
-                                      const wire::Message& question, Duration timeout) {
-  return Ask(server, identity, question, timeout);
+                                      const wire::Message& question, Duration timeout,
+                                      std::vector<Address>* pinned) {
+  return Ask(server, identity, question, timeout, pinned);
 }
 
 absl::StatusOr<wire::NodeMessage> AskNode(const Address& node, const Identity& identity,

@@ -28,9 +28,10 @@ class KeptConnections {
 };
 
 // Each of these has a connection of its own. The answer is the first frame that comes back. The error is a
-// refusal (refusal.h), or else Unavailable.
+// refusal (refusal.h), or else Unavailable. Even with no answer, `pinned` gets what Actor::Dialled is told.
 absl::StatusOr<wire::Message> AskMeta(const Address& server, const Identity& identity,
-                                      const wire::Message& question, Duration timeout);
+                                      const wire::Message& question, Duration timeout,
+                                      std::vector<Address>* pinned = nullptr);
 absl::StatusOr<wire::NodeMessage> AskNode(const Address& node, const Identity& identity,
                                           const wire::NodeMessage& question, Duration timeout);
 // Only the handshake.

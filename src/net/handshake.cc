@@ -8,6 +8,7 @@
 #include "net/clock.h"
 #include "net/rejections.h"
 #include "wire/outbox.h"
+#include "wire/pinned.h"
 #include "wire/version.h"
 
 namespace kvtarn::net {
@@ -31,7 +32,7 @@ std::string CallersSide(const wire::Proof& proof) { return absl::StrCat("caller"
 
 wire::Addressee AddresseeOf(const Stream& stream, const std::string& address) {
   wire::Addressee addressee;
-  addressee.set_address(address);
+  addressee.set_address(Unpinned(address));
   addressee.set_server_end(PeerEnd(stream.socket()));
   addressee.set_caller_end(OwnEnd(stream.socket()));
   return addressee;
@@ -58,11 +59,12 @@ bool WasPassedOn(const Stream& stream, const Identity& identity, const wire::Hel
 Task<absl::Status> Open(Stream& stream, const std::string& address, const Identity& identity) {
   const absl::StatusOr<TlsContext> tls = identity.Tls(TlsSide::kCaller);
   if (!tls.ok()) co_return tls.status();
-  const bool connected = co_await stream.Connect(address);
+  const std::string end = PinnedEnd(address);
+  const bool connected = co_await stream.Connect(end);
   if (!connected) co_return absl::UnavailableError(absl::StrCat("cannot connect to ", address));
   stream.BeginTrial(kHandshakeTimeout);
   if (*tls == nullptr) co_return absl::OkStatus();
-  const std::string host = ParseAddress(address)->host;
+  const std::string host = ParseAddress(Unpinned(address)).value_or(HostPort{address}).host;
   const absl::Status started = co_await stream.StartTls(*tls, host);
   co_return absl::IsInvalidArgument(started) ? absl::InvalidArgumentError(kNoTls) : started;
 }
@@ -187,6 +189,16 @@ Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& ide
     const absl::Status outcome = co_await DialOnce(stream, address, identity);
     if (!stream.EndTrial(/*passed=*/!absl::IsUnavailable(outcome))) co_return outcome;
   }
+}
+
+std::vector<std::string> PinnedAddresses(const Stream& stream, const std::string& address) {
+  const absl::StatusOr<HostPort> parsed = ParseAddress(address);
+  if (!parsed.ok() || !SplitVia(address).relay.empty() || Unpinned(address) != address) return {};
+  std::vector<std::string> pinned;
+  for (const std::string& ip : stream.IpsOfHost()) {
+    if (ip != parsed->host) pinned.push_back(Pinned(ip, address));
+  }
+  return pinned;
 }
 
 Task<absl::Status> AcceptTls(Stream& stream, const Identity& identity) {

@@ -16,8 +16,11 @@ namespace kvtarn::net {
 inline constexpr Duration kHandshakeTimeout = 5s;
 
 // Connects and says hello. The error is PermissionDenied if the server said no or is not to be trusted, one
-// for which IsOtherProtocol holds, or else Unavailable. The address may be a Via.
+// for which IsOtherProtocol holds, or else Unavailable. The address may be a Via, or pinned.
 Task<absl::Status> Dial(Stream& stream, std::string address, const Identity& identity);
+
+// After that, if `address` has a host's name: what Actor::Dialled is told. Otherwise nothing.
+std::vector<std::string> PinnedAddresses(const Stream& stream, const std::string& address);
 
 // Starts TLS on a connection that the peer opened, if this server uses it.
 Task<absl::Status> AcceptTls(Stream& stream, const Identity& identity);

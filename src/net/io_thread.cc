@@ -61,6 +61,7 @@ Task<void> IoThread::RunOutbound(LinkPtr link, std::function<void(const absl::St
     link->line->rights = Rights(Scope(), "", tokens.front());
   }
   const absl::Status dialled = co_await net::Dial(*link->stream, server, identity_);
+  if (dialled.ok()) link->line->pinned = PinnedAddresses(*link->stream, server);
   if (!absl::IsUnavailable(dialled)) answered(dialled);
   if (dialled.ok() && tune_ != nullptr) tune_(link->stream->socket());
   if (dialled.ok() && peer.find(kHeartbeatMark) != Address::npos) RetransmitPromptly(link->stream->socket());

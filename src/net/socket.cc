@@ -58,7 +58,7 @@ absl::StatusOr<std::vector<std::string>> ParseAddressList(std::string_view addre
   for (std::string& address : list) {
     absl::StripAsciiWhitespace(&address);
     if (const auto parsed = ParseAddress(address); !parsed.ok()) return parsed.status();
-    if (address.find('/') != std::string::npos) {
+    if (address.find_first_of("/@") != std::string::npos) {
       return absl::InvalidArgumentError(absl::StrCat(
           "'", address, "' is not an address; write HOST:PORT, like 127.0.0.1:7001, and not a URL"));
     }

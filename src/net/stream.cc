@@ -100,6 +100,16 @@ void Stream::NoteWinner() {
   std::ranges::rotate(endpoints_, next);
 }
 
+std::vector<std::string> Stream::IpsOfHost() const {
+  std::vector<std::string> ips;
+  for (size_t i = endpoints_.size(); i-- > 0;) {
+    std::string ip = endpoints_[i].address().to_string();
+    if (endpoints_[i].protocol() == endpoints_.back().protocol() && std::ranges::count(ips, ip) == 0)
+      ips.push_back(std::move(ip));
+  }
+  return ips;
+}
+
 void Stream::BeginTrial(Duration longest) {
   if (untried_ <= 0 && !redials_) return;
   const Duration limit = untried_ > 0 ? kTrial : has_another_trial() ? kTrialOfLastAddress : longest;

@@ -46,6 +46,9 @@ class Stream {
   // For a stream that nobody watches: the last address has a trial too. Its peer may have lost the connection
   // unheard, so it gets a second, unless it is spared. The last trial takes `longest`.
   void RedialIfSilent() { redials_ = true; }
+  // Once connected: the peer's IP address, and then the host's others of that family. Those of the other
+  // family are likely to be the same machines again, or out of reach.
+  std::vector<std::string> IpsOfHost() const;
   // Before anything else is sent. The arguments and errors are TlsSession's. After InvalidArgument the peer
   // may still be told, in the clear, what is wrong.
   Task<absl::Status> StartTls(TlsContext context, std::string host);

@@ -109,7 +109,7 @@ KeptMemory StorageNode::KeepMemory(Instant now) const {
 bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::ShardMap& map) {
   if (map.shards().empty()) return false;
   if (pool_ == PoolId{} && map.pool() != 0) {
-    if (!pool_choice_.Takes(now, leaders_.seeds(), from, map)) return false;
+    if (!pool_choice_.Takes(now, from, map)) return false;
     if (may_join_ && !may_join_(PoolId{map.pool()})) return false;
     Join(now, PoolId{map.pool()});
   }
@@ -312,7 +312,12 @@ bool StorageNode::AnswerFree(const Key& key, ReplicaId id) {
   return true;
 }
 
+void StorageNode::Dialled(Instant now, const Address& peer, const std::vector<Address>& pinned) {
+  pool_choice_.Dialled(now, peer, pinned);
+}
+
 void StorageNode::Disconnected(Instant, const Address& peer) {
+  if (pool_ == PoolId{}) pool_choice_.Failed(peer);
   if (const std::optional<Address> server = routes_.Disconnected(peer)) leaders_.Doubt(*server);
 }
 
@@ -360,6 +365,10 @@ Instant StorageNode::Poll(Instant now) {
   trials_.Poll(
       now, [&] { return ServersInTouch(now); }, outbox());
   next = std::min({next, next_heartbeat_, trials_.due(), leaders_.Poll(now, outbox())});
+  if (pool_ == PoolId{}) {
+    for (const Address& server : pool_choice_.TakeDue(now)) leaders_.Ask(server, outbox());
+    next = std::min(next, pool_choice_.due());
+  }
   next = std::min(next, routes_.Poll(now, leaders_.known(), outbox()));
 
   // A frame from a node names it.

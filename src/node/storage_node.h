@@ -52,6 +52,7 @@ class StorageNode final : public Actor, private Store {
               const std::vector<Disk*>& disks = {});
 
   void Receive(Instant now, const Address& connection, const wire::Message& message) override;
+  void Dialled(Instant now, const Address& peer, const std::vector<Address>& pinned) override;
   void Disconnected(Instant now, const Address& peer) override;
   Instant Poll(Instant now) override;
 
@@ -163,7 +164,7 @@ class StorageNode final : public Actor, private Store {
   KeptMemory kept_;                             // Until the node knows its pool, and has taken it up.
   absl::btree_map<Address, Instant> heard_at_;  // Of each metadata server.
   Leaders leaders_;
-  PoolChoice pool_choice_;
+  PoolChoice pool_choice_{config_.meta_servers, PoolChoice::Caller::kNode};
   Notebooks notebooks_;
   Routes routes_{config_.timing, random_};
 

@@ -25,6 +25,10 @@ class Actor {
   // A caller has named this namespace in its Hello. It comes before the caller's first message.
   virtual void Greeted(const Address& /*peer*/, NamespaceId /*id*/, const std::string& /*name*/) {}
 
+  // A connection to `peer`, a host's name, has opened. These are the name's addresses (pinned.h), and it
+  // leads to the first. This comes before its first message.
+  virtual void Dialled(Instant /*now*/, const Address& /*peer*/, const std::vector<Address>& /*pinned*/) {}
+
   // A connection to or from `peer` failed. It is only a hint: a peer can also fall silent without one.
   virtual void Disconnected(Instant now, const Address& peer) = 0;
 

@@ -1,8 +1,7 @@
-// Whether a caller that belongs to no pool yet may take the one that has answered it.
+// Which of the pools that answer at its addresses a caller means, if it belongs to none yet.
 #pragma once
 
-#include <algorithm>
-#include <set>
+#include <map>
 #include <string>
 #include <utility>
 #include <vector>
@@ -12,43 +11,66 @@
 
 namespace kvtarn {
 
-inline bool ListsAll(const std::vector<std::string>& seeds, const wire::ShardMap& map) {
-  return std::ranges::all_of(seeds, [&](const std::string& seed) {
-    return std::ranges::count(map.servers(), seed, &wire::ShardMap::Server::address) > 0;
-  });
-}
-
 // If two pools lay claim to the sender's address, its own must have nodes, and all of the caller's addresses.
-inline bool IsMeantBy(const std::vector<std::string>& seeds, const wire::ShardMap& map) {
-  if (map.rival() == wire::ShardMap::NO_RIVAL) return true;
-  return ListsAll(seeds, map) && (map.has_nodes() || map.rival() == wire::ShardMap::TOO_SOON_TO_TELL);
-}
+bool IsMeantBy(const std::vector<std::string>& addresses, const wire::ShardMap& map);
 
-// A sound pool may have a dead neighbour's address, and be new, or its caller have a stale one. So one of
-// those two signs will do, once the caller's addresses have long led to no other pool.
+// The caller's addresses are its seeds, and every further address of a name among them. It takes:
+//
+//   - A pool without a rival that has most of those addresses. One with fewer must wait until the rest have
+//     answered, failed or had their time, and no other pool may have a better claim. If it has no nodes
+//     either, and under half of the addresses, only a node takes it.
+//   - A pool with a rival that has nodes, and all of those addresses. A sound pool may have a dead
+//     neighbour's address, and be new, or its caller have a stale one. So one of those two signs will do,
+//     once the addresses have long led to no other pool.
 class PoolChoice {
  public:
   static constexpr Duration kPatience = 2s;
+  // For a pool with nodes and no rival, which could be serving the caller meanwhile.
+  static constexpr Duration kBriefPatience = 500ms;
 
-  bool Takes(Instant now, std::vector<std::string> seeds, const std::string& from,
-             const wire::ShardMap& map) {
-    if (IsMeantBy(seeds, map)) return true;
-    if (map.shards().empty()) return false;
-    if (std::exchange(last_pool_, map.pool()) != map.pool()) {
-      alone_since_ = now;
-      answered_at_.clear();
-    }
-    // An address at which the pool has answered is its own, however it is spelt.
-    answered_at_.insert(from);
-    if (map.has_nodes()) std::erase_if(seeds, [&](const auto& seed) { return answered_at_.contains(seed); });
-    return IsMeantBy(seeds, map) ||
-           ((map.has_nodes() || ListsAll(seeds, map)) && now >= alone_since_ + kPatience);
-  }
+  enum class Caller { kClient, kNode };
+
+  explicit PoolChoice(std::vector<std::string> seeds, Caller caller = Caller::kClient)
+      : seeds_(std::move(seeds)), caller_(caller) {}
+
+  // As Actor::Dialled.
+  void Dialled(Instant now, const std::string& peer, const std::vector<std::string>& pinned);
+  void Failed(const std::string& address);
+  bool Takes(Instant now, const std::string& from, const wire::ShardMap& map);
+
+  // The seeds, and then the pinned ones. A name itself stands for the address to which its connection leads.
+  std::vector<std::string> Addresses() const;
+  // The pool with the best claim so far, or zero.
+  uint64_t Best() const;
+
+  // Whom to ask for the map now: nobody, unless the first answer has left the choice open or is late.
+  std::vector<std::string> TakeDue(Instant now);
+  Instant due() const { return ask_at_; }
 
  private:
+  // The greater is the better.
+  struct Claim {
+    bool meant = false;
+    size_t own = 0;  // Addresses at which it has answered, or which it lists if it has nodes.
+    bool has_nodes = false;
+    size_t listed = 0;
+
+    auto operator<=>(const Claim&) const = default;
+  };
+
+  bool WillDo(Instant now, const wire::ShardMap& map) const;
+  Claim ClaimOf(const wire::ShardMap& map) const;
+  std::pair<Claim, uint64_t> BestClaim() const;
+
+  std::vector<std::string> seeds_;
+  Caller caller_;
+  std::map<std::string, std::vector<std::string>> pinned_;  // By seed.
+  std::map<std::string, wire::ShardMap> answers_;           // Empty for an address that offers no pool.
+  Instant first_offer_at_ = kNever;
   uint64_t last_pool_ = 0;
   Instant alone_since_;
-  std::set<std::string> answered_at_;
+  Instant asking_since_ = kNever;
+  Instant ask_at_ = kNever;
 };
 
 }  // namespace kvtarn

@@ -9,6 +9,11 @@ void SharedNode::Receive(Instant, const Address& from, const wire::Message& mess
   node_.Receive(Now(), from, message);
 }
 
+void SharedNode::Dialled(Instant, const Address& peer, const std::vector<Address>& pinned) {
+  const std::lock_guard lock(carrier_.mutex());
+  node_.Dialled(Now(), peer, pinned);
+}
+
 void SharedNode::Disconnected(Instant, const Address& peer) {
   const std::lock_guard lock(carrier_.mutex());
   node_.Disconnected(Now(), peer);

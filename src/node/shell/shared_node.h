@@ -32,6 +32,7 @@ class SharedNode final : public Actor {
   void WithHeartbeats(std::function<void()> chore) { chore_ = std::move(chore); }
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
+  void Dialled(Instant now, const Address& peer, const std::vector<Address>& pinned) override;
   void Disconnected(Instant now, const Address& peer) override;
   Instant Poll(Instant now) override;
 
