@@ -114,6 +114,11 @@ def test_the_janitor_keeps_memory_for_as_long_as_the_node_would(settings: dict, 
     assert '--after "$KEEP"' in janitor["spec"]["containers"][0]["command"][-1]
 
 
+def test_the_janitor_watches_the_folder_that_the_nodes_are_given() -> None:
+    objects = render({"node": {"settings": {"memory-dir": "/dev/shm/kept"}}})
+    assert variables_of(pod_of(objects, "DaemonSet", "pool-janitor"))["FOLDER"] == "/dev/shm/kept"
+
+
 def test_only_a_change_to_the_nodes_restarts_them():
     def digest(values: dict) -> str:
         return pod_of(render(values, revision=len(values) + 1), "DaemonSet", "pool-node")["metadata"][

@@ -38,6 +38,7 @@ class Pod:
     template: dict
     mounts: dict[str, Path] = field(default_factory=dict)  # By the path that a container sees.
     process: subprocess.Popen | None = None
+    uid: str = field(default_factory=lambda: os.urandom(8).hex())  # A successor may have the same name.
 
     @property
     def labels(self) -> dict[str, str]:
@@ -83,6 +84,7 @@ class Cluster:
         self.namespace = f"test-{random.getrandbits(32):x}"
         self.objects: list[dict] = []
         self.pods: dict[str, Pod] = {}
+        self.terminated: list[Pod] = []
         self.hosts: dict[str, str] = {}
         self.deletions: list[str] = []  # The machine of each pod that was deleted through the API.
         self._replacers: list[threading.Thread] = []
@@ -107,7 +109,7 @@ class Cluster:
             if self.pods.pop(pod.name).process.wait() != 0:
                 raise HookFailed(self.log(pod.name))
         self.objects = objects = [each for each in objects if each not in hooks]
-        wanted = []
+        wanted, outgoing = [], []
         for owner in objects:
             name, spec = owner["metadata"]["name"], owner.get("spec", {})
             if spec.get("replicas") == 0:
@@ -117,11 +119,23 @@ class Cluster:
             for pod in self._pods_of(owner["kind"], name, spec):
                 old = self.pods.get(pod.name)
                 if old and "rollingUpdate" in spec.get("updateStrategy", {}) and old.template != pod.template:
-                    self.runtime.send_signal(self.pods.pop(pod.name), signal.SIGKILL)
+                    del self.pods[pod.name]
+                    if spec["updateStrategy"]["rollingUpdate"].get("maxSurge"):
+                        outgoing.append(old)
+                    else:
+                        self.runtime.send_signal(old, signal.SIGTERM)
                 if pod.name not in self.pods:
                     wanted.append(pod)
         for pod in wanted:
             self.start(pod)
+        for pod in outgoing:
+            self.terminate(pod)
+
+    def terminate(self, pod: Pod) -> None:
+        """Ends a pod that has no hook, in the background."""
+        self.terminated.append(pod)
+        self._replacers.append(threading.Thread(target=self.runtime.send_signal, args=[pod, signal.SIGTERM]))
+        self._replacers[-1].start()
 
     def _pods_of(self, kind: str, name: str, spec: dict):
         if kind == "DaemonSet":
@@ -236,6 +250,8 @@ class Cluster:
 
     def close(self) -> None:
         self._api.shutdown()
+        for pod in self.terminated:
+            self.runtime.send_signal(pod, signal.SIGKILL)
         for thread in self._replacers:
             thread.join()
         for pod in self.pods.values():

@@ -36,7 +36,7 @@ class Podman:
 
     def start(self, cluster: Cluster, pod: Pod, container: dict, command: list[str], env: dict, log):
         security = container["securityContext"]
-        flags = ["--rm", "--replace", f"--name={pod.name}", *AS_HERE, "--entrypoint=", "--cap-drop=ALL"]
+        flags = ["--rm", "--replace", f"--name={pod.uid}", *AS_HERE, "--entrypoint=", "--cap-drop=ALL"]
         flags += [f"--cap-add={name}" for name in security["capabilities"].get("add", [])]
         flags += [f"--user={security['runAsUser']}"] if "runAsUser" in security else []
         flags += ["--read-only", "--read-only-tmpfs=false"] if security.get("readOnlyRootFilesystem") else []
@@ -48,11 +48,11 @@ class Podman:
         )
 
     def run_hook(self, cluster: Cluster, pod: Pod, container: dict, command: list[str], env: dict, log):
-        log.write(self("exec", pod.name, *command))
+        log.write(self("exec", pod.uid, *command))
 
     def send_signal(self, pod: Pod, number: int) -> None:
         if pod.process.poll() is None:
-            subprocess.run([*self.command, "kill", f"--signal={int(number)}", pod.name], capture_output=True)
+            subprocess.run([*self.command, "kill", f"--signal={int(number)}", pod.uid], capture_output=True)
         pod.process.wait()
 
 

@@ -2,7 +2,8 @@
 # An idle pod beside each node, which does what the node's own cannot.
 # - It is replaced before the roll, so every machine has the new image by the time that its node stops.
 # - A node that stops leaves its memory in /dev/shm, for its next pod. If none comes, this gives the memory back:
-#   after the nodes' keep-memory, or just before it ends itself, as when the chart is uninstalled.
+#   after the nodes' keep-memory, or just before it ends with no successor, as when the chart is uninstalled.
+#   A successor starts first, and shows itself by its share of a lock.
 apiVersion: apps/v1
 kind: DaemonSet
 metadata: {{- include "kvtarn.metadata" $janitor | nindent 2 }}
@@ -10,7 +11,7 @@ spec:
   selector:
     matchLabels: {{- include "kvtarn.labels" $janitor | nindent 6 }}
   updateStrategy:
-    rollingUpdate: {maxUnavailable: 100%}
+    rollingUpdate: {maxSurge: 100%, maxUnavailable: 0}
   template:
     metadata:
       labels:
@@ -29,14 +30,23 @@ spec:
             - sh
             - -c
             - |
-              # A node that was told to stop at the same moment has begun to within 70 s.
-              trap 'sleep 70; kvtarn release-memory --after 30s "$FOLDER"; exit' TERM
+              mkdir -p "$LOCK"
+              exec 9<"$LOCK"
+              flock --shared 9
+              last_act() {
+                flock --unlock 9
+                # A node that was told to stop at the same moment has begun to within 70 s.
+                sleep 70
+                if flock --nonblock 9; then kvtarn release-memory --after 30s "$FOLDER"; fi
+              }
+              trap 'last_act; exit' TERM
               while true; do
                 { kvtarn release-memory --after "$KEEP" "$FOLDER"; sleep 60; } &
                 wait
               done
           env:
-            - {name: FOLDER, value: {{ include "kvtarn.memoryFolder" . }}}
+            - {name: FOLDER, value: {{ get .Values.node.settings "memory-dir" | default (include "kvtarn.memoryFolder" .) | quote }}}
+            - {name: LOCK, value: {{ include "kvtarn.memoryFolder" . }}.janitors}
             - {name: KEEP, value: {{ get .Values.node.settings "keep-memory" | default "1h" | quote }}}
           resources:
             requests: {cpu: 1m, memory: 16Mi}

@@ -1,0 +1,9 @@
+# The janitor ignored `memory-dir`
+
+**Found by** a tester of the operator's tools, as `janitor_ignores_memory_dir`.
+
+**How it showed.** With `memory-dir` among the chart's `node.settings`, an image that no node came for was never deleted.
+
+**Cause and fix.** The janitor watched only the chart's own folder. It now takes that setting. It still sees only `/dev/shm`, since an image elsewhere takes no memory.
+
+**Test.** `test_the_janitor_watches_the_folder_that_the_nodes_are_given`.
