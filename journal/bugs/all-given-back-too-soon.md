@@ -8,7 +8,7 @@
 - **Cause.** It heard of both from its peers, and obeyed the release before it had read the Removes. That it had yet to read them was not replicated, so its heir never did.
 - **Fix.** The index records which write-back its bars include. While that is not the record's, the shard holds the old objects, and whoever leads it reads the archive.
   Making `kvtarn release` wait would not have helped, since the leader obeys the record and not the answer.
-- **Cost.** A payment after the release makes old objects miss until that read ends. A lookup that hits makes one more virtual call.
+- **Cost.** After a payment that follows the release, calls for old objects [wait](late-payment-hides-objects.md) until that read ends. A lookup that hits makes one more virtual call.
 
 ## `old_payment_counts_again`
 

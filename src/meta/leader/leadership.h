@@ -65,7 +65,11 @@ class Leadership {
     return bars && bars->written_back_in != log.written_back_in() ? log.WasHeld(epoch) : log.IsHeld(epoch);
   }
   // Whether its key is a miss all the same, and so may be put again.
-  bool Hides(const Record& record) const { return IsFragment(record) || IsHeld(record.object); }
+  bool Hides(const Record& record) const {
+    return IsFragment(record) || shared_state_.log.IsHeld(record.object.epoch);
+  }
+  // It has been released, but a Remove that was put back may cover it. So it neither hits nor misses yet.
+  bool AwaitsBars(const Record& record) const { return IsHeld(record.object) && !Hides(record); }
 
   // From when a quota may evict it, if it is not used again.
   Instant EvictableAt(const Record& record) const;

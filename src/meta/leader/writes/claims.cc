@@ -114,7 +114,9 @@ Claims::Existing Claims::FindExisting(const Object& wanted) {
     if (!found) continue;
     const Record& record = found->record;
     if (KVTARN_MUTANT("held_object_exists") ? IsFragment(record) : leadership_.Hides(record)) continue;
-    const bool readable = CountPieces(record, reachable) >= record.object.data_pieces;
+    const bool awaits_bars = leadership_.AwaitsBars(record);
+    const bool readable = !awaits_bars && CountPieces(record, reachable) >= record.object.data_pieces;
+    existing.await_bars |= awaits_bars;
     (readable ? existing.readable : existing.absent) |= OnlyMember(place);
     if (readable && std::ranges::count(existing.objects, record.object.key, &Object::key) == 0)
       existing.objects.push_back(record.object);
@@ -144,6 +146,10 @@ bool Claims::AnswerFromIndex(const Writer& writer) {
     for (const Object& object : existing.objects) leadership_.Commit(Lease{object.key, kLongAgo});
     const MemberSet keys = KVTARN_MUTANT("one_member_stands_for_all") ? ~MemberSet{0} : existing.readable;
     ToWire(existing.objects.front(), Answer(writer, wire::ClaimAnswer::EXISTS, keys).mutable_object());
+    return true;
+  }
+  if (existing.await_bars) {
+    Answer(writer, wire::ClaimAnswer::WAIT);
     return true;
   }
   if (existing.absent != 0) {

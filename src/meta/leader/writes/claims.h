@@ -96,6 +96,7 @@ class Claims {
     MemberSet readable = 0;
     MemberSet absent = 0;                    // Too many of their holders are.
     absl::InlinedVector<Object, 1> objects;  // Of the readable ones.
+    bool await_bars = false;                 // Some of the absent ones do.
   };
 
   enum class NoLayout { kRefused, kAwaitsHeartbeats, kRunTooLong, kTooFewNodes };
