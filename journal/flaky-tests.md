@@ -97,3 +97,18 @@ Five that differ from it in one fact must still be refused.
 
 `test_a_member_that_is_damaged_on_one_drive_is_still_read`, with pieces, missed its first read of one damaged member in one of twenty runs on busy cores. That check was not changed.
 The open bug `one_bad_piece_called_corrupt` fits, but the read's reason was not recorded.
+
+## A slow restart that was not waited for
+
+`test_a_slow_restart_is_waited_for_and_costs_a_full_pool_nothing` failed once in CI at 4421d0c4. The output that was kept had no assertion, so the runner now ends with the failed assertions of every test.
+By its duration, it failed after its wait of 16.5 s, and not by a timeout.
+
+| Added to the test, at a load of 100 to 200 | Runs | Failed |
+|---|--:|---|
+| Nothing | About 370 | 0 |
+| Random servers paused for up to 0.8 s | 48 | 0 |
+| All of etcd paused for up to 4 s | 32 | 2, at the first Put |
+| Random servers paused for up to 1.5 or 3 s | 36 | 13: nine on the checks that nothing was repaired, three at a Put, and one at a read |
+
+While a second node is absent, a restarting node's replicas are made again at once, by design. So the test allows no absent node for 20 s, yet it ran on the shared cores. It now has cores of its own, and is unchanged.
+That a stalled node was the cause in CI is an inference. The read that failed followed pauses of two members of etcd; its reason was not recorded, and its record and replicas had not been dropped.

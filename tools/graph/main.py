@@ -13,6 +13,8 @@ from weights import LOGS, TREE, read_results
 
 GRAPH = TREE / "build/graph"
 LOG_LINES_SHOWN = 60
+REASON = re.compile(r"[E>]   |DEFECT|\w*Error")  # The servers' logs can push these out of the end of a log.
+REASONS_SHOWN = 6
 
 
 def last_failed() -> list[str]:
@@ -25,14 +27,17 @@ def report(began: float) -> None:
     """The end of the output, which may be all that a CI service keeps, says what failed and how."""
     results = [result for result in read_results().values() if result.began >= began]
     failed = last_failed()
+    reasons: list[str] = []
     for name in failed:
         log = LOGS / f"{name}.log"
         if log.exists() and log.stat().st_mtime >= began:
             lines = log.read_text(errors="replace").splitlines()
             print(f"\n== The end of {log.relative_to(TREE)}", *lines[-LOG_LINES_SHOWN:], sep="\n")
+            reasons += [f"{name}: {line[:200]}" for line in lines if REASON.match(line)][:REASONS_SHOWN]
     cpu_s = sum(result.usage.cpu_s for result in results)
     print(f"\n== The tests took {time.time() - began:.0f} s, and {cpu_s:.0f} s of CPU")
     if failed:
+        print(*reasons, sep="\n")
         print("== Failed:", *failed, "\n== To run only those: ./dev test --failed")
     print(f"tests: {sum(result.passed for result in results)} passed, {len(failed)} failed")
 
