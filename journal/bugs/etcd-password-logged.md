@@ -8,6 +8,6 @@
 
 **Fix.** It is refused at once, and not quoted. An HTTP 404 from etcd also names `enable-grpc-gateway`.
 
-**Test.** `test_a_password_in_an_etcd_url_is_refused_and_not_shown`.
+**Test.** `test_a_password_in_an_etcd_url_is_refused_and_not_shown`, and `tests/bugs/etcd_own_setups.py` for the gateway.
 
 **Cost.** Nothing that is known.

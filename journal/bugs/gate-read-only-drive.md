@@ -10,6 +10,12 @@ Every label was also dated before 1980, which invites a clean-up by age.
 **Fix.** The probe also checks what the next start needs: the same folder at its path, and its label, which must open for writing. The gate judges that
 only after its own probe, so it says yes again once the drive is mended. The label gets the present time when the row is stored, and at each later start.
 
-**Cost.** Two small reads in a probe. A node still cannot start on a read-only drive. A drive that only fails or delays writes does not hold up its own node's restart.
+**Cost.** Two small reads in a probe. A node still cannot start on a read-only drive.
 
 **Test.** `tests/bugs/gate_read_only_drive.py`.
+
+## A drive that only fails its writes
+
+The fix above left this open. A drive that is being emptied, after eight failed writes, now counts as read-only too. `tests/bugs/gate_failing_writes.py` shows it.
+
+Before the eighth error the gate still says yes, as the case `early` shows. Saying no for any drive in doubt would also forbid the restart that frees a node from a hung one.

@@ -12,7 +12,7 @@ the files' change times, their modes, and only today's reading of the token file
 images, and leaves all others. [The design](../keeping-refused-memory.md) has the options. A part is known by its inode and its birth. A signature makes modes irrelevant.
 An image of 7bf192d is also tried with the mark before each token. A comment is no secret, so an image that only comments have signed counts as unsigned, and is good for the first rebuild alone.
 
-**Test.** `tests/bugs/mistake_drops_memory.py`, `chown_discards_memory.py`, `tests/formats/test_odd_token_files.py`, and `test_an_image_that_was_refused_is_gone_once_its_node_has_served_the_pool`.
+**Test.** `tests/bugs/mistake_drops_memory.py`, `chown_discards_memory.py`, `tests/formats/test_odd_token_files.py` (for `upgrade_token_drops_memory`), and `test_an_image_that_was_refused_is_gone_once_its_node_has_served_the_pool`.
 
 **Cost.** A node that moves to another pool or name on purpose leaves its image for up to `--keep-memory`. If the machine cannot hold both, the node exits until that is released.
 Memory is still lost if the metadata servers get the new token too, with no overlap: the node then joins, and cannot tell its image from a forgery.

@@ -159,7 +159,8 @@ def test_beside_nixl_between_prefill_and_decode(model, start, shared_pool, tmp_p
         assert decode.metric("num_preemptions_total") > 0
         assert prefill.metric("kvtarn_loads_total", "miss") > 0
         assert prefill.metric("kvtarn_lookups_total", "bypassed") == 0
-        assert decode.metric("kvtarn_lookups_total", "bypassed") == 2 + 8 * 3  # Each hand-off with a chunk.
+        # Each hand-off with a chunk, while bugs/decoder_saves_no_answer.py is open. That asks for 0.
+        assert decode.metric("kvtarn_lookups_total", "bypassed") == 2 + 8 * 3
 
 
 @pytest.mark.skipif(IS_OLD, reason="vLLM 0.32 cannot combine these, and is refused")

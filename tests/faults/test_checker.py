@@ -880,3 +880,13 @@ def test_an_operator_must_have_tried_the_gate(complaint, spoil):
     spoil(history := operated().history)
     gaps = [text for _, text in gate.gaps(history, ["roll"], checker.FULL)]
     assert any(complaint in text for text in gaps) if complaint else not gaps
+
+
+@pytest.mark.parametrize(("back_at", "broken"), [(None, {"saved"}), (9, {"saved"}), (11, set())])
+def test_a_lagging_drive_excuses_a_read_only_if_its_node_started_meanwhile(
+    back_at: float | None, broken: set[str]
+) -> None:
+    story = Story().fault("lag", 10, 60, "store-a").fault("cut", 45, 55, "store-b")
+    if back_at:
+        story.fault("kill", back_at - 1, back_at, "store-a")
+    assert story.miss(50, "unavailable").broken() == broken

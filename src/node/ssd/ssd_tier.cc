@@ -498,7 +498,7 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
     stats.set_replicas(stats.replicas() - store.CountStranded());  // Or a drain would never end.
     stats.set_ssd_reads_shed(stats.ssd_reads_shed() + store.read_queue().reads_shed());
     stats.set_ssd_bytes_scrubbed(stats.ssd_bytes_scrubbed() + store.bytes_scrubbed());
-    stats.set_ssd_drives_deleted(stats.ssd_drives_deleted() + store.deleted());
+    stats.set_ssd_drives_deleted(stats.ssd_drives_deleted() + (store.deleted() || store.evacuating()));
     const bool in_doubt = store.usable() ? store.ailing() : store.giving_up();
     stats.set_ssd_drives_in_doubt(stats.ssd_drives_in_doubt() + in_doubt);
     if (!store.usable()) continue;

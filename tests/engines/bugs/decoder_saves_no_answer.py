@@ -30,4 +30,5 @@ with running(server("kv_producer", 5600), server("kv_consumer", 5700)) as (prefi
     answer, _, _ = decode.ask(prompt, 20, kv_transfer_params=hand_off)
     decode.ask(new_prompt(257, "is saved after the answer"))
     cached = prefill.ask(prompt + answer)[1]
-    verdict(cached < 1024, f"{cached} of 1024 tokens were restored")
+    bypassed = decode.metric("kvtarn_lookups_total", "bypassed")
+    verdict(cached < 1024 or bypassed, f"{cached} of 1024 tokens were restored; {bypassed} lookups bypassed")
