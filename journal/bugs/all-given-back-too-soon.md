@@ -17,8 +17,23 @@
 - **Fix.** A server says that all was given back only while it hears every node that the archive lists, and has accounted for their notebooks.
   Having `recover` drop all payments would have ended every recovery by the guide in repeating the calls.
 - **Cost.** While a node is absent, the status says to repeat the calls.
-- **What is left.** If no node has seen anything later than such a backup, nothing tells it from the record itself. The guide says to repeat the calls after restoring one.
-  The case `unseen` shows it: 32 of 32 removed keys were read. A cure needs state outside etcd and the nodes, such as a receipt that a server keeps until its next start. None has been tried.
+
+## `old_payment_counts_again unseen`
+
+- **How it showed.** The same, but the node had seen nothing later than the backup, and was up. 32 of 32 removed keys were read.
+- **Cause.** Nothing that etcd or a node stores tells such a backup from the record itself.
+- **Fix.** No etcd process outlasts a restore. So a debtor leaves a receipt with the start times of etcd's processes. A server that starts on a paid debt believes it only if one of them still runs.
+  The times are compared only for equality, so no clocks need agree. A missing receipt, or metrics that cannot be read, mean that the calls must be repeated.
+- **Cost.** One small key for each server's name. If all of etcd merely restarts after the payment, the status says to repeat the calls.
+  Under such a hold, a silent member delays a server's start by 3 s, and a missing receipt by 4 s.
+- **What is left.** A debtor that is paused between its payment and its receipt, until after the second restore, would vouch for the new processes.
+
+| Option | Why it lost |
+|---|---|
+| Have `recover` drop all payments | Every recovery by the guide would end in repeating the calls, and a supervisor's restart would still believe them. |
+| Compare etcd's cluster id and Raft term | Two restores with the same flags can give the same of both. |
+| A receipt on the server's disk | A metadata server has no disk. |
+| Let payments expire | A second restore can come within any period. |
 
 ## `quota_set_again_revives_others`
 

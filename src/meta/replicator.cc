@@ -19,6 +19,10 @@ int64_t CountHeld(const PoolRecord& record, Incarnation server) {
   return std::ranges::count_if(record.shards, [&](const ShardRecord& shard) { return shard.Has(server); });
 }
 
+bool AllGivenBack(const PoolRecord& record, const MetaConfig& config) {
+  return record.AllGivenBack() && record.debts.restore != config.doubted_restore;
+}
+
 }  // namespace
 
 Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& outbox, MakeIndex make_index)
@@ -76,7 +80,7 @@ void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
 }
 
 void Replicator::LogChanges(const PoolRecord& previous) {
-  if (record().hold() > previous.hold() && !record().AllGivenBack()) {
+  if (record().hold() > previous.hold() && !AllGivenBack(record(), config_)) {
     KVTARN_LOG(kError,
                "etcd has been restored or has lost writes, so earlier objects are held; repeat any lost "
                "Remove or Clear, then run `kvtarn release`");
@@ -269,7 +273,7 @@ void Replicator::FillStatus(wire::MetaStatus& status) const {
   if (!copies_) return;
   *status.mutable_map() = MapOf(record());
   status.set_hold(record().hold());
-  if (record().AllGivenBack() && witnesses_.AllAccountedFor())
+  if (AllGivenBack(record(), config_) && witnesses_.AllAccountedFor())
     (*status.mutable_counters())["all_given_back"] = 1;
   status.set_in_sync(CountHeld(record(), peers_.self()));
   (*status.mutable_counters())["failovers"] = failovers_;

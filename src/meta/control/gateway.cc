@@ -9,6 +9,7 @@
 #include <curl/curl.h>
 #include <nlohmann/json.hpp>
 
+#include <future>
 #include <list>
 
 #include "base/check.h"
@@ -320,6 +321,25 @@ absl::StatusOr<std::string> PostToEtcd(const std::string& url, const std::string
   Attempt attempt(url, tls_dir, path, body);
   curl_easy_setopt(attempt.easy(), CURLOPT_TIMEOUT_MS, std::max(ToMillis(timeout), 1L));
   return attempt.Outcome(curl_easy_perform(attempt.easy()));
+}
+
+std::vector<std::string> StartTimesOf(const EtcdAccess& etcd, Duration timeout) {
+  const auto metrics_of = [&](const std::string& url) {
+    const std::string no_body;
+    Attempt attempt(url, etcd.tls_dir, "/metrics", no_body);
+    curl_easy_setopt(attempt.easy(), CURLOPT_HTTPGET, 1L);
+    curl_easy_setopt(attempt.easy(), CURLOPT_TIMEOUT_MS, ToMillis(timeout));
+    return attempt.Outcome(curl_easy_perform(attempt.easy())).value_or("");
+  };
+  std::list<std::future<std::string>> answers;
+  for (const std::string& url : etcd.urls) answers.push_back(std::async(std::launch::async, metrics_of, url));
+  std::vector<std::string> times;
+  for (std::future<std::string>& answer : answers) {
+    for (absl::string_view line : absl::StrSplit(answer.get(), '\n')) {
+      if (absl::ConsumePrefix(&line, "process_start_time_seconds ")) times.emplace_back(line);
+    }
+  }
+  return times;
 }
 
 absl::StatusOr<std::vector<std::string>> ParseEtcdUrls(std::string_view urls) {

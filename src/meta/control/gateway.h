@@ -70,6 +70,9 @@ class Gateway {
 absl::StatusOr<std::string> PostToEtcd(const std::string& url, const std::string& tls_dir,
                                        std::string_view path, const std::string& body, Duration timeout);
 
+// When the process of each member that answers began, as its metrics put it. Compare these only for equality.
+std::vector<std::string> StartTimesOf(const EtcdAccess& etcd, Duration timeout);
+
 // The revision in the header of an answer.
 std::optional<int64_t> RevisionOf(const nlohmann::json& answer);
 
