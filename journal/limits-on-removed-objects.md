@@ -19,6 +19,7 @@ It would also break the promise that a rebuild answers lookups as the nodes repo
 0.2.0 stored no Remove in etcd, and noted none on a drive that lacked the key. It did not promise that a Remove binds an absent node.
 Take an object with one copy, and stop its node. In one history the key is then removed, and in the other it is not. Upgrade both.
 Nothing stored tells them apart, so a release must serve the object in both or in neither.
+`tests/bugs/old_drive_missed_remove.py` shows it, and is expected to fail: 10 of 10 removed keys are read.
 
 | Option | Why it lost |
 |---|---|

@@ -4,7 +4,8 @@ fill the room for members' bars for good. From then on, a Put of one member dest
 Objects are held by `kvtarn recover`, and 600 prompts of 16 chunks are put again. All lie on one of the 64
 shards, to save time. After the release, another prompt is saved. Its node is away until it is given up, its
 first chunk is put again, and the node returns. Passes if its other 15 chunks are read. With `control`,
-nothing is put under the hold. With `removes`, there is no hold, but 8,000 of the keys are removed.
+nothing is put under the hold. With `removes`, there is no hold, but 8,000 of the keys are removed. With
+`partly`, each prompt's last chunk is not put again, so the bars are needed, and the room is truly full.
 """
 
 import itertools
@@ -65,7 +66,7 @@ else:
     start_meta()
     wait_until(lambda: serves(1) and client.put("any", b"any").cached, "the rebuild")
     for keys in [] if "control" in sys.argv else prompts:
-        put(keys)
+        put(keys[:-1] if "partly" in sys.argv else keys)
     run("release", f"--address={META}")
 bars = status()["meta"][0]["counters"]["bars"]
 
@@ -78,5 +79,7 @@ node.send_signal(signal.SIGCONT)
 wait_until(lambda: serves(2) and client.get(prompts[-1][0]), "the node's return")
 time.sleep(3)
 lost = sum(client.get(key) is None for key in victim[1:])
+if "partly" in sys.argv:
+    assert all(client.get(keys[-1]) for keys in prompts)
 evictions = status()["meta"][0]["counters"]["evictions"]
 verdict(lost, f"{bars} bars; {lost} of 15 neighbours are gone; {evictions} evictions are counted")

@@ -5,6 +5,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <array>
 #include <deque>
 #include <map>
 #include <string>
@@ -14,11 +15,15 @@
 
 namespace kvtarn::meta {
 
+// Each kind has a room of its own. A key that was ever removed has a bar of the first.
+enum class BarKind : uint8_t { kRemove, kMember };
+
 // No object of the key that was born before the cutoff may enter the index.
 struct Bar {
   Key key;
   Birth cutoff;             // Never zero.
   Generation generation{};  // None of those objects has a later one, so a Clear past it covers the bar.
+  BarKind kind = BarKind::kRemove;
 
   bool operator==(const Bar&) const = default;
 };
@@ -46,8 +51,8 @@ class BarTable {
   std::string_view NameOf(NamespaceId id) const;
 
   // Room is counted in bars. A namespace counts as the number of bars that would take as much memory.
-  uint64_t room_used() const { return room_used_; }
-  uint64_t RoomUsedBy(std::string_view tenant) const;
+  uint64_t room_used(BarKind kind) const { return rooms_[static_cast<size_t>(kind)].used; }
+  uint64_t RoomUsedBy(std::string_view tenant, BarKind kind) const;
 
  private:
   struct KeyOrder {
@@ -63,7 +68,11 @@ class BarTable {
 
   struct Namespace {
     std::string name;
-    uint64_t bars = 0;
+    std::array<uint64_t, 2> bars{};  // By kind.
+  };
+  struct Room {
+    std::map<std::string, uint64_t, std::less<>> by_tenant;
+    uint64_t used = 0;
   };
 
   const Bar* At(ByKey::const_iterator row) const { return row == by_key_.end() ? nullptr : &rows_[*row]; }
@@ -73,8 +82,7 @@ class BarTable {
   std::vector<uint32_t> vacant_rows_;
   ByKey by_key_{KeyOrder{&rows_}};
   absl::btree_map<NamespaceId, Namespace> namespaces_;
-  std::map<std::string, uint64_t, std::less<>> room_by_tenant_;
-  uint64_t room_used_ = 0;
+  std::array<Room, 2> rooms_;  // By kind.
 };
 
 }  // namespace kvtarn::meta

@@ -165,7 +165,7 @@ void Layout(Io& io, Kind& entry) {
     io.Fields(entry.id);
     io.Text(entry.name);
   } else if constexpr (std::is_same_v<Bare, SetBar>) {
-    io.Fields(entry.bar.key, entry.bar.cutoff, entry.bar.generation);
+    io.Fields(entry.bar.key, entry.bar.cutoff, entry.bar.generation, entry.bar.kind);
     io.Text(entry.name);
   } else if constexpr (std::is_same_v<Bare, SetBarState>) {
     io.Fields(entry.horizon, entry.stored, entry.written_back_in);
@@ -193,7 +193,9 @@ bool IsValid(const SetSession& entry) {
 
 bool IsValid(const SetTombstone& entry) { return entry.tombstone.stays <= Tombstone::Until::kFreed; }
 
-bool IsValid(const SetBar& entry) { return entry.bar.cutoff != Birth{}; }
+bool IsValid(const SetBar& entry) {
+  return entry.bar.cutoff != Birth{} && entry.bar.kind <= BarKind::kMember;
+}
 
 bool IsValid(const auto&) { return true; }
 

@@ -230,6 +230,21 @@ class SupersededMemberTest : protected WithArchive, public LeaderRunsTest {
     Pass(2 * timing_.grace);
   }
 
+  bool IsRefused(uint64_t key) {
+    wire::Message first;
+    *first.add_removes()->mutable_key() = KeyOf(key);
+    const wire::Message heard = Send("asker", first);
+    return !heard.dones().empty() && !heard.dones(0).refusal().empty();
+  }
+
+  // Returns how many got a bar.
+  uint64_t RemoveUntilRefused() {
+    const uint64_t before = Status().counters().at("bars");
+    for (uint64_t key = 100; key < 100 + most_bars_ && !IsRefused(key); ++key) Remove(key);
+    Pass(1s);
+    return Status().counters().at("bars") - before;
+  }
+
   uint64_t older_ = 0;
   uint64_t younger_ = 0;
 };
@@ -250,16 +265,50 @@ TEST_F(SupersededMemberTest, IsBarredInEtcdByTheNextLeader) {
   EXPECT_EQ(Objects({1, 2}), (Keys{older_, 0}));
 }
 
-TEST_F(SupersededMemberTest, TakesItsRunIfItsBarWouldUseTheRoomOfRemoves) {
+TEST_F(SupersededMemberTest, LeavesItsRunIfThereIsNoRoomForItsBar) {
   most_bars_ = 7;
   FailOver();
   Pass(1s);
   BringFirstNodesBack();
   Pass(1s);
-  EXPECT_EQ(Objects({1, 2}), (Keys{0, younger_}));
+  EXPECT_EQ(Objects({1, 2}), (Keys{older_, younger_}));
   EXPECT_EQ(Status().counters().at("bars"), 0);
+  Rebuild();
+  Pass(2 * timing_.grace);
+  EXPECT_EQ(Objects({1, 2}), (Keys{older_, younger_}));
+}
+
+TEST_F(SupersededMemberTest, IsBarredThoughRemovesHaveFilledTheirRoom) {
+  most_bars_ = 16;
+  FailOver();
+  Pass(1s);
+  ASSERT_EQ(RemoveUntilRefused(), 7);
+  BringFirstNodesBack();
   RebuildWithoutTheYounger();
-  EXPECT_EQ(Objects({1, 2}), (Keys{0, 0}));
+  EXPECT_EQ(Objects({1, 2}), (Keys{older_, 0}));
+}
+
+TEST_F(SupersededMemberTest, TakesNoRoomOfRemovesEvenAfterARebuild) {
+  most_bars_ = 16;
+  BringFirstNodesBack();
+  RebuildWithoutTheYounger();
+  ASSERT_EQ(Status().counters().at("bars"), 1);
+  EXPECT_EQ(RemoveUntilRefused(), 7);
+}
+
+TEST_F(LeaderRunsTest, ARunThatIsWhollyReplacedLeavesNoBars) {
+  PutRun({1, 2, 3});
+  LoseFirstNodes();
+  const uint64_t younger = PutRun({1, 2, 3, 4}).object().id();
+  for (const char* node : {"c", "d", "e"}) nodes_[node].silent = true;
+  Rebuild();
+  BringFirstNodesBack();
+  Pass(2 * timing_.grace);
+  ASSERT_NE(Objects({1}), Keys{0});
+  for (const char* node : {"c", "d", "e"}) Restart(node, /*keeps_replicas=*/true);
+  Pass(1s);
+  EXPECT_EQ(Objects({1, 2, 3}), (Keys{younger, younger, younger}));
+  EXPECT_EQ(Status().counters().at("bars"), 0);
 }
 
 TEST_F(LeaderRunsTest, APublishMustRepeatItsTicketsKeys) {

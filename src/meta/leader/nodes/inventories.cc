@@ -220,13 +220,9 @@ std::optional<Record> Inventories::MakeWayFor(const Object& object) {
     (wins ? won : lost) |= OnlyMember(place);
   });
   record.dropped |= lost;
-  bool stays = record.live() != 0;
-  ForEachPlace(lost, [&](uint32_t place) { stays = stays && bars_.BarMember(object, object.KeyAt(place)); });
-  if (!stays) return std::nullopt;
-  ForEachPlace(won, [&](uint32_t place) {
-    if (std::optional<Removals::Found> other = removals_.FindKey(object.KeyAt(place)))
-      bars_.DropForGood(other->record, Cause::kSuperseded, other->home.place);
-  });
+  if (record.live() == 0) return std::nullopt;
+  bars_.BarMembers(object, lost);
+  bars_.Supersede(object, won);
   return record;
 }
 

@@ -66,7 +66,7 @@ void DropWrongMember(Leader& leader, Record& record, const wire::Complaint& comp
   const Object run = leader.leadership.index().WithList(record.object);
   if (AddsUp(run.members.list()[place].checksum, sums, FromWire(complaint.binding()))) return;
   KVTARN_LOG(kWarn, "dropping a key that does not match its checksum", {"key", ToString(run.KeyAt(place))});
-  leader.bars.DropForGood(record, Cause::kDamaged, place);
+  leader.bars.DropForGood(record, Cause::kDamaged, OnlyMember(place));
 }
 
 // No recheck of a single replica finds an object whose writer gave it a wrong checksum. Its key would then be

@@ -11,7 +11,9 @@ namespace {
 constexpr uint32_t kFormat = 1;
 constexpr int kNumbersPerBar = 3;
 
-auto GroupOf(const Bar& bar) { return std::tuple(bar.key.name_space, bar.generation, bar.cutoff.epoch); }
+auto GroupOf(const Bar& bar) {
+  return std::tuple(bar.key.name_space, bar.generation, bar.cutoff.epoch, bar.kind);
+}
 
 Birth BirthOf(const stored::BarPack::Birth& birth) { return {Epoch{birth.epoch()}, ObjectId{birth.id()}}; }
 
@@ -39,6 +41,7 @@ std::string EncodePack(const BarTable& table, const std::vector<Key>& keys, Birt
         group.set_name(std::string(table.NameOf(bar.key.name_space)));
       group.set_generation(Raw(bar.generation));
       group.set_epoch(Raw(bar.cutoff.epoch));
+      group.set_of_members(bar.kind == BarKind::kMember);
     }
     for (const uint64_t number : {bar.key.high, bar.key.low, Raw(bar.cutoff.id)})
       pack.mutable_groups()->rbegin()->add_bars(number);
@@ -62,7 +65,8 @@ std::optional<BarPack> DecodePack(const std::string& value) {
     for (int i = 0; i < group.bars_size(); i += kNumbersPerBar) {
       pack.bars.push_back({.key = {name_space, group.bars(i), group.bars(i + 1)},
                            .cutoff = {Epoch{group.epoch()}, ObjectId{group.bars(i + 2)}},
-                           .generation = Generation{group.generation()}});
+                           .generation = Generation{group.generation()},
+                           .kind = group.of_members() ? BarKind::kMember : BarKind::kRemove});
     }
   }
   std::erase_if(pack.bars, [](const Bar& bar) { return bar.cutoff == Birth{}; });  // These bar nothing.

@@ -10,7 +10,7 @@ namespace kvtarn::meta {
 namespace {
 
 constexpr size_t kBarsPerSweepStep = 256;
-// Nobody asks for the bars of superseded members, so they may use only one part in so many of the room.
+// The room for Removes is so many times that for members.
 constexpr uint64_t kPartForMembers = 8;
 
 }  // namespace
@@ -31,13 +31,16 @@ bool Bars::Covers(const Object& object, const Key& key) const {
          !KVTARN_MUTANT("barred_replica_adopted");
 }
 
-bool Bars::HasRoomFor(const Key& key) const { return FitsWithin(key, leadership_.shared_state().most_bars); }
+bool Bars::HasRoomFor(const Key& key) const { return Fits(key, BarKind::kRemove); }
 
-bool Bars::FitsWithin(const Key& key, uint64_t most_bars) const {
+bool Bars::Fits(const Key& key, BarKind kind) const {
   const BarTable& bars = leadership_.index().bars();
+  if (const Bar* bar = bars.Find(key); bar != nullptr && (bar->kind == kind || bar->kind == BarKind::kRemove))
+    return true;
   const SharedState& shared_state = leadership_.shared_state();
-  const uint64_t tenants = bars.RoomUsedBy(TenantOf(leadership_.namespaces().NameOf(key.name_space)));
-  return bars.Find(key) != nullptr || bars.room_used() + tenants < most_bars / shared_state.shard_count;
+  const uint64_t room = shared_state.most_bars / (kind == BarKind::kMember ? kPartForMembers : 1);
+  const uint64_t tenants = bars.RoomUsedBy(TenantOf(leadership_.namespaces().NameOf(key.name_space)), kind);
+  return bars.room_used(kind) + tenants < room / shared_state.shard_count;
 }
 
 void Bars::Add(const Key& key, Birth cutoff, const Caller& remover) {
@@ -46,27 +49,54 @@ void Bars::Add(const Key& key, Birth cutoff, const Caller& remover) {
   saved_.Save(key, cutoff, remover);
 }
 
-bool Bars::BarMember(const Object& run, const Key& key) {
+void Bars::BarMembers(const Object& run, MemberSet members) {
   KVTARN_CHECK(known());
-  if (!FitsWithin(key, leadership_.shared_state().most_bars / kPartForMembers)) return false;
-  saved_.SaveUnasked(key);
-  Raise({key, {run.epoch, ObjectId{Raw(run.id) + 1}}, LatestGeneration(key.name_space)},
-        leadership_.namespaces().NameOf(key.name_space));
-  return true;
+  ForEachPlace(members, [&](uint32_t place) {
+    const Key key = run.KeyAt(place);
+    if (!Fits(key, BarKind::kMember)) {
+      if (!std::exchange(warned_of_room_, true)) {
+        KVTARN_LOG(kWarn,
+                   "a shard has no room to bar grouped keys that are put again, so a rebuild may give their "
+                   "earlier bytes; a Clear makes room",
+                   {"key", ToString(key)});
+      }
+      return;
+    }
+    saved_.SaveUnasked(key);
+    Raise({key, {run.epoch, ObjectId{Raw(run.id) + 1}}, LatestGeneration(key.name_space), BarKind::kMember},
+          leadership_.namespaces().NameOf(key.name_space));
+  });
 }
 
-void Bars::DropForGood(Record& record, Cause cause, uint32_t place) {
-  if (record.live_keys() == 1 ||
-      BarMember(record.object, leadership_.index().WithList(record.object).KeyAt(place)))
-    return removals_.DropKey(record, cause, place);
-  removals_.DropAll(record, cause);
+void Bars::DropForGood(Record& record, Cause cause, MemberSet keys) {
+  if (keys == record.live()) return removals_.DropAll(record, cause);
+  BarMembers(leadership_.index().WithList(record.object), keys);
+  ForEachPlace(keys, [&](uint32_t place) { removals_.DropKey(record, cause, place); });
 }
 
-void Bars::Raise(const Bar& bar, std::string_view name) {
+// Each object loses all its keys in one step, since one that is freed needs no bars.
+void Bars::Supersede(const Object& younger, MemberSet keys) {
+  absl::btree_map<Key, MemberSet> taken;
+  ForEachPlace(keys, [&](uint32_t place) {
+    if (const std::optional<Removals::Found> earlier = removals_.FindKey(younger.KeyAt(place))) {
+      if (IsFragment(earlier->record)) KVTARN_REACHED("fragment_superseded");
+      taken[earlier->record.object.key] |= OnlyMember(earlier->home.place);
+    }
+  });
+  for (const auto& [name, members] : taken) {
+    Record earlier = removals_.Find(name).value();
+    DropForGood(earlier, Cause::kSuperseded, members);
+  }
+}
+
+void Bars::Raise(Bar bar, std::string_view name) {
   const BarTable& bars = leadership_.index().bars();
-  if (const Bar* earlier = bars.Find(bar.key);
-      earlier != nullptr && !eras().Before(earlier->cutoff, bar.cutoff))
-    return;
+  if (const Bar* earlier = bars.Find(bar.key)) {
+    const BarKind kind = bar.kind == earlier->kind ? bar.kind : BarKind::kRemove;
+    if (!eras().Before(earlier->cutoff, bar.cutoff)) bar = *earlier;
+    bar.kind = kind;
+    if (bar == *earlier) return;
+  }
   leadership_.Commit(SetBar{bar, std::string(bars.NameOf(bar.key.name_space).empty() ? name : "")});
 }
 

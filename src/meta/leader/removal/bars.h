@@ -9,7 +9,8 @@
 // than it leaves free for the others.
 //
 // A run's replicas keep the bytes of a member that is superseded or damaged, where a plain object's would be
-// freed. So such a member gets a bar too, which covers its run and nothing younger.
+// freed. So such a member gets a bar too, which covers its run and nothing younger. These bars have a
+// room of their own. A member that finds none is dropped without one, and its run stays.
 //
 // Earlier versions did forget Removes. nodes/inventories.h says what becomes of the replicas that they
 // stored.
@@ -44,11 +45,12 @@ class Bars {
   // Needs both of those. `remover` gets Done once the bar is in the archive.
   void Add(const Key& key, Birth cutoff, const Caller& remover);
 
-  // Sees to it that no later adoption finds that member of the run live (R14). Returns false if there is no
-  // room for that, and then the run must go.
-  [[nodiscard]] bool BarMember(const Object& run, const Key& key);
-  // Takes a key from its object for good, other than for a Remove.
-  void DropForGood(Record& record, Cause cause, uint32_t place);
+  // Sees to it that no later adoption finds those members of the run live (R14), as far as there is room.
+  void BarMembers(const Object& run, MemberSet members);
+  // Takes keys from their object for good, other than for a Remove.
+  void DropForGood(Record& record, Cause cause, MemberSet keys);
+  // Takes those keys of `younger` from the objects that have them.
+  void Supersede(const Object& younger, MemberSet keys);
 
   // Whether there may be bars that a Clear covers. Each step erases some.
   bool sweeping();
@@ -65,10 +67,10 @@ class Bars {
   };
 
   const Eras& eras() const { return leadership_.shared_state().log.eras(); }
-  // Whether the key has a bar, or its tenant could add one if the pool had room for only so many.
-  bool FitsWithin(const Key& key, uint64_t most_bars) const;
+  // Whether the key has a bar that will do, or its tenant has room for one.
+  bool Fits(const Key& key, BarKind kind) const;
   // Logs the bar, unless one that the index has covers it.
-  void Raise(const Bar& bar, std::string_view name);
+  void Raise(Bar bar, std::string_view name);
   Generation LatestGeneration(NamespaceId id) const;
   bool IsCleared(NamespaceId id, Generation generation, Epoch epoch) const;
   void FollowHold();
@@ -81,6 +83,7 @@ class Bars {
   Removals& removals_;
   SavedBars saved_{leadership_};
   bool must_read_ = false;
+  bool warned_of_room_ = false;
   std::optional<uint64_t> read_under_hold_;  // The base of the era for which it last had to.
   uint64_t written_back_in_ = leadership_.shared_state().log.written_back_in();
   std::shared_ptr<Reading> reading_;

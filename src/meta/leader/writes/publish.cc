@@ -74,12 +74,7 @@ bool IsTaken(Leader& leader, const Object& object) {
 
 // A fragment or a held object has kept the keys until now, in case the Put failed.
 void Displace(Leader& leader, const Object& object) {
-  for (uint32_t place = 0; place < object.key_count(); ++place) {
-    std::optional<Removals::Found> earlier = leader.removals.FindKey(object.KeyAt(place));
-    if (!earlier) continue;
-    if (IsFragment(earlier->record)) KVTARN_REACHED("put_displaces_fragment");
-    leader.bars.DropForGood(earlier->record, Cause::kSuperseded, earlier->home.place);
-  }
+  leader.bars.Supersede(object, FirstMembers(object.key_count()));
   if (std::optional<Record> namesake = leader.removals.Find(object.key))
     leader.removals.DropAll(*namesake, Cause::kSuperseded);
 }
