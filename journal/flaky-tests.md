@@ -6,7 +6,7 @@ checked that it left the test as strict as before.
 | Test | Cause | What changed |
 |---|---|---|
 | `test_repair.py`, a new node takes its share | The system: [`kvtarn add` returned too early](bugs/add-returns-early.md) | The system |
-| `test_overload.py`, three times the capacity | The system: a surge of restores wastes the links | The system, in part. The goodput check is expected to fail, and the README lists the bug |
+| `test_overload.py`, three times the capacity | The system: a surge of restores wastes the links | The system, in several steps. [The last](bugs/refused-restores-go-on.md) has the figures |
 | `test_wide.py`, no node is marked slow | The system: a crowd can get a sound node marked | Nothing. That one check is expected to fail, and the README lists the bug |
 | `test_tiny_pool.py` | The test waited for two Puts to overlap by luck | After a round in which both begin together, the second call begins once the first has evicted objects of its own |
 | `test_fan_out.py`, without fan-out | One read of the parity took a share below its exact quarter. And the crowd was too small to call for fan-out | It asks that no other node moved a byte, and has a control with fan-out |

@@ -17,6 +17,8 @@ uint64_t WindowOf(const InboundLink& link) {
   return static_cast<uint64_t>(static_cast<double>(link.bytes_per_s) * ToSeconds(link.horizon));
 }
 
+bool IsNodesRefusal(const PartResult& result) { return result.status == wire::BEHIND && !result.by_own_link; }
+
 }  // namespace
 
 // ---- Asking ----
@@ -66,6 +68,7 @@ void RangeReads::Ask(Instant now, size_t end) {
   }
   if (idle()) watch_at_ = now + WatchPeriod(link);
   while (!draft.requests.empty()) {
+    first_asked_at_ = std::min(first_asked_at_, now);
     requests_.splice(requests_.end(), draft.requests, draft.requests.begin());
     Start(std::prev(requests_.end()));
   }
@@ -209,6 +212,7 @@ void RangeReads::Finish(Instant now, Requests::iterator position, const std::vec
     chunks_[part.chunk].Finish(now, part.range, results[i], on_purpose);
     backlog_.Remove(part.bytes, part.range.relay);
     if (results[i].bytes > 0) node.heard_at = now;
+    had_bytes_ |= results[i].bytes > 0;
     changed_(part.chunk);
   }
 
@@ -220,7 +224,32 @@ void RangeReads::Finish(Instant now, Requests::iterator position, const std::vec
     context_.nodes.NoteFailure(now, node);
   } else if (results.back().status == wire::OK && !request.late) {
     node.late_at = Instant::min();
+  } else if (job_.optional && !request.from_ssd && std::ranges::all_of(results, IsNodesRefusal)) {
+    NoteTurnedAway(request);
   }
+}
+
+// The node has refused only the ranges that were pulled. The rest of those replicas would be asked for later,
+// and until they had ended, their chunks could not fail.
+void RangeReads::NoteTurnedAway(const Request& request) {
+  turned_away_ = true;
+  const auto refused = [&](const Part& part) {
+    return std::ranges::any_of(request.parts, [&](const Part& each) {
+      return each.chunk == part.chunk && each.range.replica == part.range.replica;
+    });
+  };
+  for (Request& other : requests_) {
+    if (std::ranges::all_of(other.parts, refused) && !HasBytes(other)) other.transfer.Cancel(context_.mover);
+  }
+}
+
+bool RangeReads::HasBytes(const Request& request) const {
+  return context_.mover.ProgressOf(request.transfer.id).moved_bytes > 0;
+}
+
+bool RangeReads::IsTurnedAway(Instant now) const {
+  return turned_away_ && !had_bytes_ && now - first_asked_at_ >= (job_.deadline - job_.began_at) / 5 &&
+         std::ranges::none_of(requests_, [&](const Request& request) { return HasBytes(request); });
 }
 
 // One relay there broke or hung, and so would the other chunks'.

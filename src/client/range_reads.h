@@ -28,6 +28,8 @@ class RangeReads {
   // The job has begun elsewhere.
   void NoteBegun() { job_.optional = false; }
 
+  // Whether a node's link has turned the job away, while the others have long kept it without a byte.
+  bool IsTurnedAway(Instant now) const;
   Instant watch_at() const { return idle() ? kNever : watch_at_; }
   bool idle() const { return requests_.empty(); }
   // Of the chunks that have been found.
@@ -68,6 +70,8 @@ class RangeReads {
   void FailLostChunks(const Request& request);
   void NoteLate(Instant now, Request& request, Lateness lateness);
   void Finish(Instant now, Requests::iterator position, const std::vector<PartResult>& results);
+  void NoteTurnedAway(const Request& request);
+  bool HasBytes(const Request& request) const;
   void LeaveRelaysAt(const KnownNode& node);
   const Timing& timing() const { return context_.settings.timing; }
 
@@ -86,6 +90,9 @@ class RangeReads {
   Backlog backlog_;
   Instant watch_at_ = kNever;
   size_t relays_given_up_ = 0;
+  Instant first_asked_at_ = kNever;
+  bool had_bytes_ = false;    // From a transfer that has ended.
+  bool turned_away_ = false;  // By a node's link.
 };
 
 }  // namespace kvtarn::client

@@ -64,6 +64,7 @@ Instant RestoreCall::Advance(Instant now) {
   reads_.Watch(now);
   JudgeMisses();
   while (const std::optional<size_t> chunk = agenda_.Take(now)) Review(now, *chunk);
+  EndIfTurnedAway(now);
   Settle();
   if (slot_reads_ && slot_reads_->begun()) reads_.NoteBegun();
   reads_.Ask(now, admitted_);
@@ -112,6 +113,14 @@ void RestoreCall::FailFrom(size_t first, StopReason why) {
     ReadOf(failed_from_).Fail(chunk, why);
     context_.pending_requests.Withdraw(lookups_[failed_from_].unanswered);
   }
+}
+
+// The nodes of its leading chunks do not know that it cannot end, and would serve it in place of one that
+// can.
+void RestoreCall::EndIfTurnedAway(Instant now) {
+  const bool cut_short =
+      failed_from_ < chunks_.size() && chunks_[failed_from_].outcome == StopReason::kOverloaded;
+  if (cut_short && !slot_reads_ && reads_.IsTurnedAway(now)) FailFrom(settled_, StopReason::kOverloaded);
 }
 
 void RestoreCall::Settle() {

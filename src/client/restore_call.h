@@ -61,6 +61,7 @@ class RestoreCall final : public Call {
   ChunkRead& ReadOf(size_t chunk) { return chunk_reads_[lookups_[chunk].read]; }
   void Found(size_t chunk, const wire::LookupAnswer& hit, Instant lease_until);
   void FailFrom(size_t first, StopReason why);
+  void EndIfTurnedAway(Instant now);
   void Settle();
   void Admit(size_t chunk);
   void OnShared(size_t chunk, sharing::SlotReads::Fate fate);

@@ -26,6 +26,14 @@ Instant LatestStart(Instant now, const Line::Work& work, double rate) {
   return work.job.deadline - (work.job.deadline - now) / 5 - std::min(alone, timeout / 2);
 }
 
+// How much earlier than that a node must expect to begin a restore, to let it in. The node knows only of the
+// reads that have been pulled, and older restores will yet pass this one. If it is turned away only later,
+// another node may have begun it. So it keeps the margin of its whole timeout, up to half of what is left.
+Duration NodesReserve(Instant now, const Job& job) {
+  const Duration left = job.deadline - now;
+  return std::min((job.deadline - job.began_at) / 5, left / 2) - left / 5;
+}
+
 }  // namespace
 
 // The recent rate may be only the pace of some slow peer. Nothing would correct that, if it turned away all
@@ -55,7 +63,8 @@ void Channel::JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions) {
                         static_cast<uint64_t>(rate * ToSeconds(kMostTimeForNeighbours)));
     }
     const Instant latest = LatestStart(now, work, rate);
-    if (rate > 0 && ahead > 0 && now + TimeToCarry(ahead, rate) > latest) {
+    const Duration reserve = inbound() || background ? Duration::zero() : NodesReserve(now, work.job);
+    if (rate > 0 && ahead > 0 && now + TimeToCarry(ahead, rate) + reserve > latest) {
       TurnAway(work, decisions);
     } else {
       admitted_.Move(work, Line::Rank(latest, static_cast<uint64_t>(id)));

@@ -99,6 +99,24 @@ class RestoreCallTest : public testing::Test, private Mover {
     Pass(10ms);
   }
 
+  // A restore of two chunks, whose four ranges all stay in line until node "a" is given a pace.
+  const Outcome& RestoreInLine(Duration wait) {
+    pace_ = {{"a", 0}};
+    const Outcome& outcome = Restore(8 * kBlockBytes, 5s, 2);
+    Pass(3ms);
+    EXPECT_EQ(running_.size(), 4);
+    for (auto& [id, running] : running_) running.progress.awaited_since = kNever;
+    Pass(wait);
+    return outcome;
+  }
+
+  void TurnAwaySecondChunkAndServeTheRest() {
+    running_.extract(std::next(running_.begin(), 2)).mapped().done(now_, {{.status = wire::BEHIND}});
+    Pass(10ms);
+    pace_["a"] = kMiB;
+    Pass(10ms);
+  }
+
   // Bytes a millisecond, which a node's transfers share. The nodes are listed in the order of their names.
   std::map<std::string, uint64_t> pace_;
   std::string relay_;  // A node that is listed as a relay, until the client says that it has failed.
@@ -324,6 +342,34 @@ TEST_F(RestoreCallTest, TriesAnotherNodeOnlyIfTheLineThatTurnedItAwayWasANodes) 
   Pass(5ms);
   EXPECT_EQ(shed.result.value().stopped_by, StopReason::kOverloaded);
   EXPECT_EQ(shed.result->count, 0u);
+}
+
+TEST_F(RestoreCallTest, OneThatHasLongWaitedIsTurnedAwayWhole) {
+  const Outcome& outcome = RestoreInLine(1100ms);
+  TurnAwaySecondChunkAndServeTheRest();
+  EXPECT_EQ(outcome.result.value().stopped_by, StopReason::kOverloaded);
+  EXPECT_EQ(outcome.result.value().count, 0u);
+}
+
+TEST_F(RestoreCallTest, OneThatIsTurnedAwayEarlyKeepsItsLeadingChunks) {
+  const Outcome& outcome = RestoreInLine(900ms);
+  TurnAwaySecondChunkAndServeTheRest();
+  EXPECT_EQ(outcome.result.value().count, 1u);
+}
+
+TEST_F(RestoreCallTest, OneThatHasBegunKeepsItsLeadingChunks) {
+  const Outcome& outcome = RestoreInLine(1100ms);
+  running_.begin()->second.progress.moved_bytes = 1;
+  TurnAwaySecondChunkAndServeTheRest();
+  EXPECT_EQ(outcome.result.value().count, 1u);
+}
+
+TEST_F(RestoreCallTest, AsksForNoMoreOfAReplicaWhoseNodeHasTurnedItAway) {
+  const Outcome& outcome = RestoreInLine(1ms);
+  EndFirstTransfer({.status = wire::BEHIND});
+  Pass(10ms);
+  EXPECT_TRUE(running_.empty());
+  EXPECT_EQ(outcome.result.value().stopped_by, StopReason::kOverloaded);
 }
 
 TEST_F(RestoreCallTest, KeepsAFastLongLinkSuppliedAndSaysHowMuchIsToCome) {

@@ -30,10 +30,11 @@ class ModelledLink {
     return *processes_.emplace_back(make({.cap_bytes_per_s = cap, .ledger = &page}), kNever).first;
   }
 
-  // A job that begins now, with a flow from each of `peers` peers, counted from `demand.peer`.
-  std::vector<FlowId> Start(LinkSchedule& schedule, LinkSchedule::Demand demand, uint64_t peers = 4) {
+  // A job that began `age` ago, with a flow from each of `peers` peers, counted from `demand.peer`.
+  std::vector<FlowId> Start(LinkSchedule& schedule, LinkSchedule::Demand demand, uint64_t peers = 4,
+                            Duration age = {}) {
     demand.job.id = flows.size();
-    demand.job.began_at = now;
+    demand.job.began_at = now - age;
     demand.job.lacking_bytes = demand.bytes;
     demand.bytes /= peers;
     std::vector<FlowId> job;

@@ -273,6 +273,20 @@ TEST_F(Fetcher, AHopelessJobIsToldAtOnceButAnIdleLinkTurnsNobodyAway) {
   EXPECT_EQ(link_.Finish(Start(Optional(Put(kMB), link_.now + 500ms))), 0);
 }
 
+TEST_F(Sender, ARestoreThatWaitedInItsCallersLineGetsNoLaterPlaceForThat) {
+  const auto lets_in = [&](uint64_t ahead, Duration age, Duration left) {
+    const auto older = link_.Start(process_, Restore(ahead), 1, 1h);
+    const auto job = link_.Start(process_, Optional(Restore(kMB), link_.now + left), 1, age);
+    link_.Finish(older);
+    link_.Finish(job);
+    return !link_.at(job[0]).turned_away;
+  };
+  EXPECT_TRUE(lets_in(700 * kMB, 0s, 1s));
+  EXPECT_FALSE(lets_in(700 * kMB, 1s, 1s));
+  EXPECT_TRUE(lets_in(500 * kMB, 1s, 1s));
+  EXPECT_TRUE(lets_in(200 * kMB, 4500ms, 500ms));  // As after a failover.
+}
+
 TEST_F(Fetcher, OfTooManyTenantsPutsSomeEndAndASmallOneIsStillLetIn) {
   std::vector<std::vector<FlowId>> jobs;
   for (uint64_t i = 1; i <= 24; ++i) {
