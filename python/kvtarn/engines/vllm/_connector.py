@@ -88,7 +88,11 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         recurrent = (group.block_tokens for group in self._groups if group.keeps is Keeps.STATE)
         check_recurrent_blocks(recurrent, layout.hash_tokens)
         self._cache = Cache(self._settings, namespace(self._settings, self._vllm_config, layout, shares))
-        self._namer = Namer(layout, shares, self._settings.harmless, self._remote)
+        lora = self._vllm_config.lora_config
+        in_tower = lora is not None and lora.enable_tower_connector_lora
+        self._namer = Namer(
+            layout, shares, self._settings.harmless, self._remote, adapters_see_media=in_tower
+        )
         self._namer.watch(core)
         watch_first_steps(core.scheduler, self._namer.ledger, self._hear_of_weights)
         # Once, at the first request. Until its start has ended, vLLM cannot hash a prompt.

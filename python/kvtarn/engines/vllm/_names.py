@@ -81,7 +81,10 @@ class Namer:
         shares: list[Share],
         harmless: Sequence[str],
         workers: RemoteWorkers,
+        *,
+        adapters_see_media: bool,
     ) -> None:
+        self._adapters_see_media = adapters_see_media
         self.layout, self._harmless, self._workers = layout, harmless, workers
         groups = range(len(layout.groups))
         self.tags = [sorted({tag for share in shares for tag in share.tags[group]}) for group in groups]
@@ -163,6 +166,8 @@ class Namer:
         if self._model_number > 0 and request.mm_features:
             return False  # vLLM may still have what the earlier weights made of the medium.
         if (adapter := request.lora_request) is not None:
+            if self._adapters_see_media and request.mm_features:
+                return False  # Likewise for an earlier adapter of this name.
             files = files_in(adapter.lora_path)
             if not files or all(one.files != files for one in self._read[adapter.lora_int_id]):
                 return False  # A worker might read other weights for this request than it last did.
