@@ -16,6 +16,8 @@ only after its own probe, so it says yes again once the drive is mended. The lab
 
 ## A drive that only fails its writes
 
-The fix above left this open. A drive that is being emptied, after eight failed writes, now counts as read-only too. `tests/bugs/gate_failing_writes.py` shows it.
+The fix above left this open. A drive on which the gate's probe cannot write now counts as read-only too. One that only hangs does not, since a restart is what frees its node.
 
-Before the eighth error the gate still says yes, as the case `early` shows. Saying no for any drive in doubt would also forbid the restart that frees a node from a hung one.
+A first fix went by the node's having begun to empty the drive. That said yes until the eighth error, and a tester of it found that it said no for good afterwards, though the drive was mended.
+
+**Tests.** `tests/bugs/gate_failing_writes.py` and `mended_drive_holds_gate.py`.

@@ -6,4 +6,6 @@
 
 **Cause and fix.** The janitor watched only the chart's own folder. It now takes that setting. It still sees only `/dev/shm`, since an image elsewhere takes no memory.
 
+A tester of that fix found `janitor_forgets_old_folder`: after a change of `memory-dir`, the old janitor left its folder to a successor that did not watch it. So each folder has a lock of its own.
+
 **Test.** `test_the_janitor_watches_the_folder_that_the_nodes_are_given`.

@@ -166,6 +166,9 @@ void AwaitProbe(const NodeAsker& asker, const Address& address, wire::NodeStatus
     answer = asker.StatusOf(address, /*probe=*/false);
   }
   if (answer.drives_probing() > 0) answer.mutable_stats()->set_ssd_drives_in_doubt(answer.drives_probing());
+  // A start must write to a drive, so it could not open such a one.
+  answer.mutable_stats()->set_ssd_drives_deleted(
+      std::max(answer.stats().ssd_drives_deleted(), answer.drives_unwritable()));
   if (is_on_trial()) answer.mutable_stats()->set_payload_stuck(1);
 }
 

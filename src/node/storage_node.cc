@@ -474,6 +474,7 @@ wire::NodeStatus StorageNode::Status(Instant now) const {
   status.set_draining(drainer_.draining());
   status.set_on_leave(now < on_leave_until_);
   status.set_drives_probing(ssd_.CountProbing());
+  status.set_drives_unwritable(ssd_.CountUnwritable());
   status.set_trials_begun(trials_.begun());
   status.set_last_trial_passed(trials_.last_passed());
   *status.mutable_stats() = Stats(now);

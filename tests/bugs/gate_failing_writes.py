@@ -1,12 +1,10 @@
 """The gate lets a node restart whose drive takes no writes, and so could not be opened again.
 
 That drive has single copies, and no other node has room for them. Passes if the gate says no until they have
-moved. With `early`, it must say so from the first error on, before the node has begun to empty the drive.
+moved.
 """
 
 import resource
-import sys
-import time
 
 from harness import MIB, missing, save, wait_until
 from lib import new_pool
@@ -20,11 +18,9 @@ resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (0, 0))
 assert all(client.remove(key) for key in doomed)  # Its erasure fails each second.
 wait_until(lambda: "SSD" in str(pool.status()["problems"]), "the first error")
 
-give_up_at = time.monotonic() + (0 if "early" in sys.argv else 120)
-while "would lose" not in (answer := pool.run("status", "--may-restart=n", code=None).stdout):
-    if time.monotonic() > give_up_at:
-        verdict(True, f"the gate says: {answer.strip()}")
-    time.sleep(1)
+answer = pool.run("status", "--may-restart=n", "--wait=5s", code=None)
+if answer.returncode == 0:
+    verdict(True, f"the gate says: {answer.stdout.strip()}")
 
 pool.add_node("heir", "--memory=256MiB")
 pool.run("status", "--may-restart=n", "--wait=90s")

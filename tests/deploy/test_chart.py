@@ -115,8 +115,12 @@ def test_the_janitor_keeps_memory_for_as_long_as_the_node_would(settings: dict, 
 
 
 def test_the_janitor_watches_the_folder_that_the_nodes_are_given() -> None:
-    objects = render({"node": {"settings": {"memory-dir": "/dev/shm/kept"}}})
-    assert variables_of(pod_of(objects, "DaemonSet", "pool-janitor"))["FOLDER"] == "/dev/shm/kept"
+    def janitor(settings: dict[str, str]) -> dict[str, str]:
+        return variables_of(pod_of(render({"node": {"settings": settings}}), "DaemonSet", "pool-janitor"))
+
+    moved = janitor({"memory-dir": "/dev/shm/kept"})
+    assert moved["FOLDER"] == "/dev/shm/kept"
+    assert moved["LOCK"] != janitor({})["LOCK"] == janitor({"keep-memory": "2h"})["LOCK"]
 
 
 def test_only_a_change_to_the_nodes_restarts_them():

@@ -335,7 +335,10 @@ std::vector<std::string> StartTimesOf(const EtcdAccess& etcd, Duration timeout) 
   for (const std::string& url : etcd.urls) answers.push_back(std::async(std::launch::async, metrics_of, url));
   std::vector<std::string> times;
   for (std::future<std::string>& answer : answers) {
-    for (absl::string_view line : absl::StrSplit(answer.get(), '\n')) {
+    const std::string metrics = answer.get();
+    // A proxy may answer with metrics of its own, and it outlasts a restore. Only a member has an id.
+    if (!absl::StrContains(metrics, "\netcd_server_id{")) continue;
+    for (absl::string_view line : absl::StrSplit(metrics, '\n')) {
       if (absl::ConsumePrefix(&line, "process_start_time_seconds ")) times.emplace_back(line);
     }
   }

@@ -465,6 +465,10 @@ void SsdTier::Probe() {
   for (Drive& drive : drives_) drive.store.Probe(drive.evictor.Coldest());
 }
 
+uint32_t SsdTier::CountUnwritable() const {
+  return std::ranges::count_if(drives_, &SsdStore::unwritable, &Drive::store);
+}
+
 uint32_t SsdTier::CountProbing() const {
   return std::ranges::count_if(drives_, &SsdStore::probing, &Drive::store);
 }
@@ -498,7 +502,7 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
     stats.set_replicas(stats.replicas() - store.CountStranded());  // Or a drain would never end.
     stats.set_ssd_reads_shed(stats.ssd_reads_shed() + store.read_queue().reads_shed());
     stats.set_ssd_bytes_scrubbed(stats.ssd_bytes_scrubbed() + store.bytes_scrubbed());
-    stats.set_ssd_drives_deleted(stats.ssd_drives_deleted() + (store.deleted() || store.evacuating()));
+    stats.set_ssd_drives_deleted(stats.ssd_drives_deleted() + store.deleted());
     const bool in_doubt = store.usable() ? store.ailing() : store.giving_up();
     stats.set_ssd_drives_in_doubt(stats.ssd_drives_in_doubt() + in_doubt);
     if (!store.usable()) continue;

@@ -114,6 +114,7 @@ class SsdTier {
   // As SsdStore::Probe, for each drive that holds something.
   void Probe();
   uint32_t CountProbing() const;
+  uint32_t CountUnwritable() const;
 
   void FillStats(Instant now, wire::NodeStats& stats) const;
 

@@ -1,9 +1,10 @@
 {{- $janitor := list . "janitor" }}
+{{- $folder := get .Values.node.settings "memory-dir" | default (include "kvtarn.memoryFolder" .) }}
 # An idle pod beside each node, which does what the node's own cannot.
 # - It is replaced before the roll, so every machine has the new image by the time that its node stops.
 # - A node that stops leaves its memory in /dev/shm, for its next pod. If none comes, this gives the memory back:
 #   after the nodes' keep-memory, or just before it ends with no successor, as when the chart is uninstalled.
-#   A successor starts first, and shows itself by its share of a lock.
+#   A successor starts first, and shows itself by its share of the folder's lock.
 apiVersion: apps/v1
 kind: DaemonSet
 metadata: {{- include "kvtarn.metadata" $janitor | nindent 2 }}
@@ -45,8 +46,8 @@ spec:
                 wait
               done
           env:
-            - {name: FOLDER, value: {{ get .Values.node.settings "memory-dir" | default (include "kvtarn.memoryFolder" .) | quote }}}
-            - {name: LOCK, value: {{ include "kvtarn.memoryFolder" . }}.janitors}
+            - {name: FOLDER, value: {{ quote $folder }}}
+            - {name: LOCK, value: /dev/shm/kvtarn-janitors-{{ clean $folder | sha256sum | trunc 16 }}}
             - {name: KEEP, value: {{ get .Values.node.settings "keep-memory" | default "1h" | quote }}}
           resources:
             requests: {cpu: 1m, memory: 16Mi}
