@@ -449,3 +449,15 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A node whose limit suited 0.4.0 did not start after the upgrade](upgrade-needs-more-memory.md)
 - [One image had two names](one_image_two_names.md)
 - [Identical quantized vLLM servers shared nothing](quantized_twins_not_shared.md)
+- [Behind full links to all metadata servers, some restores say "unavailable"](full-links-say-unavailable.md)
+- [The janitor ignored `memory-dir`](janitor-ignores-memory-dir.md)
+- [The upgrade that mended a bad setting deleted the nodes' kept memory](janitor-replacement-drops-memory.md)
+- [A server that paid after the release made saved objects miss, and be replaced](late-payment-hides-objects.md)
+- [Servers that keep one model in different folders share no image's state](moved-model-shares-no-image.md)
+- [Needless bars filled the members' room, and then a Put freed its neighbours](needless-bars-free-runs.md)
+- [Callers that knew a pool by one name acted on a neighbouring pool](one-name-leads-to-neighbour.md)
+- [Commands on a stopped pool's folder acted on a running copy](original-dir-clears-copy.md)
+- [Behind etcd's HTTP proxy, an old payment counted again](proxy-vouches-for-etcd.md)
+- [A restore that one node had turned away went on at the others](refused-restores-go-on.md)
+- [A retrained adapter's keys got the old adapter's view of an image](retrained-tower-keeps-old-image.md)
+- [A server with a wrong `--etcd` that no other reached passed for the pool](unreached-stranger.md)

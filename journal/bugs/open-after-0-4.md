@@ -1,9 +1,15 @@
 # The bugs that are open after 0.4.0
 
 The README lists them all. These have files of their own:
-[old objects that return](../limits-on-removed-objects.md), [a backup from a hold](all-given-back-too-soon.md), [the holes](holes-left-open.md),
-[a server on a wrong etcd](wrong-etcd-confirms-removes.md), [the gate and bad drives](gate-read-only-drive.md), [NIXL](repeated_hand_off_is_saved.md),
-[a quota's holes](quota_leaves_holes.md) and [a small node's memory](readers-pass-memory-bound.md).
+[old objects that return](../limits-on-removed-objects.md), [superseded members](superseded-member-returns.md), [the holes](holes-left-open.md),
+[a server on a wrong etcd](wrong-etcd-confirms-removes.md), [a crash loop](crash-loop-blocks-puts.md), [NIXL](repeated_hand_off_is_saved.md), [a moved model](moved-model-shares-no-image.md),
+[a quota's holes](quota_leaves_holes.md), [full links](full-links-say-unavailable.md) and [a small node's memory](readers-pass-memory-bound.md).
+
+### late_without_memory
+- **Found by** a review of the documents, which disagreed about it. **Promise:** P7.
+- **Cause:** ending a call allocates. A client frees a reserve for that, but any thread of the process can take it first.
+- **Runs:** beside such a thread, a lookup with 1 s had not ended after 6 s. The control had.
+- **To try:** an allocator of the client's own. No fix was built.
 
 ## Found by testers of the fixes
 
@@ -23,8 +29,8 @@ The README lists them all. These have files of their own:
 - **Effect:** the whole pool is held: 40 of 40 objects miss, though they were stored after the upgrade, on another node.
 - **Cause (read):** 0.4.0 saved no past eras, so `PastEras::LookUp` finds no volume, and doubts the notebook.
 - **Did the fix cause it?** Yes (2089cbf3), knowingly: journal/debts-after-a-restore.md admits it. CHANGELOG.md and docs/upgrades.md do not, though the latter says to bring back any node that is down.
-- **Runs:** 2 of 2. `control` (100 failed calls): no hold, twice. `new` (no 0.4.0): no hold, once. A run takes about three minutes; OLD_KVTARN names 0.4.0's program.
-- **To try:** hold only what is older than the doubted era's successor. A test could imitate 0.4.0 by deleting etcd's keys of eras.
+- **Runs:** 2 of 2. `control` (100 failed calls): no hold, twice. `new` (no 0.4.0): no hold, once.
+- **To try:** hold only what is older than the doubted era's successor. Its test imitates 0.4.0 by deleting etcd's keys of eras.
 
 ## Leads that nobody has tried
 
@@ -35,7 +41,7 @@ From reading the fixes of 0.5.0, unless a run is named.
 - An image that 0.4.0 signed with two tokens has one key, which either token can recover.
 - The buffers of readers that have stopped have no hard limit.
 - A newcomer with the name of a metadata server that nobody can reach passes for its restart.
-- A node on a new port that is paused through the last 3 s of `keep-memory` loses its image. On `helm rollback`, the janitor deletes the image of a node that is down.
+- A node on a new port that is paused through the last 3 s of `keep-memory` loses its image.
 - After a restore of etcd, a node that had been drained and stopped shows as absent (seen twice).
 - After 2 s of one-sided resets on etcd's ports, calls failed for 10 to 14 s more (seen once).
 - A storm beside three unlabelled nodes that were cut off took 4.6 s of its 5 s (one run).
@@ -46,13 +52,15 @@ From reading the fixes of 0.5.0, unless a run is named.
 - One FREE that lingers for good keeps the node's other lingering FREEs waiting. The gate pairs one drive's deleted files with the bytes of all the node's drives.
 - Neither the simulator nor `spec/runs.pml` checks the bars of superseded members, or the signed lists of live ones.
 - Models other than LLaVA-NeXT that pad their images may lose hits when a larger image follows. An SGLang decode server with Gemma on `triton` may count on tokens past an image that nothing loads.
+- The janitor ignores the spelling `keep_memory`. The roll's Job says "Every node has restarted" even if all have then exited.
+- A rewrite of the Removes in etcd may race a late write-back. A server that is paused between its payment and its receipt, until after a second restore, would vouch for that one.
+- `removes_starve_failover disk` failed a Clear once. `server_without_etcd_keeps_shards` took 8.7 and 13.3 s on a busy machine, where the docs say 4 to 6 s.
 - One fresh seed failed "a node cannot be emptied": three copies of 0.44 s went one after another, against the check's 1 s.
 
 ## What second readers asked of the checks
 
 - The simulated operator repeats Clears and quotas in 273 rounds of 3,000 seeds, where 161 need it. It should do so only when the lost history's `facts_changed_in` is forgotten.
 - The second phase of the restored runs has no recovery. It should have a real one, with a release.
-- `_still_starting` in `tests/faults/outages.py` has no made-up history in `test_checker.py`.
 - The NIXL test checks that nothing is saved only before its crowd. No test checks that a forgotten drain's order leaves etcd.
 - 20,000 seeds no longer catch the mutant `ssd_entry_outlives_space` by the check `served`, so a unit test is its catcher. That change has had no second reader.
 - `sharing_test.cc` does its own lookups, so no seeded test runs `RestoreCall` with `SlotReads`.
