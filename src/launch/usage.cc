@@ -113,15 +113,17 @@ absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net
   std::vector<std::string> to_ask = *seeds;
   std::set<std::string> given_up;
   const Instant until = Now() + 2 * PoolChoice::kPatience;
-  for (; !to_ask.empty() && Now() < until + patience * std::ssize(choice.Addresses());
+  for (; !to_ask.empty() && Now() < until + 2 * patience * std::ssize(choice.Addresses());
        std::this_thread::sleep_for(kRetakePause)) {
     for (const std::string& address : to_ask) {
       std::vector<Address> pinned;
+      choice.Asked(Now(), address);
       const absl::StatusOr<wire::Message> answer =
           net::AskMeta(address, identity, question, patience, &pinned);
       choice.Dialled(Now(), address, pinned);
       if (net::IsRefusal(answer.status())) failure = answer.status();
       wire::ShardMap map = answer.ok() ? answer->map() : wire::ShardMap();
+      if (map.shards_size() > 0 && !choice.HasOffer()) given_up.clear();
       if (map.shards_size() > 0 && choice.Takes(Now(), address, map)) return map;
       if (map.rival() == wire::ShardMap::HAS_RIVAL)
         failure = absl::UnavailableError("two pools list the server at " + PinnedEnd(address) +

@@ -33,17 +33,30 @@ void PoolChoice::Dialled(Instant now, const std::string& peer, const std::vector
   if (pinned.size() > 1) ask_at_ = std::min(ask_at_, now + kShortestPause);
 }
 
+void PoolChoice::Asked(Instant now, const std::string& address) {
+  if (HasOffer()) asked_at_.try_emplace(address, now);
+}
+
 void PoolChoice::Failed(const std::string& address) {
-  const bool is_news = answers_.insert_or_assign(address, wire::ShardMap()).second;
-  if (is_news && first_offer_at_ != kNever) ask_at_ = first_offer_at_;  // That offer may now be good enough.
+  const auto asked = asked_at_.find(address);
+  if (asked == asked_at_.end()) {
+    answers_.erase(address);
+  } else if (answers_.insert_or_assign(address, wire::ShardMap()).second) {
+    ask_at_ = asked->second;  // An offer may now be good enough.
+  }
 }
 
 bool PoolChoice::Takes(Instant now, const std::string& from, const wire::ShardMap& map) {
   // A message that names no pool leaves nothing to choose.
   if (map.pool() == 0 && map.rival() == wire::ShardMap::NO_RIVAL) return true;
+  if (!map.shards().empty() && !HasOffer()) {
+    // An outage may just have ended, so every address gets a new chance.
+    answers_.clear();
+    asked_at_.clear();
+    asking_since_ = kNever;
+  }
   answers_[from] = map;
   if (!map.shards().empty()) {
-    first_offer_at_ = std::min(first_offer_at_, now);
     if (std::exchange(last_pool_, map.pool()) != map.pool()) alone_since_ = now;
     if (WillDo(now, map)) return true;
   }
@@ -55,16 +68,33 @@ bool PoolChoice::WillDo(Instant now, const wire::ShardMap& map) const {
   const std::vector<std::string> addresses = Addresses();
   const Claim claim = ClaimOf(map);
   if (map.rival() != wire::ShardMap::NO_RIVAL) {
-    if (claim.meant || (claim.has_nodes && claim.own == addresses.size())) return true;
-    return (claim.has_nodes || claim.listed == addresses.size()) && now >= alone_since_ + kPatience;
+    const bool lists_all =
+        std::ranges::all_of(addresses, [&](const auto& each) { return IsListed(each, map); });
+    if (IsMeant(map, lists_all) || (claim.has_nodes && claim.own == addresses.size())) return true;
+    return (claim.has_nodes || lists_all) && now >= alone_since_ + kPatience &&
+           AllHaveHad(kBriefPatience, now);
   }
-  if (const auto [best, pool] = BestClaim(); pool != map.pool() && claim < best) return false;
+  if (const auto [best, pool] = BestClaim(); pool != map.pool() && claim <= best) return false;
   if (caller_ != Caller::kNode && !claim.has_nodes &&
-      2 * std::max(claim.own, claim.listed) < addresses.size())
+      2 * std::max(claim.own, claim.listed_without_nodes) < addresses.size())
     return false;
-  return 2 * claim.own > addresses.size() ||
-         std::ranges::all_of(addresses, [&](const auto& each) { return answers_.contains(each); }) ||
-         now >= first_offer_at_ + (claim.has_nodes ? kBriefPatience : kPatience);
+  return 2 * claim.own > addresses.size() || AllHaveHad(claim.has_nodes ? kBriefPatience : kPatience, now);
+}
+
+bool PoolChoice::HasOffer() const {
+  return std::ranges::any_of(answers_, [](const auto& answer) { return !answer.second.shards().empty(); });
+}
+
+bool PoolChoice::AllHaveHad(Duration patience, Instant now) const {
+  return std::ranges::all_of(Addresses(), [&](const std::string& address) {
+    const auto asked = asked_at_.find(address);
+    return answers_.contains(address) || (asked != asked_at_.end() && now >= asked->second + patience);
+  });
+}
+
+bool PoolChoice::IsListed(const std::string& address, const wire::ShardMap& map) const {
+  const auto name = pinned_.find(address);
+  return Lists(map, name == pinned_.end() ? address : name->second.front());
 }
 
 std::vector<std::string> PoolChoice::Addresses() const {
@@ -79,28 +109,37 @@ std::vector<std::string> PoolChoice::TakeDue(Instant now) {
   if (now < ask_at_) return {};
   asking_since_ = std::min(asking_since_, now);
   ask_at_ = now + std::clamp((now - asking_since_) / 8, kShortestPause, kLongestPause);
-  return Addresses();
+  std::vector<std::string> addresses = Addresses();
+  for (const std::string& address : addresses) Asked(now, address);
+  return addresses;
 }
 
 PoolChoice::Claim PoolChoice::ClaimOf(const wire::ShardMap& map) const {
   Claim claim{.has_nodes = map.has_nodes()};
   const std::vector<std::string> addresses = Addresses();
-  for (const std::string& address : addresses) {
-    const auto name = pinned_.find(address);
-    const bool listed = Lists(map, name == pinned_.end() ? address : name->second.front());
-    const auto answer = answers_.find(address);
+  bool lists_all = true;
+  for (size_t i = 0; i < addresses.size(); ++i) {
+    const bool listed = IsListed(addresses[i], map);
+    const auto answer = answers_.find(addresses[i]);
     const bool answered = answer != answers_.end() && answer->second.pool() == map.pool();
-    if (listed) ++claim.listed;
-    if (answered || (listed && map.has_nodes())) ++claim.own;
+    lists_all &= listed;
+    if (listed && !map.has_nodes()) ++claim.listed_without_nodes;
+    if (answered || (listed && map.has_nodes())) {
+      ++claim.own;
+      claim.earliness = std::max(claim.earliness, addresses.size() - i);
+    }
   }
-  claim.meant = IsMeant(map, claim.listed == addresses.size());
+  claim.meant = IsMeant(map, lists_all);
   return claim;
 }
 
 std::pair<PoolChoice::Claim, uint64_t> PoolChoice::BestClaim() const {
   std::pair<Claim, uint64_t> best;
-  for (const auto& [address, map] : answers_) {
-    if (map.pool() != 0) best = std::max(best, {ClaimOf(map), map.pool()});
+  for (const std::string& address : Addresses()) {
+    const auto answer = answers_.find(address);
+    if (answer == answers_.end() || answer->second.pool() == 0) continue;
+    if (const Claim claim = ClaimOf(answer->second); claim > best.first)
+      best = {claim, answer->second.pool()};
   }
   return best;
 }

@@ -22,6 +22,9 @@ bool IsMeantBy(const std::vector<std::string>& addresses, const wire::ShardMap& 
 //   - A pool with a rival that has nodes, and all of those addresses. A sound pool may have a dead
 //     neighbour's address, and be new, or its caller have a stale one. So one of those two signs will do,
 //     once the addresses have long led to no other pool.
+//
+// Of equal claims, the one with the earlier address is the better. An address has failed, or had its time,
+// only if it was asked after the first offer. An offer is the first if no other still stands.
 class PoolChoice {
  public:
   static constexpr Duration kPatience = 2s;
@@ -35,11 +38,14 @@ class PoolChoice {
 
   // As Actor::Dialled.
   void Dialled(Instant now, const std::string& peer, const std::vector<std::string>& pinned);
+  // For a caller that does not go by TakeDue.
+  void Asked(Instant now, const std::string& address);
   void Failed(const std::string& address);
   bool Takes(Instant now, const std::string& from, const wire::ShardMap& map);
 
   // The seeds, and then the pinned ones. A name itself stands for the address to which its connection leads.
   std::vector<std::string> Addresses() const;
+  bool HasOffer() const;
   // The pool with the best claim so far, or zero.
   uint64_t Best() const;
 
@@ -53,12 +59,15 @@ class PoolChoice {
     bool meant = false;
     size_t own = 0;  // Addresses at which it has answered, or which it lists if it has nodes.
     bool has_nodes = false;
-    size_t listed = 0;
+    size_t listed_without_nodes = 0;
+    size_t earliness = 0;  // The number of addresses from its first own one to the end.
 
     auto operator<=>(const Claim&) const = default;
   };
 
   bool WillDo(Instant now, const wire::ShardMap& map) const;
+  bool AllHaveHad(Duration patience, Instant now) const;
+  bool IsListed(const std::string& address, const wire::ShardMap& map) const;
   Claim ClaimOf(const wire::ShardMap& map) const;
   std::pair<Claim, uint64_t> BestClaim() const;
 
@@ -66,7 +75,7 @@ class PoolChoice {
   Caller caller_;
   std::map<std::string, std::vector<std::string>> pinned_;  // By seed.
   std::map<std::string, wire::ShardMap> answers_;           // Empty for an address that offers no pool.
-  Instant first_offer_at_ = kNever;
+  std::map<std::string, Instant> asked_at_;                 // For the first time since the first offer.
   uint64_t last_pool_ = 0;
   Instant alone_since_;
   Instant asking_since_ = kNever;
