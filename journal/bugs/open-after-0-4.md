@@ -55,12 +55,16 @@ From reading the fixes of 0.5.0, unless a run is named.
 - The janitor ignores the spelling `keep_memory`. The roll's Job says "Every node has restarted" even if all have then exited.
 - A rewrite of the Removes in etcd may race a late write-back. A server that is paused between its payment and its receipt, until after a second restore, would vouch for that one.
 - `removes_starve_failover disk` failed a Clear once. `server_without_etcd_keeps_shards` took 8.7 and 13.3 s on a busy machine, where the docs say 4 to 6 s.
+- An old member of etcd that is left running could vouch for a receipt. Where servers disagree on whether all was given back, `status` believes the last.
+- With 200 TLS callers at once by one name, 30 to 70% timed out, against 15 to 30% before callers weighed all addresses (one run, at a load of 120). With one hung server under a name, `clear` took 6 s, and 2 s in 0.4.0.
 - One fresh seed failed "a node cannot be emptied": three copies of 0.44 s went one after another, against the check's 1 s.
 
 ## What second readers asked of the checks
 
 - The simulated operator repeats Clears and quotas in 273 rounds of 3,000 seeds, where 161 need it. It should do so only when the lost history's `facts_changed_in` is forgotten.
 - The second phase of the restored runs has no recovery. It should have a real one, with a release.
+- No test shows a superseded member's return when its shard had no room for the bar.
+- In the stand-in for Kubernetes, a pod's detached processes outlive it, and old janitors leave the list of pods at once.
 - The NIXL test checks that nothing is saved only before its crowd. No test checks that a forgotten drain's order leaves etcd.
 - 20,000 seeds no longer catch the mutant `ssd_entry_outlives_space` by the check `served`, so a unit test is its catcher. That change has had no second reader.
 - `sharing_test.cc` does its own lookups, so no seeded test runs `RestoreCall` with `SlotReads`.
