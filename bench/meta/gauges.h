@@ -43,6 +43,11 @@ enum Count {
   kLeaseViolations,
   kWrongAnswers,
   kAudited,
+  kLateEngineLookups,  // These five are the batches that failed, by their last cause.
+  kLateLookups,
+  kUnavailableLookups,
+  kLatePuts,
+  kDeniedPuts,  // Refused, or started over too often.
   kCountKinds,
 };
 

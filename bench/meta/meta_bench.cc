@@ -270,6 +270,11 @@ class MetaBench {
               Figure(std::max(outage.PercentileMs(kLookupWait, 1), outage.PercentileMs(kPutWait, 1)))},
              {"longest_eviction_ms", Figure(whole.PercentileMs(kEvictionWait, 1))},
              {"puts_refused", whole[kPutsRefused]},
+             {"engine_lookups_timed_out", whole[kLateEngineLookups]},
+             {"other_lookups_timed_out", whole[kLateLookups]},
+             {"lookups_unavailable", whole[kUnavailableLookups]},
+             {"puts_timed_out", whole[kLatePuts]},
+             {"puts_denied", whole[kDeniedPuts]},
              {"recovered_s", Figure(recovered_s)},
              {"recovery_lookup_p99_ms", Figure(recovery.PercentileMs(kLookupWait, 0.99))}};
     if (fault == "lose-all") return absl::OkStatus();

@@ -295,11 +295,18 @@ class StandInClients : public Actor {
         batch.kind == Kind::kAudit ? now + pause : std::min(now + pause, batch.scheduled + timeout), id);
   }
 
+  static Count WhyFailed(const Batch& batch, Wait wait) {
+    if (batch.unfinished == 0) return wait == kPutWait ? kDeniedPuts : kUnavailableLookups;
+    if (batch.kind == Kind::kEngineLookup) return kLateEngineLookups;
+    return wait == kPutWait ? kLatePuts : kLateLookups;
+  }
+
   void Finish(Instant now, Batches::iterator finished) {
     Batch& batch = finished->second;
     const auto note = [&](Wait wait) {
       const Duration waited = batch.waited_before + (now - batch.scheduled);
       batch.failed ? part_.gauges.Failed(wait) : part_.gauges.Waited(wait, waited);
+      if (batch.failed && wait != kRemoveWait) part_.gauges.Add(WhyFailed(batch, wait));
     };
     switch (batch.kind) {
       case Kind::kEngineLookup:
