@@ -115,6 +115,7 @@ class StandInClients : public Actor {
     Duration unread_for{};     // A restore's prompt, if this is its first read in the run.
     std::vector<Item> items;
     Instant asked_at;
+    Instant writes_until{};  // The chunks whose claims have been granted so far.
     size_t unfinished = 0;
     bool failed = false;
   };
@@ -142,6 +143,7 @@ class StandInClients : public Actor {
     if (item.step == Step::kDone || TagOf(found->first, batch, item, tag.place) != number) return;
     if (!act(batch, item, tag.place)) return;
     if (item.step != Step::kDone) SendItem(now, found->first, batch, item);
+    if (batch.kind == Kind::kClaims && now >= batch.asked_at + timing_.resend) WriteChunks(now, batch);
     if (item.step == Step::kDone && --batch.unfinished == 0) Finish(now, found);
   }
 
@@ -288,6 +290,7 @@ class StandInClients : public Actor {
     for (const Item& item : batch.items) {
       if (item.step != Step::kDone) leaders_.Doubt(leaders_.LeaderOf(ledger_.KeyOf(item.object)));
     }
+    if (batch.kind == Kind::kClaims) WriteChunks(now, batch);
     part_.gauges.Add(kRepeats);
     Send(now, id, batch, /*only_if_moved=*/false);
     const Duration pause = std::clamp(now - batch.asked_at, timing_.resend, 10 * timing_.resend);
@@ -396,16 +399,24 @@ class StandInClients : public Actor {
 
   // The chunks are written in order, and their claims are renewed until they are sealed. Each is then
   // published: at once or, if the nodes are unhurried, with the last or when the next renewal is due.
+  //
+  // As in client/publish_call.cc, a claim that is late does not hold up the others. Their shards could not be
+  // handed over meanwhile, which would make further claims late.
   void WriteChunks(Instant now, Batch& batch) {
-    std::erase_if(batch.items, [](const Item& item) { return !item.succeeded; });
-    const std::span<const Item> granted = batch.items;
+    std::vector<Item> unwritten;
+    for (Item& item : batch.items) {
+      if (std::exchange(item.succeeded, false)) unwritten.push_back(item);
+    }
+    if (unwritten.empty()) return;
+    const std::span<const Item> granted = unwritten;
     std::vector<Duration> sealed_at;
-    Duration last{};
+    Duration last = std::max(batch.writes_until, now) - now;
     for (const Item& item : granted) {
       const Object& shape = ledger_.ShapeOf(item.object);
       sealed_at.push_back(last +=
                           part_.chunk_time() * shape.key_count() * shape.wanted_replicas / shape.data_pieces);
     }
+    batch.writes_until = now + last;
     const Duration renewal = timing_.claim_term / 4;
     const auto publish_at = [&](size_t i) {
       return part_.unhurried() ? std::min((sealed_at[i] / renewal + 1) * renewal, last) : sealed_at[i];

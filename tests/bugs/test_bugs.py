@@ -9,7 +9,7 @@ import pytest
 HERE = Path(__file__).parent
 TOP = HERE.parents[1]
 CASES = [line.split() for line in (HERE / "cases.txt").read_text().splitlines() if line and line[0] != "#"]
-BY_HAND = {"metadata_overload"}
+BY_HAND = {"metadata_overload", "failover_at_full_load"}
 
 
 class BugShows(Exception):
