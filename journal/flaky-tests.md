@@ -6,7 +6,7 @@ checked that it left the test as strict as before.
 | Test | Cause | What changed |
 |---|---|---|
 | `test_repair.py`, a new node takes its share | The system: [`kvtarn add` returned too early](bugs/add-returns-early.md) | The system |
-| `test_overload.py`, three times the capacity | The system: a surge of restores wastes the links | The system, in part. The goodput check is expected to fail, and the README lists the bug |
+| `test_overload.py`, three times the capacity | The system: a surge of restores wastes the links | The system, in several steps. [The last](bugs/refused-restores-go-on.md) has the figures |
 | `test_wide.py`, no node is marked slow | The system: a crowd can get a sound node marked | Nothing. That one check is expected to fail, and the README lists the bug |
 | `test_tiny_pool.py` | The test waited for two Puts to overlap by luck | After a round in which both begin together, the second call begins once the first has evicted objects of its own |
 | `test_fan_out.py`, without fan-out | One read of the parity took a share below its exact quarter. And the crowd was too small to call for fan-out | It asks that no other node moved a byte, and has a control with fan-out |
@@ -97,3 +97,18 @@ Five that differ from it in one fact must still be refused.
 
 `test_a_member_that_is_damaged_on_one_drive_is_still_read`, with pieces, missed its first read of one damaged member in one of twenty runs on busy cores. That check was not changed.
 The open bug `one_bad_piece_called_corrupt` fits, but the read's reason was not recorded.
+
+## A slow restart that was not waited for
+
+`test_a_slow_restart_is_waited_for_and_costs_a_full_pool_nothing` failed once in CI at 4421d0c4. The output that was kept had no assertion, so the runner now ends with the failed assertions of every test.
+By its duration, it failed after its wait of 16.5 s, and not by a timeout.
+
+| Added to the test, at a load of 100 to 200 | Runs | Failed |
+|---|--:|---|
+| Nothing | About 370 | 0 |
+| Random servers paused for up to 0.8 s | 48 | 0 |
+| All of etcd paused for up to 4 s | 32 | 2, at the first Put |
+| Random servers paused for up to 1.5 or 3 s | 36 | 13: nine on the checks that nothing was repaired, three at a Put, and one at a read |
+
+While a second node is absent, a restarting node's replicas are made again at once, by design. So the test allows no absent node for 20 s, yet it ran on the shared cores. It now has cores of its own, and is unchanged.
+That a stalled node was the cause in CI is an inference. The read that failed followed pauses of two members of etcd; its reason was not recorded, and its record and replicas had not been dropped.

@@ -10,6 +10,14 @@ Every label was also dated before 1980, which invites a clean-up by age.
 **Fix.** The probe also checks what the next start needs: the same folder at its path, and its label, which must open for writing. The gate judges that
 only after its own probe, so it says yes again once the drive is mended. The label gets the present time when the row is stored, and at each later start.
 
-**Cost.** Two small reads in a probe. A node still cannot start on a read-only drive. A drive that only fails or delays writes does not hold up its own node's restart.
+**Cost.** Two small reads in a probe. A node still cannot start on a read-only drive.
 
 **Test.** `tests/bugs/gate_read_only_drive.py`.
+
+## A drive that only fails its writes
+
+The fix above left this open. A drive on which the gate's probe cannot write now counts as read-only too. One that only hangs does not, since a restart is what frees its node.
+
+A first fix went by the node's having begun to empty the drive. That said yes until the eighth error, and a tester of it found that it said no for good afterwards, though the drive was mended.
+
+**Tests.** `tests/bugs/gate_failing_writes.py` and `mended_drive_holds_gate.py`.

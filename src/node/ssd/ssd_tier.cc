@@ -465,6 +465,10 @@ void SsdTier::Probe() {
   for (Drive& drive : drives_) drive.store.Probe(drive.evictor.Coldest());
 }
 
+uint32_t SsdTier::CountUnwritable() const {
+  return std::ranges::count_if(drives_, &SsdStore::unwritable, &Drive::store);
+}
+
 uint32_t SsdTier::CountProbing() const {
   return std::ranges::count_if(drives_, &SsdStore::probing, &Drive::store);
 }
