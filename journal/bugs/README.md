@@ -461,3 +461,4 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A restore that one node had turned away went on at the others](refused-restores-go-on.md)
 - [A retrained adapter's keys got the old adapter's view of an image](retrained-tower-keeps-old-image.md)
 - [A server with a wrong `--etcd` that no other reached passed for the pool](unreached-stranger.md)
+- [After a kill, the Puts of `bench meta` waited for seconds, and some timed out](stand-in-holds-claims.md)
