@@ -162,7 +162,7 @@ absl::Status CheckToken(const PoolFile& pool) {
 absl::Status CheckNoOtherPoolInItsPlace(const PoolFile& pool) {
   if (std::ranges::any_of(pool.processes, IsRunning, &Process::id)) return absl::OkStatus();
   for (const Process& process : pool.processes) {
-    if (process.role != Role::kMeta || !IsListening(process.listen)) continue;
+    if (!IsListening(process.listen)) continue;
     return absl::InvalidArgumentError(
         absl::StrCat("the pool in ", pool.dir, " is stopped, and something else listens on ", process.listen,
                      ", perhaps a copy of it; name that pool's folder, or give its --address"));

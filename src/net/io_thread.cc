@@ -5,11 +5,14 @@
 #include "net/handshake.h"
 #include "net/seats.h"
 #include "wire/frame.h"
+#include "wire/pinned.h"
 
 namespace kvtarn::net {
 namespace {
 
 constexpr Duration kRedialPause = 25ms;
+// Well above PoolChoice::kPatience, since a new connection begins that wait anew.
+constexpr Duration kLifeOfLookup = 5s;
 constexpr Duration kSweepInterval = 500ms;
 // While a line waits for the actor.
 constexpr Duration kFirstPause = 500us;
@@ -38,8 +41,17 @@ void IoThread::Accept(LinePtr line, std::shared_ptr<Stream> stream) {
 }
 
 void IoThread::Dial(LinePtr line, std::function<void(const absl::Status&)> answered) {
+  if (const Address name = Unpinned(line->peer); name != line->peer) HangUpIfResolvedLongAgo(name);
   const LinkPtr link = AddLink({std::move(line), std::make_shared<Stream>(io_), Now() + kHandshakeTimeout});
   Spawn(io_, RunOutbound(link, std::move(answered)));
+}
+
+// A caller that dials a name's other addresses is still choosing its pool, and they may have changed. Only a
+// new connection to the name tells it so.
+void IoThread::HangUpIfResolvedLongAgo(const Address& name) {
+  for (const auto& [id, link] : links_) {
+    if (link->line->peer == name && link->resolved_at < Now() - kLifeOfLookup) link->stream->Abort();
+  }
 }
 
 IoThread::LinkPtr IoThread::AddLink(Link link) {
@@ -62,6 +74,7 @@ Task<void> IoThread::RunOutbound(LinkPtr link, std::function<void(const absl::St
   }
   const absl::Status dialled = co_await net::Dial(*link->stream, server, identity_);
   if (dialled.ok()) link->line->pinned = PinnedAddresses(*link->stream, server);
+  if (!link->line->pinned.empty()) link->resolved_at = Now();
   if (!absl::IsUnavailable(dialled)) answered(dialled);
   if (dialled.ok() && tune_ != nullptr) tune_(link->stream->socket());
   if (dialled.ok() && peer.find(kHeartbeatMark) != Address::npos) RetransmitPromptly(link->stream->socket());

@@ -58,11 +58,13 @@ class IoThread {
     std::string unsent;
     size_t partial_bytes = 0;  // Of a frame that is coming in.
     size_t sending_bytes = 0;
-    size_t counted_bytes = 0;  // In its token's account.
+    size_t counted_bytes = 0;      // In its token's account.
+    Instant resolved_at = kNever;  // If it was dialled by a name.
   };
   using LinkPtr = std::shared_ptr<Link>;
 
   LinkPtr AddLink(Link link);
+  void HangUpIfResolvedLongAgo(const Address& name);
   Task<void> RunInbound(LinkPtr link);
   Task<void> RunOutbound(LinkPtr link, std::function<void(const absl::Status&)> answered);
   Task<void> ReceiveAll(LinkPtr link);
