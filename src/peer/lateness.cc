@@ -5,6 +5,8 @@ namespace {
 
 // A sound node that shares its cores is often a few horizons late.
 constexpr int kLeewayHorizons = 6;
+// No node can answer in less than one, and a new connection takes more.
+constexpr int kLeewayRoundTrips = 3;
 
 Duration LongestLeeway(const Timing& timing) { return timing.claim_term / 2; }
 
@@ -33,7 +35,8 @@ Duration Leeway(const InboundLink& link, const Timing& timing) {
   // Until its link has been measured, an asker cannot tell a pause from a link that is slow. Tiny objects can
   // make any link look slow, so the leeway is bounded, or a silent node would never be left.
   const Duration least = link.bytes_per_s > 0 ? 0s : timing.claim_term / 4;
-  return std::clamp(kLeewayHorizons * link.horizon, least, LongestLeeway(timing));
+  return std::clamp(std::max(kLeewayHorizons * link.horizon, kLeewayRoundTrips * link.round_trip), least,
+                    LongestLeeway(timing));
 }
 
 Lateness Judge(Instant now, const TransferHistory& history, const Expectation& expected,

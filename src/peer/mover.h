@@ -126,6 +126,7 @@ struct InboundLink {
   Duration horizon = {};       // How long pulled bytes take to come from a sound node, when the link is full.
   uint64_t backlog_bytes = 0;  // Of the restores that are under way or in line.
   uint64_t carried_bytes = 0;  // For this process, since it started.
+  Duration round_trip = {};    // The least of the last few pings, which soon shows a longer path.
 };
 
 class Mover {

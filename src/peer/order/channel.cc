@@ -305,7 +305,8 @@ InboundLink Channel::link() const {
   return {.bytes_per_s = static_cast<uint64_t>(WithinCap(gauge_.known_rate())),
           .horizon = Measure().horizon[kRestores],
           .backlog_bytes = lines_[kRestores].backlog(),
-          .carried_bytes = gauge_.carried_bytes()};
+          .carried_bytes = gauge_.carried_bytes(),
+          .round_trip = gauge_.recent_round_trip()};
 }
 
 }  // namespace kvtarn::order

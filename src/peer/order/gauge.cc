@@ -116,7 +116,7 @@ void Gauge::RangeEnded(Duration took, uint64_t bytes) {
 void Gauge::NoteRoundTrip(Duration took) {
   pings_[0].least = std::min(pings_[0].least, took);
   ++pings_[0].count;
-  latest_ping_ = took;
+  last_pings_ = {took, last_pings_[0], last_pings_[1], last_pings_[2]};
 }
 
 bool Gauge::NoteIdle(Instant now) {

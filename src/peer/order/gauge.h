@@ -4,6 +4,7 @@
 // than it is, and only a burst makes it look faster.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "base/time.h"
@@ -38,7 +39,8 @@ class Gauge {
   Instant counted_at() const { return std::max(carried_at_, pause_ended_at_); }
   Duration round_trip() const;
   // How much longer than that the latest ping took.
-  Duration queue() const { return latest_ping_ - round_trip(); }
+  Duration queue() const { return last_pings_[0] - round_trip(); }
+  Duration recent_round_trip() const { return std::ranges::min(last_pings_); }
   bool sampled() const { return best() > 0; }
   // To size the window by. It may be a guess, or zero.
   double rate() const { return glimpse_ > 2 * best() ? glimpse_ : best(); }
@@ -110,7 +112,7 @@ class Gauge {
   uint64_t pressed_samples_ = 0;
   std::array<Pings, 2> pings_;  // Of this period and the last.
   Instant pings_began_at_;
-  Duration latest_ping_{};
+  std::array<Duration, 4> last_pings_{};  // The latest first.
 };
 
 }  // namespace kvtarn::order

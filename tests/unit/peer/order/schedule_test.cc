@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "modelled_link.h"
+#include "peer/lateness.h"
 
 namespace kvtarn {
 namespace {
@@ -315,6 +316,18 @@ TEST_F(Sender, SaysWithinASecondAndAHalfThatItsLinkHasSlowed) {
   link_.bytes_per_s = kRate / 10;
   link_.Run(1500ms);
   EXPECT_NEAR(process_.ProvenBytesPerSecond(link_.now), kRate / 10, kRate / 100);
+}
+
+TEST_F(Fetcher, TheLeewayFollowsALongerPathButNotOneLatePeer) {
+  const auto leeway_after = [&](Duration ping) {
+    process_.NoteRoundTrip(link_.now, ping);
+    return Leeway(process_.link(), Timing());
+  };
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_LT(leeway_after(100us), 60ms);
+    for (int i = 0; i < 3; ++i) EXPECT_LT(leeway_after(220ms), 60ms);
+    EXPECT_EQ(leeway_after(220ms), 500ms);
+  }
 }
 
 TEST_F(Fetcher, AnOldMeasurementProvesNothing) {
