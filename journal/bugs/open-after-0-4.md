@@ -73,4 +73,4 @@ From reading the fixes of 0.5.0, unless a run is named.
 
 One whole run shared its 32 cores with a load of 150 to 370, so no test had cores of its own. `line_quadratic` reached 77% of its cap, `shared_restore_waits_for_tail` got 0 chunks in its 0.4 s,
 `restarted_drain_counts_as_empty` had a Put of its set-up not stored, and the wheel's probe of CMake timed out. All passed unchanged in the next run. The load is the likely cause, and was not proved to be.
-`longer_path_throttles` has little slack: restores that it allows 5 s took up to 4.3 s.
+`longer_path_throttles` allows a restore 5 s. One in 46 runs took 4.0 s, and was not traced.
