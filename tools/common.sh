@@ -155,7 +155,8 @@ build_wheel() {
   need_venv
   say "Building the wheel into $1"
   rm -rf build/plain-wheel "$1"/kvtarn-*.whl
-  .venv/bin/pip wheel --quiet --no-deps --wheel-dir build/plain-wheel .
+  # With CI set, scikit-build-core waits 20 s for CMake's version, not 5. A whole run builds this in idle time.
+  CI=1 .venv/bin/pip wheel --quiet --no-deps --wheel-dir build/plain-wheel .
   PATH=$PWD/.venv/bin:$PATH python tools/portable_wheel.py build/plain-wheel/*.whl "$1"
 }
 
