@@ -9,6 +9,7 @@ import os
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from harness import MIB, save
 from lib import new_pool
@@ -34,7 +35,8 @@ pool = new_pool(
 [(key, data)] = save(pool.client(), "hot", 1, MIB).items()
 
 boot_id = pool.dir / "boot_id"
-boot_id.write_text("another machine\n")
+# By its first eight characters, `kvtarn status --dir` knows that the folder's pool is the one that runs.
+boot_id.write_text(Path("/proc/sys/kernel/random/boot_id").read_text()[:8] + " of another machine\n")
 shell(f"mount --bind {boot_id} /proc/sys/kernel/random/boot_id")
 connect_from(HOST)
 pool.add_node("own")
