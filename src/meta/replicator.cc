@@ -176,6 +176,10 @@ bool Replicator::TalkToEtcd(Instant now) {
     if (copies_) copies_->EtcdAsked(/*proves=*/false);
     return false;
   }
+  // That holds in this turn alone, so the plan cannot wait for a heartbeat.
+  review_due_ |= std::ranges::any_of(record().servers, [&](const ServerRecord& server) {
+    return peers_.CutOffFromEtcd(server.id) && CountLed(record(), server.id) > 0;
+  });
   const bool planned = (review_due_ || record_store_.era_due()) && record_store_.can_swap();
   if (planned) {
     review_due_ = false;

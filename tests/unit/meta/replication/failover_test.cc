@@ -275,6 +275,19 @@ TEST(Failover, ShardsGoOnWithoutEtcdEvenAfterALongPause) {
   EXPECT_LT(pool.RunUntilServing(), 200ms);
 }
 
+TEST(Failover, AServerThatAloneLacksEtcdLosesItsShardsWheneverTheOthersCallsEnd) {
+  for (const Duration delay : {0ms, 3ms, 17ms, 40ms}) {
+    SCOPED_TRACE(ToMicros(delay));
+    TestPool pool(3);
+    pool.etcd_delay = delay;
+    ASSERT_TRUE(pool.Settle());
+    pool[0].cut_from_etcd = true;
+    const Duration took = pool.RunUntil([&] { return pool.Leads(0) == 0; });
+    EXPECT_GE(took, 3s);
+    EXPECT_LT(took, 6s);
+  }
+}
+
 TEST(Failover, APausedLeaderAnswersNothingWhenItWakes) {
   TestPool pool(3);
   ASSERT_TRUE(pool.Settle());
