@@ -462,3 +462,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A retrained adapter's keys got the old adapter's view of an image](retrained-tower-keeps-old-image.md)
 - [A server with a wrong `--etcd` that no other reached passed for the pool](unreached-stranger.md)
 - [After a kill, the Puts of `bench meta` waited for seconds, and some timed out](stand-in-holds-claims.md)
+- [Three ways in which a new caller still took a neighbour's pool](choice-takes-neighbour.md)
+- [A client that was still choosing its pool never learnt a name's new addresses](moved-name-strands-client.md)
+- [A server without etcd lost its shards only by luck](takeover-waits-for-luck.md)
