@@ -1,5 +1,6 @@
 #include "meta/leader/nodes/examiners.h"
 
+#include <algorithm>
 #include <tuple>
 #include <vector>
 
@@ -30,7 +31,10 @@ NodeId ChooseExaminer(const Fleet& fleet, NodeId subject, uint32_t failures) {
     best.push_back(id);
     if (best.size() == kEnough && best_merit == Merit(true, true, true)) break;
   }
-  return best.empty() ? subject : best[(uint64_t{Raw(subject)} + failures) % best.size()];
+  // A node asks the servers in turn, and each numbers the nodes in its own way. They must agree on the order,
+  // or together they could pass over the same examiner for ever.
+  std::ranges::sort(best, {}, [&](NodeId id) { return std::string_view(fleet[id].name); });
+  return best.empty() ? subject : best[(Raw(fleet[subject].incarnation) + failures) % best.size()];
 }
 
 }  // namespace
