@@ -112,3 +112,15 @@ By its duration, it failed after its wait of 16.5 s, and not by a timeout.
 
 While a second node is absent, a restarting node's replicas are made again at once, by design. So the test allows no absent node for 20 s, yet it ran on the shared cores. It now has cores of its own, and is unchanged.
 That a stalled node was the cause in CI is an inference. The read that failed followed pauses of two members of etcd; its reason was not recorded, and its record and replicas had not been dropped.
+
+## Repeats on overloaded cores
+
+| Test | Cause | What changed |
+|---|---|---|
+| `server_without_etcd_keeps_shards` took 13.5 s of its 15 | The system: [the takeover waited for luck](bugs/takeover-waits-for-luck.md) | The system. It also has cores of its own |
+| `shared_restore_waits_for_tail` failed 3 runs of 12 | Its 0.4 s included making connections and touching new pages | Restores of other keys do that first. It then passed 6 of 6, and still fails on 9484a8c |
+| `restarted_drain_counts_as_empty` once had a Put of its set-up not stored | Probably a node was absent for a moment, and each Put needs all three | The set-up repeats a batch until it is cached |
+| `starved_client_overloaded` failed 5 runs of 13 | The system: [a bug that is still open](bugs/overloaded-after-pause.md) | It has cores of its own. The bug is not fixed |
+| `remove_flood` took 2.9 s of its 5 | The load | It has cores of its own |
+
+`pod_has_no_node` failed in every run since 350fad02. Its made-up boot id made the folder's pool seem stopped, which commands now refuse. That id now begins as the real one does.

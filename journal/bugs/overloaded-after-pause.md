@@ -14,4 +14,4 @@ within a transfer.
 **Cost.** Nothing that is known.
 
 **Still open.** The tester who checked the promises found that shorter pauses, if they never cease, do the same: a client that is stopped for 0.5 s after every 10 ms gives up calls before their timeout.
-That is `tests/bugs/starved_client_overloaded.py`, which is expected to fail at times. No fix was tried, since the same measure is what turns work away under real overload.
+That is `tests/bugs/starved_client_overloaded.py`. It now passes where the client gets its 10 ms, so it has cores of its own. On three overloaded cores it failed 5 runs of 13, each with up to 3 early ends in about 50 calls. No fix was tried, since the same measure is what turns work away under real overload.
