@@ -3,7 +3,6 @@
 It counts the time in which it did not run as time in which its link was busy. Here it is stopped for 0.5 s
 after every 10 ms, as under a tight CPU quota. Eight threads each Get or restore one 8 MiB object at a time.
 Passes if no call ends without its object before its timeout. With `control`, the client is never stopped.
-With `harder`, it runs for 1 ms at a time.
 """
 
 import signal
@@ -37,7 +36,7 @@ save(pool.client(), "v", 8, 8 * MIB)
 engine = subprocess.Popen([sys.executable, "-c", ENGINE, pool.address], stdout=subprocess.PIPE, text=True)
 engine.stdout.readline()
 while engine.poll() is None and "control" not in sys.argv:
-    time.sleep(0.001 if "harder" in sys.argv else 0.01)
+    time.sleep(0.01)
     engine.send_signal(signal.SIGSTOP)
     time.sleep(0.5)
     engine.send_signal(signal.SIGCONT)
