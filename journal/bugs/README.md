@@ -465,3 +465,4 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Three ways in which a new caller still took a neighbour's pool](choice-takes-neighbour.md)
 - [A client that was still choosing its pool never learnt a name's new addresses](moved-name-strands-client.md)
 - [A server without etcd lost its shards only by luck](takeover-waits-for-luck.md)
+- [Beside a cut-off rack, sound nodes were called stuck, and Puts failed](examiners-in-lockstep.md)
