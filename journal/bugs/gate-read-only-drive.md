@@ -19,5 +19,6 @@ only after its own probe, so it says yes again once the drive is mended. The lab
 The fix above left this open. A drive on which the gate's probe cannot write now counts as read-only too. One that only hangs does not, since a restart is what frees its node.
 
 A first fix went by the node's having begun to empty the drive. That said yes until the eighth error, and a tester of it found that it said no for good afterwards, though the drive was mended.
+The next tester found that the gate said yes if each write took 3 s to fail. So a drive that is being emptied must pass the probe. Before its eighth error, such a drive still looks like a hung one.
 
-**Tests.** `tests/bugs/gate_failing_writes.py` and `mended_drive_holds_gate.py`.
+**Tests.** `tests/bugs/gate_failing_writes.py`, `gate_slow_write_errors.py` and `mended_drive_holds_gate.py`.

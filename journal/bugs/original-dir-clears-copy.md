@@ -7,11 +7,13 @@
 **Cause.** `--dir` only supplied addresses. A copy knows where it came from, but the original knows nothing of its copies. Any other pool that had taken the ports would have done as well.
 
 **Fix.** If none of a folder's processes runs, whatever listens at any of their ports is not its pool. Commands then refuse the folder, and exit with 2.
-`down` succeeds and does nothing, since memory that is kept under those ports is the other pool's. The pool's id could not tell them apart, because a copy has the same.
+`down` does nothing, since memory that is kept under those ports may be the other pool's. The pool's id could not tell them apart, because a copy has the same.
 
 **Cost.** A pool whose processes were all started by hand, or run in another PID namespace, must be named with `--address`.
 
 **A gap.** At first only the metadata servers' ports counted. A tester of this fix stopped the copy's servers and left its etcd running.
 `down --dir ORIGINAL` then erased the 10 objects that the copy's nodes had kept. If nothing of either pool runs, `down` on either folder still erases that memory.
 
-**Tests.** `original_dir_clears_copy` and `original_down_drops_copys_memory` in `tests/bugs`.
+**A follow-up.** Two testers found that an unrelated listener on one port made `down` succeed and leave all kept memory. It now fails if it leaves any, and names the folder for `kvtarn release-memory`.
+
+**Tests.** `original_dir_clears_copy`, `busy_port_keeps_memory` and `original_down_drops_copys_memory` in `tests/bugs`.

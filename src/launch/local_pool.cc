@@ -381,8 +381,17 @@ absl::Status RemoveServer(const std::string& dir, const std::string& name) {
 absl::Status Down(const std::string& dir) {
   absl::StatusOr<Launcher> launcher = Launcher::Open(dir, {});
   KVTARN_TRY(launcher.status());
-  // Nothing is left to stop then, and memory that is kept under these ports is the other pool's.
-  if (!CheckNoOtherPoolInItsPlace(launcher->pool()).ok()) return absl::OkStatus();
+  // Nothing is left to stop then, and memory that is kept under these ports may be the other pool's.
+  if (const absl::Status in_place = CheckNoOtherPoolInItsPlace(launcher->pool()); !in_place.ok()) {
+    for (const Process* node : launcher->All(Role::kNode)) {
+      const std::string folder = DefaultMemoryFolder(node->name, node->listen);
+      if (std::error_code missing; fs::is_empty(folder, missing) || missing) continue;
+      return absl::InvalidArgumentError(
+          absl::StrCat(in_place.message(), ". So its nodes' kept memory was left. If it is this pool's, run ",
+                       "`kvtarn release-memory ", folder, "`, and then `down` again"));
+    }
+    return absl::OkStatus();
+  }
   // Only the nodes have anything to finish. The others would look for successors, and there will be none.
   absl::Status status = StopForGood(*launcher, launcher->All(Role::kNode));
   std::vector<Process*> all;
