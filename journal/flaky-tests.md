@@ -119,7 +119,8 @@ That a stalled node was the cause in CI is an inference. The read that failed fo
 |---|---|---|
 | `server_without_etcd_keeps_shards` took 13.5 s of its 15 | The system: [the takeover waited for luck](bugs/takeover-waits-for-luck.md) | The system. It also has cores of its own |
 | `shared_restore_waits_for_tail` failed 3 runs of 12 | Its 0.4 s included making connections and touching new pages | Restores of other keys do that first. It then passed 6 of 6, and still fails on 9484a8c |
-| `restarted_drain_counts_as_empty` once had a Put of its set-up not stored | Probably a node was absent for a moment, and each Put needs all three | The set-up repeats a batch until it is cached |
+| `restarted_drain_counts_as_empty` twice had a Put of its set-up not stored | Probably a node was absent for a moment, and each Put needs all three | It has cores of its own. Repeating the batch was undone, since a second reader found that looser |
+| `line_quadratic` twice got 77% of its cap | Probably other work on its cores, from outside the run | Nothing |
 | `starved_client_overloaded` failed 5 runs of 13 | The system: [a bug that is still open](bugs/overloaded-after-pause.md) | It has cores of its own. The bug is not fixed |
 | `remove_flood` took 2.9 s of its 5 | The load | It has cores of its own |
 

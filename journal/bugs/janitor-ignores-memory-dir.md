@@ -9,3 +9,6 @@
 A tester of that fix found `janitor_forgets_old_folder`: after a change of `memory-dir`, the old janitor left its folder to a successor that did not watch it. So each folder has a lock of its own.
 
 **Test.** `test_the_janitor_watches_the_folder_that_the_nodes_are_given`.
+
+**Still open.** The next tester found that the old janitor tidies its folder only once, 70 s after it is replaced. Nodes that the roll reaches later leave their images there for good, as `tests/bugs/late_roll_leaks_old_folder.py` shows.
+Janitors could note their folders in one place, and watch them all. That was not built.

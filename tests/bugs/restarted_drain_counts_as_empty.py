@@ -57,18 +57,14 @@ def whole():
     return s["ready"] and sum(node["up"] and not node["unattached_shards"] for node in s["nodes"]) == 3
 
 
-def store(some: list[str]) -> None:
-    chunks = [payload(key, 4 * KIB) for key in some]
-    wait_until(lambda: all(each.cached for each in client.publish(some, chunks)), "the Puts")
-
-
 begin("etcd", *METAS, *NODES)
 wait_until(whole, "the pool")
 # Three copies have nowhere to go, so that the drain lasts as one of a real node does.
 client = kvtarn.Client(ADDRESS, timeout=20, replicas=3)
 keys = [f"k{i}" for i in range(30_000)]
 for at in range(0, len(keys), 250):
-    store(keys[at : at + 250])
+    some = keys[at : at + 250]
+    assert {r.value for r in client.publish(some, [payload(key, 4 * KIB) for key in some])} == {"stored"}
 drain = start("drain", "n0", f"--address={ADDRESS}", **QUIET)
 wait_until(lambda: n0()["draining"], "the drain")
 time.sleep(1)
