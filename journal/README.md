@@ -136,3 +136,7 @@ If you read only three, read the first of each of the first three tables.
 - [Which ways for an old object to return are true limits](limits-on-removed-objects.md)
 - [Tokens take turns at a metadata server](turns-for-tokens.md)
 - [A restore has one implementation, and two sources of bytes](one-restore.md)
+- [What was run for 0.5.0, beyond CI](checks-of-0.5.md)
+- [What the fixes for 0.5.0 cost, together](cost-of-fixes-0.5.md)
+- [What kvtarn promised at 9484a8c](promises-at-9484a8c.md)
+- [Verdicts on the promises of 9484a8c, at commit 829d608c](verdicts-0.5.md)
