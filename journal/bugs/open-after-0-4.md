@@ -59,6 +59,7 @@ From reading the fixes of 0.5.0, unless a run is named.
 - With 200 TLS callers at once by one name, 30 to 70% timed out, against 15 to 30% before callers weighed all addresses (one run, at a load of 120). With one hung server under a name, `clear` took 6 s, and 2 s in 0.4.0.
 - Where one host's readers named remote nodes as `local_node`, 49 of 1,227 restores of a crowd timed out. None did without that, or in a script of its own.
 - Of two addresses, a neighbour's wins if it is listed first, or if the first server has heard none of its nodes yet. `quota` takes 4 s for each hung address that is listed first.
+- Of about 13 sole metadata servers whose etcd and nodes were killed while a node was restarting, one used 1.3 cores for over an hour. Its lanes kept polling their leaders.
 - One fresh seed failed "a node cannot be emptied": three copies of 0.44 s went one after another, against the check's 1 s.
 
 ## What second readers asked of the checks
