@@ -125,3 +125,11 @@ That a stalled node was the cause in CI is an inference. The read that failed fo
 | `remove_flood` took 2.9 s of its 5 | The load | It has cores of its own |
 
 `pod_has_no_node` failed in every run since 350fad02. Its made-up boot id made the folder's pool seem stopped, which commands now refuse. That id now begins as the real one does.
+
+## Puts that were rightly refused after a rebuild
+
+The pool `roomy` failed at 896d6e29, on seed 170347606885200, with 43 Puts refused by a pool that had room. A node came back empty just as all metadata servers were killed. A second node stopped 10 s later, during the rebuild, and so before any repair.
+Objects with a piece on both could be neither read nor given up, and were read whole when the second node returned.
+
+The checker allows such a refusal, but knew of lost replicas only from the leaders' logs, and no leader lived to log these. It already allowed for that in misses.
+For refusals it now counts a node that lost its memory as the index was lost, until the pool next calls itself whole. Five made-up histories that differ in one fact must still fail. The seed, the load and the limits are the same.

@@ -270,7 +270,10 @@ class KeyCheck:
         if len(set(map(rack_of, out))) > 1:
             return "racks out"
         # The key may hold an object that can be neither read nor given up yet.
-        if out and self._key.cannot_outlive(out | self._gone(self._born(call.begin), call.end), end):
+        born = self._born(call.begin)
+        unrepaired_since = max(born, self._outages.last_whole(end - STATUS_S) - self._skew)
+        gone = self._gone(born, call.end) | self._outages.emptied_unseen(unrepaired_since, end)
+        if out and self._key.cannot_outlive(out | gone, end):
             return "too many holders out"
         # It may wait for one writer's claim after another's, and for a silent node with each.
         rivals = {c.process.client for c, _ in self._key.puts.values() if c.begin <= end and begin <= c.end}

@@ -194,6 +194,14 @@ class Outages:
     def first_rebuild(self, begin: float, end: float) -> float | None:
         return min((span[0] for span in self._rebuilds if overlaps([span], begin, end)), default=None)
 
+    def emptied_unseen(self, begin: float, end: float) -> set[str]:
+        """The nodes that lost their memory in that time, just as the index was lost. No log has that."""
+        return {
+            node
+            for first, last in _common([(a - RETURN_S, b) for a, b in self._rebuilds], [(begin, end)])
+            for node in self.nodes_hit(LOSES_MEMORY - {"stop"}, first, last)
+        }
+
     def last_whole(self, time: float) -> float:
         """When the pool had last said, by then, that every object had all its redundancy."""
         count = bisect.bisect_left(self._whole_at, time)

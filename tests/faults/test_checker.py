@@ -890,3 +890,16 @@ def test_a_lagging_drive_excuses_a_read_only_if_its_node_started_meanwhile(
     if back_at:
         story.fault("kill", back_at - 1, back_at, "store-a")
     assert story.miss(50, "unavailable").broken() == broken
+
+
+@pytest.mark.parametrize("change", ["", "no rebuild", "kept memory", "long before", "repaired", "both up"])
+def test_a_loss_that_a_rebuild_hid_explains_a_refusal_while_the_other_holder_is_away(change: str) -> None:
+    emptied_at = 2 if change == "long before" else 20
+    story = Story().fault(
+        "stop" if change == "kept memory" else "kill", emptied_at - 1, emptied_at, "store-a"
+    )
+    story.fault("kill", 20, 21, *(METAS[:2] if change == "no rebuild" else METAS))
+    story.fault("stop", 45, 50 if change == "both up" else 80, "store-b")
+    if change == "repaired":
+        story.whole(40)
+    assert story.put(70, 2, "refused").broken() == ({"refused"} if change else set())
