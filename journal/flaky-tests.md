@@ -132,4 +132,5 @@ The pool `roomy` failed at 896d6e29, on seed 170347606885200, with 43 Puts refus
 Objects with a piece on both could be neither read nor given up, and were read whole when the second node returned.
 
 The checker allows such a refusal, but knew of lost replicas only from the leaders' logs, and no leader lived to log these. It already allowed for that in misses.
-For refusals it now counts a node that lost its memory as the index was lost, until the pool next calls itself whole. Five made-up histories that differ in one fact must still fail. The seed, the load and the limits are the same.
+For refusals it now counts a node that lost its memory as the index was lost, until the pool next calls itself whole. Six made-up histories that differ in one fact must still fail.
+A second reader confirmed that the refusals were right. Two of those histories are that reader's, and the first draft had excused them. The seed, the load and the limits are the same.

@@ -272,7 +272,9 @@ class KeyCheck:
         # The key may hold an object that can be neither read nor given up yet.
         born = self._born(call.begin)
         unrepaired_since = max(born, self._outages.last_whole(end - STATUS_S) - self._skew)
-        gone = self._gone(born, call.end) | self._outages.emptied_unseen(unrepaired_since, end)
+        gone, unseen = self._gone(born, call.end), self._outages.emptied_unseen(unrepaired_since, end)
+        if unseen and not self._key.cannot_outlive(unseen, end):  # Or the key would be vacant.
+            gone |= unseen
         if out and self._key.cannot_outlive(out | gone, end):
             return "too many holders out"
         # It may wait for one writer's claim after another's, and for a silent node with each.

@@ -135,6 +135,11 @@ class Outages:
             for first, last in _lingering(list(_lone_leaders_replaced(lasting)))
             if any(first - REPLACED_S <= time <= last for time in history.rebuilds_at)
         ]
+        self._logged_rebuilds = [
+            span
+            for span in self._rebuilds
+            if any(overlaps([span], time, time) for time in history.rebuilds_at)
+        ]
 
     def _at_once(self, role: str, count: int) -> list[Span]:
         """When that many servers of the role were out together."""
@@ -198,7 +203,7 @@ class Outages:
         """The nodes that lost their memory in that time, just as the index was lost. No log has that."""
         return {
             node
-            for first, last in _common([(a - RETURN_S, b) for a, b in self._rebuilds], [(begin, end)])
+            for first, last in _common([(a - RETURN_S, b) for a, b in self._logged_rebuilds], [(begin, end)])
             for node in self.nodes_hit(LOSES_MEMORY - {"stop"}, first, last)
         }
 

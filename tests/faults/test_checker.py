@@ -892,14 +892,17 @@ def test_a_lagging_drive_excuses_a_read_only_if_its_node_started_meanwhile(
     assert story.miss(50, "unavailable").broken() == broken
 
 
-@pytest.mark.parametrize("change", ["", "no rebuild", "kept memory", "long before", "repaired", "both up"])
+@pytest.mark.parametrize(
+    "change", ["", "no rebuild", "kept memory", "long before", "repaired", "both up", "both emptied"]
+)
 def test_a_loss_that_a_rebuild_hid_explains_a_refusal_while_the_other_holder_is_away(change: str) -> None:
     emptied_at = 2 if change == "long before" else 20
     story = Story().fault(
         "stop" if change == "kept memory" else "kill", emptied_at - 1, emptied_at, "store-a"
     )
-    story.fault("kill", 20, 21, *(METAS[:2] if change == "no rebuild" else METAS))
+    story.fault("kill", 20, 21, *METAS, *["store-b"] * (change == "both emptied"))
+    story.history.rebuilds_at += [21.5] * (change != "no rebuild")
     story.fault("stop", 45, 50 if change == "both up" else 80, "store-b")
     if change == "repaired":
         story.whole(40)
-    assert story.put(70, 2, "refused").broken() == ({"refused"} if change else set())
+    assert story.put(70, 2, "refused").broken(full=False) == ({"refused"} if change else set())
