@@ -5,6 +5,6 @@
 
 namespace kvtarn::wire {
 
-inline constexpr uint32_t kProtocolVersion = 7;
+inline constexpr uint32_t kProtocolVersion = 8;
 
 }  // namespace kvtarn::wire
