@@ -79,7 +79,8 @@ std::unique_ptr<Source> StorageNode::OpenRead(Instant now, const wire::Read& req
   // A failed drive's replicas are dropped a step at a time.
   if (replica != nullptr && replica->tier == wire::SSD && ssd_.store(replica->drive).failed())
     replica = nullptr;
-  if (replica != nullptr && replica->object.grid().Floor(request.offset()) != request.offset())
+  const bool may_go_on = request.job().kind() == wire::Job::REPAIR && !request.relay();  // From any byte.
+  if (replica != nullptr && !may_go_on && replica->object.grid().Floor(request.offset()) != request.offset())
     return RefuseRead(wire::NO_REPLICA);
   // An honest reader then looks the key up again, and does not blame the replica.
   if (replica != nullptr && reader.narrow() && !HasPasses(request, replica->object))
