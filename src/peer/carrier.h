@@ -63,6 +63,8 @@ class Carrier {
   virtual void HangUp(ConnectionId connection) = 0;
   // Of all that Send has been given, the bytes that have yet to leave this machine.
   virtual uint64_t QueuedBytes(ConnectionId connection) = 0;
+  // A carrier may let a frame's payload gather before it takes any. Has it take what has come so far.
+  virtual void TakeGathered(ConnectionId /*connection*/) {}
   // Runs this later, as an event of the actor that starts transfers.
   virtual void Report(std::function<void(Instant now)> event) = 0;
 };

@@ -121,9 +121,8 @@ bool Copier::Step(Instant now, Copy& copy, bool routine_waits) {
   }
   if (now >= copy.next_report) {
     // A disk that stalls is for DiskHealth to judge.
-    if (copy.transfer) copy.transfer->Observe(now, mover_, timing_);
-    if (copy.on_disk || copy.transfer)
-      copy.reservation->Advanced(copy.on_disk ? now : now - copy.transfer->history.QuietFor(now));
+    if (copy.on_disk) copy.reservation->Advanced(now);
+    if (copy.transfer) Watch(now, copy);
     Report(copy.order, wire::CopyProgress::ADVANCING);
     copy.next_report = now + timing_.claim_term / 4;
   }
@@ -178,6 +177,16 @@ void Copier::Fetch(Copy& copy) {
       [this, id](Instant then, std::vector<PartResult> results) { Fetched(then, id, results.front()); });
 }
 
+void Copier::Watch(Instant now, Copy& copy) {
+  const TransferHistory& history = copy.transfer->history;
+  const uint64_t moved_before = history.progress.moved_bytes;
+  copy.transfer->Observe(now, mover_, timing_);
+  if (history.progress.moved_bytes > moved_before) copy.spent = now - copy.ordered_at;
+  const Duration extra =
+      patience_.ExtraFor(SourceOf(copy.order, copy.fetched_sums.size()).node(), copy.spent);
+  copy.reservation->Advanced(std::min(now, now - history.QuietFor(now) + extra));
+}
+
 void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
   Copy& copy = copies_.at(id);
   const wire::CopyOrder& order = copy.order;
@@ -186,6 +195,12 @@ void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
   bytes_received_ += result.bytes;
 
   const bool whole = result.status == wire::OK && result.bytes == PieceBytesOf(order.object());
+  if (whole) {
+    patience_.GotAllFrom(source.node());
+    copy.spent = now - copy.ordered_at;
+  } else if (copy.transfer->cancelled && copy.transfer->history.QuietFor(now) >= timing_.write_stall) {
+    patience_.GaveUpOn(now, source.node());
+  }
   if (whole && result.sum == result.stored_sum && reservation->state() == Reservation::State::kOpen) {
     copy.fetched_sums.push_back(result.sum);
     if (std::ssize(copy.fetched_sums) <= order.xor_with_size()) {

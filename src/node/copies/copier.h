@@ -6,6 +6,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "node/copies/patience.h"
 #include "node/replicas/reservation_queue.h"
 #include "node/sessions/sessions.h"
 #include "node/sessions/verdict_poller.h"
@@ -48,6 +49,7 @@ class Copier {
     bool on_disk = false;                // The disk is at work on it, and pins both ends for itself.
     std::vector<Checksum> fetched_sums;  // One for each source that has arrived.
     Instant next_report;
+    Duration spent = {};  // From the order until bytes last came.
   };
 
   // Returns whether there is more to do.
@@ -57,6 +59,7 @@ class Copier {
   void ChangeTier(Copy& copy);
   void TierChanged(Instant now, ReplicaId id, bool copied);
   void Fetch(Copy& copy);
+  void Watch(Instant now, Copy& copy);
   void Fetched(Instant now, ReplicaId id, const PartResult& result);
   bool AddsUp(const Copy& copy, const Checksum& rebuilt_sum) const;
   void Complain(const wire::CopyOrder& order, const wire::Location& source, bool wrong_object);
@@ -71,6 +74,7 @@ class Copier {
   Mover& mover_;
   Outbox& outbox_;
   Timing timing_;
+  Patience patience_{timing_};
   absl::btree_map<ReplicaId, Copy> copies_;
   uint64_t bytes_received_ = 0;
 };

@@ -7,8 +7,8 @@
 namespace kvtarn::flows {
 namespace {
 
-// No less than Label adds to a request.
-constexpr size_t kLabelBytes = 80;
+// No less than Label and an offset add to a request.
+constexpr size_t kLabelBytes = 88;
 
 // Gives a Read or a Write its flow's number, and its job as that is now.
 template <typename Request>
@@ -58,6 +58,7 @@ void Part::TurnAway(Instant now, Flow& flow) const {
 
 void Part::Heard(Instant now, const wire::Reminder* reminder, const Hub& hub) {
   heard_ = true;
+  StopKeepingAwaited();
   errand_.progress.heard_at = now;
   errand_.progress.waiting = reminder != nullptr;
   if (reminder == nullptr) return;
@@ -68,6 +69,20 @@ void Part::Heard(Instant now, const wire::Reminder* reminder, const Hub& hub) {
 void Part::NoteAwaited(Instant since) const {
   const bool first_or_last = since == kNever ? --errand_.awaited_flows == 0 : errand_.awaited_flows++ == 0;
   if (first_or_last) errand_.progress.awaited_since = since;
+}
+
+void Part::KeepAwaited(Instant since) {
+  if (since != kNever && !std::exchange(keeps_awaited_, true))
+    NoteAwaited(std::max(since, errand_.launched_at));
+}
+
+void Part::StopKeepingAwaited() {
+  if (std::exchange(keeps_awaited_, false)) NoteAwaited(kNever);
+}
+
+void Part::Finish() {
+  StopKeepingAwaited();
+  transfers_.Finish(errand_, index_);
 }
 
 // ---- Reads ----
@@ -85,7 +100,10 @@ void ReadCall::OnRoom(Instant now, Dialled& connection) {
 void ReadCall::Ask(Instant now, Dialled& connection) {
   connection.Open(now, *this);
   const wire::Read& request = part_.read().request;
-  Label(now, *this, *connection.Out().Frame(request.ByteSizeLong() + kLabelBytes).add_reads() = request);
+  wire::Read& asked = *connection.Out().Frame(request.ByteSizeLong() + kLabelBytes).add_reads() = request;
+  asked.set_offset(request.offset() + opened_from());
+  asked.set_length(size() - opened_from());
+  Label(now, *this, asked);
 }
 
 void ReadCall::AwaitRoom() {
@@ -93,11 +111,26 @@ void ReadCall::AwaitRoom() {
   part_.Await(*this);
 }
 
-void ReadCall::RetryIfUnseen(ConnectionId closed) {
-  if (!part_.MayBeUnseen(closed)) return;
+void ReadCall::Reopen(Instant now) {
   Detach();
-  ForgetPulls();
+  Rewind(now);
   AwaitRoom();
+}
+
+void ReadCall::RetryIfUnseen(Instant now, ConnectionId closed) {
+  if (part_.MayBeUnseen(closed)) Reopen(now);
+}
+
+bool ReadCall::persists() const {
+  return part_.is_repair() && !ending_ && moved_bytes() < size() &&
+         !KVTARN_MUTANT("copy_ends_with_connection");
+}
+
+void ReadCall::Persist(Instant now, Instant since) {
+  part_.KeepAwaited(since);
+  if (connection() == nullptr) return;
+  KVTARN_REACHED("copy_outlives_connection");
+  Reopen(now);
 }
 
 void ReadCall::OnGrant(Instant now, uint64_t until) {
@@ -121,7 +154,7 @@ std::shared_ptr<Landing> ReadCall::OnData(Instant now, const wire::Data& data) {
 
 void ReadCall::OnLanded(Instant now, uint64_t bytes, Owed receipt) {
   Inflow::OnLanded(now, bytes, receipt);
-  if (receipt != Owed::kNothing) connection()->Out().AddReceipt(number(), landed());
+  if (receipt != Owed::kNothing) connection()->Out().AddReceipt(number(), landed() - opened_from());
   // A relay may need one copy's room for the next.
   if (receipt == Owed::kAtOnce || part_.read().request.relay()) connection()->Out().HastenReceipts();
   if (part_.read().on_bytes) part_.read().on_bytes(landed(), part_.result().stored_sum);
@@ -176,7 +209,7 @@ void WriteCall::OnRoom(Instant now, Dialled& connection) {
   if (stripe_ && is_parity_) stripe_->promised = true;
 }
 
-void WriteCall::RetryIfUnseen(ConnectionId closed) {
+void WriteCall::RetryIfUnseen(Instant /*now*/, ConnectionId closed) {
   if (!part_.MayBeUnseen(closed)) return;
   Detach();
   part_.Await(*this);

@@ -28,18 +28,24 @@ class Part {
   void Heard(Instant now, const wire::Reminder* reminder, const Hub& hub);
   // Keeps the transfer's `awaited_since` unbroken from one flow to the next.
   void NoteAwaited(Instant since) const;
+  // The same from one connection to the next, until the node is heard.
+  void KeepAwaited(Instant since);
+  bool is_repair() const { return errand_.transfer.job.kind == wire::Job::REPAIR; }
   // As for Call::RetryIfUnseen.
   bool MayBeUnseen(ConnectionId closed) const { return !heard_ && Raw(closed) < Raw(errand_.id); }
   // Nothing may be asked of it afterwards.
-  void Finish() const { transfers_.Finish(errand_, index_); }
+  void Finish();
 
  private:
+  void StopKeepingAwaited();
+
   Transfers& transfers_;
   Errand& errand_;
   size_t index_;
   bool scheduled_ = false;
   bool awaits_room_ = false;
   bool heard_ = false;
+  bool keeps_awaited_ = false;
 };
 
 class ReadCall final : public Inflow, public Call {
@@ -48,7 +54,9 @@ class ReadCall final : public Inflow, public Call {
 
   Flow& flow() override { return *this; }
   void OnRoom(Instant now, Dialled& connection) override;
-  void RetryIfUnseen(ConnectionId closed) override;
+  void RetryIfUnseen(Instant now, ConnectionId closed) override;
+  bool persists() const override;
+  void Persist(Instant now, Instant since) override;
 
   void Resume(Instant /*now*/) override { Ready(size()); }
   void OnGrant(Instant now, uint64_t until) override;
@@ -63,6 +71,7 @@ class ReadCall final : public Inflow, public Call {
   void OnAwaited(Instant since) override { part_.NoteAwaited(since); }
   void Ask(Instant now, Dialled& connection);
   void AwaitRoom();
+  void Reopen(Instant now);
   void Finish(Instant now, wire::TransferStatus status);
 
   Part part_;
@@ -75,7 +84,7 @@ class WriteCall final : public Outflow, public Call {
 
   Flow& flow() override { return *this; }
   void OnRoom(Instant now, Dialled& connection) override;
-  void RetryIfUnseen(ConnectionId closed) override;
+  void RetryIfUnseen(Instant now, ConnectionId closed) override;
 
   void Resume(Instant now) override;
   void OnGrant(Instant now, uint64_t until) override;

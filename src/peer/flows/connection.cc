@@ -157,6 +157,7 @@ void Connection::Review(Instant now) {
     heard_at_ = payload_at_ = now;
     flow->Heard(now, nullptr);
   }
+  if (receiving_) hub_.carrier.TakeGathered(id_);  // Or a trickle would pass for silence.
   if (!outbound_.idle() || outbound_.departing()) outbound_.NoteDepartures(now);
   if (Stalled(now)) return HangUp();
   outbound_.HastenReceipts();

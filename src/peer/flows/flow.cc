@@ -99,8 +99,14 @@ void Inflow::Pull(Instant now, uint64_t until) {
   pulled_ = until;
   wire::Pull& pull = *connection()->Out().Frame().add_pulls();
   pull.set_flow(number());
-  pull.set_until(until);
+  pull.set_until(until - opened_from_);
   NoteOwnMove(now);
+}
+
+void Inflow::Rewind(Instant now) {
+  KVTARN_CHECK(connection() == nullptr && moved_bytes() < size());
+  opened_from_ = landed_ = noticed_ = announced_ = pulled_ = moved_bytes();
+  schedule().Through(now, id(), landed_);
 }
 
 std::shared_ptr<Landing> Inflow::OnData(Instant now, const wire::Data& data) {

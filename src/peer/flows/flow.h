@@ -110,16 +110,19 @@ class Inflow : public Flow {
   // Call before the first Pull.
   void LandIn(Pieces into, BlockGrid grid, uint64_t offset = 0, std::vector<ConstPieces> xor_with = {});
   void Pull(Instant now, uint64_t until);
-  // For a flow that is to be opened again. Nothing has come.
-  void ForgetPulls() { pulled_ = 0; }
+  // For a flow whose connection has closed, and which is to be opened again for the bytes that it lacks.
+  void Rewind(Instant now);
 
   const Landing* landing() const { return landing_.get(); }
+  // The peer counts the flow's bytes from here.
+  uint64_t opened_from() const { return opened_from_; }
   uint64_t announced() const { return announced_; }
   uint64_t landed() const { return landed_; }
 
  private:
   std::shared_ptr<Landing> landing_;
-  // landed_ <= noticed_ <= announced_ <= pulled_ <= size()
+  uint64_t opened_from_ = 0;
+  // opened_from_ <= landed_ <= noticed_ <= announced_ <= pulled_ <= size()
   uint64_t pulled_ = 0;
   uint64_t announced_ = 0;
   uint64_t noticed_ = 0;

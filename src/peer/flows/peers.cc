@@ -87,17 +87,34 @@ void Dialled::Closed(Instant now, wire::TransferStatus why) {
   if (probe_) std::exchange(probe_, nullptr)(why, false);
   if (peer_ != nullptr && !connected()) {
     peer_->dial_failed_at = now;
-    if (peer_->connections.size() == 1) {
-      for (Waiting& waiting : peer_->waiting) {
-        while (Call* call = FirstOf(hub(), waiting)) call->flow().Stop(now, why);
-      }
-    }
+    if (peer_->connections.size() == 1) FailWaiting(now, why);
   }
   Retire();
-  if (!hung_up() && why == wire::BROKEN) {
-    for (Flow* flow : Flows()) dynamic_cast<Call&>(*flow).RetryIfUnseen(id());
+  for (Flow* flow : Flows()) {
+    auto& call = dynamic_cast<Call&>(*flow);
+    if (call.persists() && MayHaveTimedOut(now, why)) {
+      call.Persist(now, flow->awaited_since());
+    } else if (!hung_up() && why == wire::BROKEN) {
+      call.RetryIfUnseen(now, id());
+    }
   }
   Connection::Closed(now, why);
+}
+
+void Dialled::FailWaiting(Instant now, wire::TransferStatus why) {
+  for (Waiting& waiting : peer_->waiting) {
+    Waiting staying;
+    while (Call* call = FirstOf(hub(), waiting)) {
+      if (call->persists() && MayHaveTimedOut(now, why)) {
+        call->Persist(now, dialled_at_);
+        staying.push_back(waiting.front());
+        waiting.pop_front();
+      } else {
+        call->flow().Stop(now, why);
+      }
+    }
+    waiting = std::move(staying);
+  }
 }
 
 bool Dialled::ReceiveFirst(Instant /*now*/, const wire::NodeMessage& frame) {
@@ -114,9 +131,20 @@ bool Dialled::ReceiveLast(Instant now, const wire::NodeMessage& frame) {
   });
 }
 
+// TCP's pauses double with each loss, and a far end that has given up says nothing. A new connection is free
+// of both.
+bool Dialled::HoldsUpARepair(Instant now) const {
+  const Instant stalled_by = now - hub().settings.timing.write_stall;
+  if (heard_at() + respite_ > stalled_by) return false;
+  return std::ranges::any_of(Flows(), [&](Flow* flow) {
+    return flow->awaited_since() <= stalled_by && dynamic_cast<Call&>(*flow).persists();
+  });
+}
+
 // A dial or a retired connection that hangs is given up once nobody waits for it. Until then it is for the
 // transfers' owners to judge.
 bool Dialled::Stalled(Instant now) {
+  if (HoldsUpARepair(now)) return true;
   if (peer_ == nullptr) return flow_count() == 0 && now - heard_at() >= kLongestSilence;
   if (connected() || now - dialled_at_ < hub().review_period()) return false;
   if (peer_->connections.size() == 1) return !IsAwaited(hub(), *peer_);

@@ -21,7 +21,11 @@ class Call {
   virtual void OnRoom(Instant now, Dialled& connection) = 0;
   // Its connection has closed. It goes back in line if the node may have closed that as idle before it saw
   // the flow, which takes a connection that is older than the transfer.
-  virtual void RetryIfUnseen(ConnectionId closed) = 0;
+  virtual void RetryIfUnseen(Instant now, ConnectionId closed) = 0;
+  // Whether it outlasts connections and dials that time out, until its owner cancels it (R15).
+  virtual bool persists() const { return false; }
+  // One has. It goes back in line, unless it is there already. The node has owed it a move `since` then.
+  virtual void Persist(Instant /*now*/, Instant /*since*/) {}
 };
 
 // Calls that wait for room on a connection. Some may have ended.
@@ -75,6 +79,12 @@ class Dialled final : public Connection {
   bool ReceiveFirst(Instant now, const wire::NodeMessage& frame) override;
   bool ReceiveLast(Instant now, const wire::NodeMessage& frame) override;
   bool Stalled(Instant now) override;
+  bool HoldsUpARepair(Instant now) const;
+  void FailWaiting(Instant now, wire::TransferStatus why);
+  // A node that is not there says so at once. What breaks later may only have lost too many packets.
+  bool MayHaveTimedOut(Instant now, wire::TransferStatus why) const {
+    return why == wire::BROKEN && now - dialled_at_ >= hub().review_period();
+  }
   bool needs_review() const override {
     return Connection::needs_review() || (!connected() && peer_ != nullptr);
   }

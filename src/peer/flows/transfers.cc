@@ -33,7 +33,7 @@ TransferProgress Transfers::ProgressOf(TransferId id) const {
       progress.awaited_since = std::max(first.dialled_at(), errand.launched_at);
   }
   for (const Flow* flow : errand.flows) {
-    if (flow == nullptr || flow->connection() == nullptr) continue;
+    if (flow == nullptr) continue;
     progress.moved_bytes += flow->moved_bytes();
     if (flow->awaited_since() == kNever) continue;
     progress.awaited_bytes += flow->awaited_bytes();

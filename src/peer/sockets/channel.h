@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "peer/sockets/frame_reader.h"
+#include "peer/sockets/loss_watch.h"
 #include "peer/sockets/pacer.h"
 #include "peer/sockets/parcel_writer.h"
 #include "wire/rights.h"
@@ -47,6 +48,7 @@ struct Channel : std::enable_shared_from_this<Channel> {
   size_t header_bytes = 0;  // As UnfinishedHeaders has counted them.
   wire::TransferStatus why_ended = wire::BROKEN;
   Pacer pacer;
+  LossWatch loss_watch;
 
   // It is closed as soon as no thread has it.
   std::atomic<bool> ended = false;

@@ -159,14 +159,19 @@ void SocketCarrier::Close(Channel& channel) {
 void SocketCarrier::Send(ConnectionId connection, std::unique_ptr<Parcel> parcel) {
   const auto found = channels_.find(connection);
   if (found == channels_.end()) return;
-  found->second->writer.Add(std::move(parcel));
-  NoteChanged(*found->second);
+  Channel& channel = *found->second;
+  // A lost pull stops the payload too. A node's reminders are too many to look each time.
+  if (channel.open && !channel.rights) channel.loss_watch.Review(Now(), channel.stream->socket());
+  channel.writer.Add(std::move(parcel));
+  NoteChanged(channel);
 }
 
 uint64_t SocketCarrier::QueuedBytes(ConnectionId connection) {
   const auto found = channels_.find(connection);
   if (found == channels_.end() || !found->second->open) return 0;
-  found->second->pacer.Review(Now(), found->second->stream->socket());
+  const Instant now = Now();
+  found->second->pacer.Review(now, found->second->stream->socket());
+  found->second->loss_watch.Review(now, found->second->stream->socket());
   // In this order, bytes that are being written count twice, and are never missed.
   const uint64_t unwritten = found->second->writer.unwritten_bytes();
   return unwritten + net::BytesYetToLeave(found->second->stream->socket());
@@ -174,6 +179,15 @@ uint64_t SocketCarrier::QueuedBytes(ConnectionId connection) {
 
 void SocketCarrier::ReturnSent(Channel& channel) {
   for (auto& parcel : channel.writer.TakeSent()) endpoint_.Sent(Now(), channel.id, std::move(parcel));
+}
+
+// ---- Receiving ----
+
+void SocketCarrier::TakeGathered(ConnectionId connection) {
+  const auto found = channels_.find(connection);
+  if (found == channels_.end() || found->second->taken) return;
+  found->second->unread = true;
+  NoteChanged(*found->second);
 }
 
 // ---- Turns ----

@@ -71,6 +71,7 @@ class SocketCarrier final : private Carrier {
   void Send(ConnectionId connection, std::unique_ptr<Parcel> parcel) override;
   void HangUp(ConnectionId connection) override;
   uint64_t QueuedBytes(ConnectionId connection) override;
+  void TakeGathered(ConnectionId connection) override;
   void Report(Event event) override { reports_.push_back(std::move(event)); }
 
   net::Task<void> Connect(ChannelPtr channel, Address node);

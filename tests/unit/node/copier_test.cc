@@ -84,6 +84,30 @@ TEST_F(CopierTest, AStalledCopyIsCancelled) {
   EXPECT_TRUE(mover_.started[0].cancelled);
 }
 
+TEST_F(CopierTest, ACopyWaitsLongerTheMoreItHasToLose) {
+  Order(1);
+  TransferProgress& progress = mover_.started.at(0).progress;
+  for (int second = 0; second < 4; ++second) {
+    ++progress.moved_bytes;
+    Pass(1s);
+  }
+  Pass(10s);
+  EXPECT_FALSE(mover_.started[0].cancelled);
+  Pass(5s);
+  EXPECT_TRUE(mover_.started[0].cancelled);
+}
+
+TEST_F(CopierTest, ASourceThatWasGivenUpHasLongerForTheNextCopy) {
+  Order(1);
+  Pass(timing_.write_stall + 100ms);
+  EndTransfer({});
+  Order(2);
+  Pass(2 * timing_.write_stall - 100ms);
+  EXPECT_FALSE(mover_.started.at(1).cancelled);
+  Pass(200ms);
+  EXPECT_TRUE(mover_.started.at(1).cancelled);
+}
+
 TEST_F(CopierTest, ACopySealedUnderAnEndedSessionIsNotOffered) {
   Order(1);
   EndTransfer(Arrive(1));
