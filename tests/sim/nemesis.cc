@@ -69,7 +69,7 @@ Nemesis::Nemesis(World& world)
       {&Nemesis::Terminate, 3},  {&Nemesis::RestartNode, 8}, {&Nemesis::Retire, 2},
       {&Nemesis::Drain, 3},      {&Nemesis::Damage, 4},      {&Nemesis::Sicken, 2},
       {&Nemesis::Echo, 6},       {&Nemesis::Haunt, 6},       {&Nemesis::SplitMetas, 5},
-      {&Nemesis::DelaySwaps, 4}, {&Nemesis::Crawl, 4}};
+      {&Nemesis::DelaySwaps, 4}, {&Nemesis::Crawl, 4},       {&Nemesis::Squeeze, 6}};
   while (faults_.empty()) {
     for (const auto& [fault, most] : kinds) {
       if (dice_.Chance(0.4)) faults_.insert(faults_.end(), dice_.Between(1, most), fault);
@@ -268,6 +268,20 @@ void Nemesis::ResetConnections(Process& victim) {
 void Nemesis::Storm(Process&) {
   world_.network.weather = DrawWeather(dice_, 0.7);
   Later(Length(), [this] { world_.network.weather = DrawWeather(dice_, 0.1); });
+}
+
+// The link of one process, or of every node, becomes slow or faulty or both.
+void Nemesis::Squeeze(Process& victim) {
+  Port port{.queue = dice_.Spread(2ms, 500ms),
+            .packet_bytes = 50 + world_.settings.object_bytes / dice_.Between(1, 12)};
+  if (dice_.Chance(0.6)) port.bytes_per_s = 5000 << dice_.Between(0, 6);
+  if (port.bytes_per_s == 0 || dice_.Chance(0.3)) port.loss = 0.4 * dice_.random().Fraction();
+  const Duration length = 2 * Length();
+  const auto squeeze = [&](Process& process) {
+    world_.network.ports.Shape(process, port);
+    Later(length, [this, &process] { world_.network.ports.Mend(process); });
+  };
+  dice_.Chance(0.5) ? squeeze(victim) : void(std::ranges::for_each(world_.nodes, squeeze));
 }
 
 void Nemesis::DropKind(Process& victim) {

@@ -51,6 +51,7 @@ class Nemesis {
   void Clog(Process& victim);
   void ResetConnections(Process& victim);
   void Storm(Process& victim);
+  void Squeeze(Process& victim);
   void DropKind(Process& victim);
   void Echo(Process& victim);
   void Haunt(Process& victim);

@@ -4,6 +4,7 @@ namespace kvtarn::sim {
 namespace {
 
 constexpr Duration kRetransmission = 25ms;
+constexpr uint64_t kStatusBytes = 2000;  // Its true size does not replay.
 
 // As in production, a server knows a peer that called it only by a name for the connection.
 Address NameOfConnection(const Process& opener, uint32_t connection, const Process* relay) {
@@ -62,8 +63,21 @@ void Network::Send(Process& from, const Address& to, std::shared_ptr<wire::Messa
 
   if (IsCut(from, *receiver, packet.relay) || (filter && !filter(packet))) return;
   if (scheduler_.Chance(weather.loss)) return scheduler_.Trace("  lost");
-  Launch(packet);
+  CrossPorts(packet, 0);
   while (scheduler_.Chance(weather.repetition)) Launch(packet);
+}
+
+// A message is one packet, however long it is.
+void Network::CrossPorts(const Packet& packet, int losses) {
+  if (!ports.Limits(packet.from, packet.to)) return Launch(packet);
+  const uint64_t bytes = packet.message->has_meta_status() ? kStatusBytes : packet.message->ByteSizeLong();
+  if (const auto queued = ports.Cross(packet.from, packet.to, bytes)) return Launch(packet, *queued);
+  const std::optional<Duration> pause = ports.PauseAfter(losses + 1);
+  if (!pause) return;
+  scheduler_.After(*pause, [this, packet, losses] {
+    if (packet.from.life() == packet.from_life && !IsCut(packet.from, packet.to, packet.relay))
+      CrossPorts(packet, losses + 1);
+  });
 }
 
 void Network::Launch(const Packet& packet, Duration held_for) {
@@ -98,9 +112,11 @@ void Network::Deliver(const Packet& packet) {
 
 void Network::Carry(Process& from, Process& to, Process::Life life, std::function<bool()> wanted,
                     Process::Event event) {
-  const bool held = IsCut(from, to) || scheduler_.Chance(weather.loss);
+  const bool lost = IsCut(from, to) || scheduler_.Chance(weather.loss);
+  const std::optional<Duration> queued = lost ? std::nullopt : ports.Cross(from, to, 0);
+  const bool held = !queued;
   scheduler_.After(
-      held ? kRetransmission : Latency(),
+      queued ? *queued + Latency() : (lost ? kRetransmission : *ports.PauseAfter(1)),
       [this, &from, &to, life, held, wanted = std::move(wanted), event = std::move(event)]() mutable {
         if (!held) return to.Post(life, std::move(event));
         if (to.life() == life && wanted()) Carry(from, to, life, std::move(wanted), std::move(event));

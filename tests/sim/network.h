@@ -8,7 +8,7 @@
 #include <memory>
 #include <vector>
 
-#include "sim/process.h"
+#include "sim/ports.h"
 
 namespace kvtarn::sim {
 
@@ -42,7 +42,8 @@ class Network {
   // May edit the message. Returns false to drop it.
   using Filter = std::function<bool(Packet&)>;
 
-  explicit Network(Scheduler& scheduler) : scheduler_(scheduler) {}
+  explicit Network(Scheduler& scheduler, const Timing& timing = {}, const Port& usual_port = {})
+      : ports(scheduler, timing, usual_port), scheduler_(scheduler) {}
 
   // For Process.
   size_t Add(Process& process);
@@ -67,6 +68,7 @@ class Network {
   void Deliver(const Packet& packet);
 
   Weather weather;
+  Ports ports;
   Filter filter;
   std::vector<Tap> on_sent;
   std::vector<Tap> on_received;  // Just before the receiver acts on it.
@@ -87,6 +89,7 @@ class Network {
   void Reset(Process& opener, Process& server, Process* relay);
   void ResetMessages(Process& opener, Process& server);
   void Launch(const Packet& packet, Duration held_for = {});
+  void CrossPorts(const Packet& packet, int losses);
   void Hint(Process& process, Address peer);
 
   Scheduler& scheduler_;

@@ -70,6 +70,11 @@ Settings Settings::Draw(uint64_t seed) {
   if (settings.object_bytes >= 64 && dice.Chance(0.4))
     settings.group_keys = dice.Between(2, dice.Chance(0.1) ? 20 : 6);
   settings.lanes = dice.Between(1, 3);
+  if (dice.Chance(0.25)) {
+    settings.port = {.bytes_per_s = dice.Between(1, 20) * 1'000'000,
+                     .queue = dice.Between(20ms, 50ms),
+                     .packet_bytes = dice.Between(500, 1500)};
+  }
   return settings;
 }
 

@@ -4,7 +4,7 @@
 #include "base/checksum.h"
 #include "base/timing.h"
 #include "peer/schedule.h"
-#include "sim/scheduler.h"
+#include "sim/ports.h"
 
 namespace kvtarn::sim {
 
@@ -36,6 +36,7 @@ struct Settings {
   uint32_t lanes = 2;  // Of each metadata server.
   Timing timing;
   uint32_t group_keys = 0;  // The most in a group. Zero if no key is grouped.
+  Port port;                // Of every process, when no fault has changed it.
 };
 
 }  // namespace kvtarn::sim

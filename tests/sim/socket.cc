@@ -33,7 +33,8 @@ void Socket::Dial() {
 
 void Socket::Knock() {
   if (!open()) return;
-  if (!node_.powered() || stage_.network.IsCut(owner_, node_) || stage_.network.IsCut(node_, owner_))
+  if (!node_.powered() || stage_.network.IsCut(owner_, node_) || stage_.network.IsCut(node_, owner_) ||
+      !stage_.network.ports.Cross(owner_, node_, 0))
     return stage_.scheduler.After(kRedial, [self = shared_from_this()] { self->Knock(); });
   if (!node_.up()) return Break();
   node_.mover().AwaitAccept(shared_from_this());
@@ -75,7 +76,7 @@ void Socket::Close() {
   parcels_.clear();
   intake_.reset();
   const std::shared_ptr<Socket> far = std::move(far_);
-  if (!far || !far->open() || !owner_.powered()) return;
+  if (!far || !far->open() || !owner_.powered() || timed_out_) return;
   stage_.network.Carry(
       owner_, far->owner_, far->life_, [far] { return far->open(); },
       [far](Instant now) { far->Closed(now); });
@@ -93,6 +94,7 @@ void Socket::Pump(Instant now) {
   if (segment_ || parcels_.empty()) return;
   segment_.emplace();
   uint64_t room = stage_.scheduler.Chance(0.7) ? UINT64_MAX : stage_.scheduler.Between(1, queued_bytes());
+  room = std::min(room, stage_.network.ports.PacketBytes(owner_, far_->owner_));
   uint64_t payload_room = node_.step_bytes;
   const auto sink = [&](const Parcel::Bytes& offered) {
     const size_t before = segment_->bytes.size();
@@ -124,12 +126,15 @@ void Socket::Pump(Instant now) {
   stage_.scheduler.After(node_.step_pause, [self = shared_from_this(), far = far_] { self->Transmit(far); });
 }
 
-void Socket::Transmit(const std::shared_ptr<Socket>& far) {
+void Socket::Transmit(const std::shared_ptr<Socket>& far, int losses) {
   Network& network = stage_.network;
   const Process& to = far->owner_;
   const bool lost =
       !to.powered() || network.IsCut(owner_, to) || stage_.scheduler.Chance(network.weather.loss);
-  stage_.scheduler.After(lost ? kRetransmission : network.Latency(), [self = shared_from_this(), far, lost] {
+  const std::optional<Duration> queued = lost ? 0s : network.ports.Cross(owner_, to, segment_->bytes.size());
+  if (!queued) return Retransmit(far, losses + 1);
+  const Duration delay = lost ? kRetransmission : *queued + network.Latency();
+  stage_.scheduler.After(delay, [self = shared_from_this(), far, lost] {
     if (lost && self->open()) return self->Transmit(far);
     if (lost) return;
     if (far->open())
@@ -138,6 +143,15 @@ void Socket::Transmit(const std::shared_ptr<Socket>& far) {
     self->stage_.network.Carry(
         far->owner_, self->owner_, self->life_, [self] { return self->open(); },
         [self](Instant now) { self->Closed(now); });
+  });
+}
+
+void Socket::Retransmit(const std::shared_ptr<Socket>& far, int losses) {
+  const std::optional<Duration> pause = stage_.network.ports.PauseAfter(losses);
+  timed_out_ = !pause;
+  if (timed_out_) return Break();
+  stage_.scheduler.After(*pause, [self = shared_from_this(), far, losses] {
+    if (self->open()) self->Transmit(far, losses);
   });
 }
 

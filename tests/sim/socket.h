@@ -50,7 +50,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void Knock();
   void Accept(Instant now);
   void Closed(Instant now);
-  void Transmit(const std::shared_ptr<Socket>& far);
+  void Transmit(const std::shared_ptr<Socket>& far, int losses = 0);
+  void Retransmit(const std::shared_ptr<Socket>& far, int losses);
   void Arrive(Instant now, Socket& far);
 
   // At the far end. `sent` is what the bytes were when they were sent.
@@ -68,6 +69,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::shared_ptr<Readings> readings_ = std::make_shared<Readings>();  // By flow. Both ends have the same.
 
   bool may_lend_ = true;
+  bool timed_out_ = false;  // Then the far end is not told.
   std::deque<std::unique_ptr<Parcel>> parcels_;
   uint64_t header_left_ =
       0;  // Of the first of those, and likewise its payload. Both are zero before it is begun.

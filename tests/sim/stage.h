@@ -22,7 +22,7 @@ struct Stage {
 
   const Settings settings;
   Scheduler scheduler;
-  Network network{scheduler};
+  Network network{scheduler, settings.timing, settings.port};
   EtcdCluster etcd{scheduler, network};
 
   Ledger ledger{scheduler, network, settings};

@@ -57,6 +57,7 @@ void World::Heal() {
   scheduler.Trace("all is healed");
   network.MendAll();
   network.weather = {};
+  network.ports.MendAll();
   network.filter = nullptr;
   etcd.MendAll();
   etcd.flakiness = etcd.staleness = 0;
