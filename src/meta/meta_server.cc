@@ -172,7 +172,7 @@ Instant MetaServer::Poll(Instant now) {
   replicator_.witnesses().Poll(now, archive_.unremembered());
   if (shards_) replicator_.set_nodes_heard(shards_->fleet().heard());
   if (shards_) shards_->fleet().Follow(record().orders, record().version);
-  if (shards_) shards_->fleet().set_may_lack_nodes(record().holding);
+  if (shards_ && record().holding) shards_->fleet().set_may_lack_nodes(true);  // Also after the release.
   if (shards_) replicator_.order_changes().set_lapsed(shards_->fleet().lapsed_orders());
   if (shards_) replicator_.order_changes().Inherit(shards_->TakeEarlierDrains());
   replicator_.Advance(now);

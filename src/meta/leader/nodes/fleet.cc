@@ -123,6 +123,7 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   if (incarnation != node.incarnation || 2 * static_cast<double>(RoomOf(node.stats)) > node.capacity_bytes())
     node.overflow_bytes = 0;
   if (incarnation != node.incarnation) {
+    if (node.incarnation != Incarnation{} && !node.said_it_restarts) may_lack_nodes_ = false;  // A real loss.
     node.former_incarnation = std::exchange(node.incarnation, incarnation);
     node.emptied = false;
     if (node.starts++ == 0)
@@ -400,6 +401,7 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
       node.presence = Node::Presence::kGone;
       node.back_within = {};
       gone.push_back(NodeId{i});
+      may_lack_nodes_ = false;  // A real loss must not wait for a node that may not exist.
       KVTARN_LOG(kWarn, "node is gone; its replicas count as lost", {"node", node.name});
     } else if (node.presence == Node::Presence::kGone && node.silence >= timing_.grace + kRemembered) {
       Forget(NodeId{i});
