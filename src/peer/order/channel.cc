@@ -22,6 +22,8 @@ constexpr Duration kPingInterval = 20ms;
 constexpr int kLongestNapInRanges = 8;
 // Twice as long as the widest window takes to drain, which the next process must wait for.
 constexpr Duration kHearsaysTurn = 100ms;
+// A process that says so has jobs waiting, and none to which another of their priority must give way.
+constexpr Instant kLastOfAll = kNever - 1ns;
 
 // Bytes that leave the window without having moved cost their token what could have moved in their place.
 int64_t Fine(uint64_t bytes) {
@@ -235,12 +237,19 @@ Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
   return first;
 }
 
+// A node that serves narrow tokens goes by shares, and their due times are only their word. So it neither
+// gives way to another node of its server, nor asks that one to. They share the link as TCP does.
+bool Channel::KeepsCommonOrder(Priority priority) const {
+  return inbound() || !lines_[priority].has_narrow_tokens();
+}
+
 // Puts and repairs count the restores that have been pulled too, but not those that are being sent: a node
 // sends some nearly all the time, and they would take half of the sender's small window.
 bool Channel::HasRoom(Instant now, const Flow& flow, const Sizes& sizes) const {
   const Priority priority = PriorityOf(flow.demand);
   const LinkUse& others = neighbours_.use();
-  if (others.first_due[priority] < DueAmongNeighbours(now, *flow.strand->work)) return false;
+  if (KeepsCommonOrder(priority) && others.first_due[priority] < DueAmongNeighbours(now, *flow.strand->work))
+    return false;
   uint64_t counted = lines_[priority].counted() + others.counted_bytes[priority];
   if (priority == kBackground) {
     if (others.first_due[kRestores] != kNever) return false;
@@ -282,7 +291,8 @@ Instant Channel::TellNeighbours(Instant now, const Sizes& sizes) {
     // A sender's count is out of date unless its bytes wait, and then its due time says enough.
     if (inbound()) use.counted_bytes[priority] = lines_[priority].counted();
     if (const Flow* first = lines_[priority].First(sizes.peer[priority]))
-      use.first_due[priority] = DueAmongNeighbours(now, *first->strand->work);
+      use.first_due[priority] =
+          KeepsCommonOrder(priority) ? DueAmongNeighbours(now, *first->strand->work) : kLastOfAll;
   }
   return neighbours_.Tell(now, use, 2 * sizes.range);
 }

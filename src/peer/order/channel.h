@@ -83,6 +83,7 @@ class Channel {
 
   bool MayLapse(const Flow& flow, Instant granted_at) const;
   Flow* Next(Instant now, const Sizes& sizes);
+  bool KeepsCommonOrder(Priority priority) const;
   bool HasRoom(Instant now, const Flow& flow, const Sizes& sizes) const;
   bool IsStarved(Instant now, const Flow& flow) const;
   // Returns how many bytes.

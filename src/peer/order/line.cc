@@ -36,10 +36,19 @@ uint64_t WithOthers(uint64_t own, size_t members, uint64_t others_backlog) {
 
 }  // namespace
 
+// A token that covers several tenants has a share in only one of them at a time.
+Line::Tenant& Line::TenantFor(const LinkSchedule::Demand& demand) {
+  uint64_t id = TenantOf(demand);
+  if (demand.party.token != 0) id = tenant_of_narrow_token_.try_emplace(demand.party.token, id).first->second;
+  Tenant& tenant = tenants_[id];
+  tenant.id = id;
+  return tenant;
+}
+
 void Line::Add(Instant now, Flow& flow, bool all_here) {
   const LinkSchedule::Demand& demand = flow.demand;
   flow.number = ++last_number_;
-  Tenant& tenant = tenants_[TenantOf(demand)];
+  Tenant& tenant = TenantFor(demand);
   if (tenant.tokens.empty()) tenant.number = flow.number;
   Token& token = tenant.tokens[demand.party.token];
   if (token.works.empty()) {
@@ -105,8 +114,10 @@ void Line::Remove(Flow& flow) {
   Recount(work);
   token.by_rank.erase(work.rank);
   token.works.erase(demand.job.id);
-  if (token.works.empty()) tenant.tokens.erase(demand.party.token);
-  if (tenant.tokens.empty()) tenants_.erase(TenantOf(demand));
+  if (!token.works.empty()) return;
+  tenant.tokens.erase(demand.party.token);
+  tenant_of_narrow_token_.erase(demand.party.token);
+  if (tenant.tokens.empty()) tenants_.erase(uint64_t{tenant.id});
   KVTARN_INVARIANT(!tenants_.empty() ||
                    (counted_ == 0 && backlog_ == 0 && waiting_flows_ == 0 && peers_ == 0));
 }

@@ -102,6 +102,7 @@ class Line {
   };
 
   struct Tenant : Share {
+    uint64_t id = 0;
     uint64_t backlog = 0;
     std::map<uint64_t, Token> tokens;
     FairShares<Token> waiting;
@@ -135,14 +136,17 @@ class Line {
   uint64_t backlog() const { return backlog_; }
   // Whether bytes are ready and not granted.
   bool waits() const { return waiting_flows_ > 0; }
+  bool has_narrow_tokens() const { return !tenant_of_narrow_token_.empty(); }
 
  private:
   static void Describe(Work& work, const LinkSchedule::Demand& demand);
+  Tenant& TenantFor(const LinkSchedule::Demand& demand);
   void Recount(Work& work);
   void Seat(Strand& strand, int64_t charge);
   void Seat(Token& token, Peer& peer, bool has_room, int64_t charge);
 
   std::map<uint64_t, Tenant> tenants_;
+  std::map<uint64_t, uint64_t> tenant_of_narrow_token_;  // Of those that have flows here.
   FairShares<Tenant> waiting_;
   uint64_t last_number_ = 0;
   uint64_t counted_ = 0;

@@ -177,8 +177,8 @@ TEST_F(Fetcher, RestoresEndOneAfterAnotherAndAShortOnePassesThem) {
   const auto first = Start(Restore(100 * kMB));
   const auto second = Start(Restore(100 * kMB));
   link_.Run(10ms);
-  EXPECT_LT(link_.Finish(Start(Restore(kMB))), 0.009);
-  EXPECT_LT(link_.Finish(first), 0.11);
+  EXPECT_LT(link_.Finish(Start(Restore(kMB))), 0.007);
+  EXPECT_LT(link_.Finish(first), 0.105);
   EXPECT_LT(link_.Finish(second), 0.205);
 }
 
@@ -369,7 +369,7 @@ TEST_F(Sender, NoNumberOfTokensThatSitOnGrantsHoldsUpAnother) {
 }
 
 // Three endless restores, in every arrangement over two nodes, two tenants and three tokens.
-TEST(Window, TwoNodesOfAServerFillItsLinkAndGiveTheEarliestRestoreAQuarter) {
+void ExpectAFullLinkAndAQuarterForTheEarliest(uint64_t peers) {
   constexpr std::array<Party, 4> kParties{{{0, 0}, {1, 1}, {1, 2}, {2, 3}}};
   for (size_t arrangement = 0; arrangement < 512; ++arrangement) {
     ModelledLink link(kRate);
@@ -377,15 +377,43 @@ TEST(Window, TwoNodesOfAServerFillItsLinkAndGiveTheEarliestRestoreAQuarter) {
     for (LinkSchedule* node : nodes) link.Finish(link.Start(*node, Restore(200 * kMB)));
     std::vector<std::vector<FlowId>> jobs;
     for (size_t rest = arrangement; jobs.size() < 3; rest /= 8) {
-      LinkSchedule::Demand demand = Restore(10'000 * kMB, kParties.at(rest % 8 / 2), jobs.size());
+      LinkSchedule::Demand demand = Restore(10'000 * kMB, kParties.at(rest % 8 / 2), jobs.size() * peers);
       demand.job.due = link.now + jobs.size() * 10ms;
-      jobs.push_back(link.Start(*nodes.at(rest % 2), demand, 1));
+      jobs.push_back(link.Start(*nodes.at(rest % 2), demand, peers));
     }
     link.Run(480ms);
     const double all = link.Moved(jobs[0]) + link.Moved(jobs[1]) + link.Moved(jobs[2]);
     ASSERT_GE(all, 0.9 * 0.48 * kRate) << arrangement;  // A lone reader gets that much.
     ASSERT_GE(link.Moved(jobs[0]), all / 4 - kMB) << arrangement;
   }
+}
+
+TEST(Window, TwoNodesOfAServerFillItsLinkAndGiveTheEarliestRestoreAQuarter) {
+  ExpectAFullLinkAndAQuarterForTheEarliest(/*peers=*/1);
+  ExpectAFullLinkAndAQuarterForTheEarliest(/*peers=*/4);
+}
+
+TEST(Window, ATokenThatLiesToOneNodeOfAServerGainsNothingFromTheOther) {
+  const auto seconds_beside = [](Duration due_in, uint64_t peers) {
+    ModelledLink link(kRate);
+    const std::array nodes{&link.NewProcess(0, MakeSender), &link.NewProcess(0, MakeSender)};
+    for (LinkSchedule* node : nodes) link.Finish(link.Start(*node, Restore(200 * kMB)));
+    link.Start(*nodes[0], {.job = {.due = link.now + due_in}, .party = {1, 1}, .bytes = 100'000 * kMB},
+               peers);
+    link.Run(100ms);
+    return link.Finish(link.Start(*nodes[1], Restore(100 * kMB, {2, 2})));
+  };
+  for (const uint64_t peers : {1, 4, 16}) {
+    EXPECT_EQ(seconds_beside(-1h, peers), seconds_beside(100s, peers));
+    EXPECT_LT(seconds_beside(-1h, peers), 0.25);
+  }
+}
+
+TEST_F(Sender, ATokenOfManyTenantsHasOneShare) {
+  for (uint64_t tenant = 1; tenant <= 12; ++tenant) Start(Restore(10'000 * kMB, {tenant, 1}, 10 + tenant), 1);
+  const auto other = Start(Restore(10'000 * kMB, {100, 100}), 1);
+  link_.Run(1s);
+  EXPECT_NEAR(link_.Moved(other), 500 * kMB, 20 * kMB);
 }
 
 TEST_F(Fetcher, RubbishInTheLedgerHoldsUpNobody) {
@@ -405,7 +433,7 @@ TEST_F(Fetcher, ProcessesShareOneWindowAndOneOrder) {
     jobs.push_back(link_.Start(link_.NewProcess(), Restore(100 * kMB)));
     link_.Run(1ms);
   }
-  EXPECT_LT(link_.queue(), 9ms);
+  EXPECT_LT(link_.queue(), 7ms);
   double perfect = 0;
   for (const auto& job : jobs) EXPECT_NEAR(link_.Finish(job), perfect += 0.1, 0.01);
   EXPECT_LT(link_.Moved(put), 10 * kMB);
