@@ -44,6 +44,9 @@ Seven nodes, 20 objects, one death or one drain, on four busy cores. A dead node
 Calls of 4 MiB with a timeout of 30 s, from a client on a sound link. At 10%, restores took 0.1 to 6.2 s before and up to 1.2 s after. Puts took 0.9 to 6.2 s, with one of seven refused, and now take up to 3.8 s, with none of 29 refused.
 At 15%, eleven of each all succeeded, in up to 7.7 s.
 
+The main job is no slower. In three alternating pairs of `bench replay --scale 0.125 --seconds 10` on a busy machine, the mean wait over a perfect link's was 1.21, 1.23 and 1.15 before, and 1.21, 1.19 and 1.12 after.
+The p99 was 349, 332 and 529 ms before, and 405, 335 and 498 after.
+
 The parts were not timed one by one on real links. In the simulator, which has no congestion control, either of the first two alone leaves a rebuild unfinished after 30 minutes. With both it takes about four.
 
 ## Options that were not taken
@@ -56,7 +59,7 @@ The parts were not timed one by one on real links. In the simulator, which has n
 ## The simulator
 
 Its network had lost single messages, and had repeated payload every 25 ms for ever. So it could not show this. Now each process has a link with a rate and a queue, which messages and payload share, and losses bring pauses that double (`tests/sim/ports.h`).
-A connection has one packet on its way at a time, so this models TCP's pauses and not its window. SEEDS
+A connection has one packet on its way at a time, so this models TCP's pauses and not its window. With these links, 45,000 seeds, 2,000 with restores and 1,000 of an operator found nothing new.
 
 ## Left
 
