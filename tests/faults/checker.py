@@ -18,10 +18,9 @@ from history import History
 from key import Key, keys_of
 from keys import STATUS_S, KeyCheck, Violation
 from links import Links
-from outages import LOSES_MEMORY, LOSES_SSD, NOTICED_S, Outages, stalled
+from outages import LOSES_MEMORY, LOSES_SSD, NOTICED_S, SETTLED_S, Outages, stalled
 
 LATE_S = 1  # How long after its deadline a call may be seen to end, by a Python thread on a busy machine.
-SETTLED_S = 20  # A node has heard of a publish by then, since no fault on its links lasts that long.
 AUDITS = {"a healthy pool", "no reserved space", "puts", "clears", "an empty pool"}
 FULL = 0.95
 MOST_SKEW_S = 0.1  # Clocks that are further apart would explain too much.

@@ -9,12 +9,11 @@ from itertools import accumulate, combinations, pairwise
 from history import Call, rack_of
 from key import Key
 from links import Links
-from outages import GRACE_S, LOSES_MEMORY, Outages
+from outages import GRACE_S, LOSES_MEMORY, NOTICED_S, REBUILD_S, SETTLED_S, Outages
 
 LEASE_S = 2
 TICKET_S = 5  # An object was placed at most this long before it was stored.
 STATUS_S = 2  # Within this, the pool's status has asked every server.
-REBUILD_S = 15  # A shard that has lost every copy takes no Puts for this long.
 HURRIED_S = 1  # A call with less time than this may simply run out of it.
 # How a read that could not ask may end. A get, and a restore past its first gap, give no reason.
 _NO_ANSWER = ("timeout", "unavailable", "overloaded", None)
@@ -269,13 +268,7 @@ class KeyCheck:
         out = self._outages.nodes_out_of_reach(begin, end)
         if len(set(map(rack_of, out))) > 1:
             return "racks out"
-        # The key may hold an object that can be neither read nor given up yet.
-        born = self._born(call.begin)
-        unrepaired_since = max(born, self._outages.last_whole(end - STATUS_S) - self._skew)
-        gone, unseen = self._gone(born, call.end), self._outages.emptied_unseen(unrepaired_since, end)
-        if unseen and not self._key.cannot_outlive(unseen, end):  # Or the key would be vacant.
-            gone |= unseen
-        if out and self._key.cannot_outlive(out | gone, end):
+        if out and self._may_be_blocked(call, out):
             return "too many holders out"
         # It may wait for one writer's claim after another's, and for a silent node with each.
         rivals = {c.process.client for c, _ in self._key.puts.values() if c.begin <= end and begin <= c.end}
@@ -289,12 +282,27 @@ class KeyCheck:
             return "removed or cleared meanwhile"
         return None
 
+    def _may_be_blocked(self, call: Call, out: set[str]) -> bool:
+        """Whether the key may hold an object that can be neither read nor given up yet."""
+        begin, end = call.begin - self._skew, call.end + self._skew
+        writes = [write for write, (_, result) in self._key.puts.items() if result in ("stored", "unknown")]
+        if all(self._key.puts[write][0].begin > end or self._forbids(write, call) for write in writes):
+            return False
+        born = self._born(call.begin)
+        # A loss is repaired, unless the next fault follows soon.
+        unrepaired_since = max(born, self._outages.last_whole(end - STATUS_S), begin - 2 * NOTICED_S)
+        unheard = self._outages.unheard(unrepaired_since, math.inf, end, LOSES_MEMORY - {"stop"})
+        is_vacant = self._key.cannot_outlive(unheard, end)
+        if is_vacant or not self._outages.logged_a_rebuild(unrepaired_since, end):
+            unheard = set()
+        return self._key.cannot_outlive(out | self._gone(born, call.end) | unheard, end)
+
     def _excuse(self, call: Call, reason: str | None, witness: Call, leased: bool = False) -> str | None:
         excuse = self._explanation(call, reason, witness, leased)
         return None if self._outlives_every_fault and excuse in _NODES_FAILED else excuse
 
     def _explanation(self, call: Call, reason: str | None, witness: Call, leased: bool) -> str | None:
-        if ending := self._ending(witness.begin, call.end, witness, leased=leased):
+        if ending := self._ending(witness.begin, call.end, witness, leased=leased, at=call.begin):
             return ending
         if self._displaced(witness, call):
             return "superseded"
@@ -316,7 +324,10 @@ class KeyCheck:
         out = self._outages.nodes_out_of_reach(call.begin - self._skew, call.end + self._skew) | rotten
         if reason == "corrupt" and not rotten:
             return None
-        failed, since = out | self._gone(born, call.end), self._held_since(born, call.begin, call.end)
+        failed = self._gone(born, call.end) | self._unheard(born, call.begin - self._skew, call.end)
+        if reason != "miss":  # An object whose nodes are only away is "unavailable".
+            failed |= out
+        since = self._held_since(born, call.begin, call.end)
         if out and self._key.cannot_outlive(failed, call.end + self._skew, since):
             return "too many holders out"
         if reason in _TOO_SLOW and self._links.cannot_carry(call, self._key):
@@ -328,8 +339,13 @@ class KeyCheck:
         out = self._outages.nodes_out_of_reach(call.begin - self._skew, call.end + self._skew)
         return out | self._gone(self._born(call.begin), call.end)
 
-    def _ending(self, begin: float, end: float, *witnesses: Call, leased: bool = False) -> str | None:
-        """What may have ended, in that time, the object that one of the `witnesses` saw."""
+    def _ending(
+        self, begin: float, end: float, *witnesses: Call, leased: bool = False, at: float | None = None
+    ) -> str | None:
+        """What may have ended, in that time, the object that one of the `witnesses` saw.
+
+        With `at`, it must still have been gone then: a node that had returned with its replica explains nothing.
+        """
         put_began = min(self._put_began.get(id(witness), -math.inf) for witness in witnesses) - self._skew
         begin, end = begin - self._skew, end + self._skew
         drops = [drop for drop in self._key.drops if not drop.node and begin <= drop.time <= end]
@@ -355,13 +371,19 @@ class KeyCheck:
         # That each replica was given up for a reason is checked apart, in checker.py.
         if reasons & {"lost", "damaged"} and self._key.cannot_outlive(self._gone(born, end), end, since):
             return "lost"
-        # A shard that is being rebuilt knows nothing of replicas that it never hears of, so it logs none.
-        if (rebuilt := self._outages.first_rebuild(born, end)) is not None:
-            harmed = self._outages.nodes_hit(LOSES_MEMORY, born, end)
-            harmed |= self._outages.nodes_out(max(begin, rebuilt), end)
-            if harmed and self._key.cannot_outlive(harmed | self._gone(born, end), end):
-                return "lost in a rebuild"
+        unheard = self._unheard(born, begin if at is None else at - self._skew, end)
+        if unheard and self._key.cannot_outlive(unheard | self._gone(born, end), end):
+            return "lost in a rebuild"
         return None
+
+    def _unheard(self, born: float, away_since: float, end: float) -> set[str]:
+        """A node that is asked to stop keeps its replicas, unless it has yet to hear of their publish."""
+        in_doubt = [put for put, result in self._key.puts.values() if result == "unknown" and put.begin <= end]
+        young = [(put.begin, min(put.end, end) + SETTLED_S) for put in in_doubt]
+        stopped = {node for span in young for node in self._outages.nodes_hit({"stop"}, *span)}
+        return self._outages.unheard(born, away_since, end, LOSES_MEMORY - {"stop"}) | (
+            self._outages.unheard(born, away_since, end, {"stop"}) & stopped
+        )
 
     def _replaced_while_held(self, seen: float, time: float) -> bool:
         """Only a Put that lands takes the place of a held object."""

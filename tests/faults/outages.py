@@ -16,6 +16,8 @@ SUSPECT_S = 0.25  # A metadata server that stalls this long may be failed over.
 REPLACED_S = 3  # A shard is rebuilt once its only copy has been silent this long.
 REJOIN_S = 3  # A metadata server is a backup again this long after its fault ends.
 FROZEN_S = 1  # A node that stalls this long may seem absent.
+REBUILD_S = 15  # A shard that has lost every copy takes no Puts for this long.
+SETTLED_S = 20  # A node has heard of a publish by then, since no fault on its links lasts that long.
 NOTICED_S = 30  # What a restarted node has lost is known by then, even behind other faults.
 BEHIND_S = 10  # An SSD that a busy machine has held up takes everything again within this.
 LOSES_MEMORY = {"kill", "power", "stop", "wipe", "rewind"}
@@ -103,6 +105,7 @@ class Outages:
         self._holds = [(fault.begin, fault.end) for fault in history.faults if fault.kind == "hold"]
         self._with_ssd = history.nodes_with_ssd
         self._labellings = history.labellings
+        self._rebuilds_at = history.rebuilds_at
         self._whole_at = sorted(history.whole_at)
         self._nodes = [name for name in self._faults if name.startswith("store")]
 
@@ -134,11 +137,6 @@ class Outages:
             (first, last)
             for first, last in _lingering(list(_lone_leaders_replaced(lasting)))
             if any(first - REPLACED_S <= time <= last for time in history.rebuilds_at)
-        ]
-        self._logged_rebuilds = [
-            span
-            for span in self._rebuilds
-            if any(overlaps([span], time, time) for time in history.rebuilds_at)
         ]
 
     def _at_once(self, role: str, count: int) -> list[Span]:
@@ -196,15 +194,23 @@ class Outages:
         """Whether what was `seen` then may have been held between those times, in a hold's first seconds."""
         return overlaps([(a, min(b, a + first_s)) for a, b in self._holds if seen <= a], begin, end)
 
-    def first_rebuild(self, begin: float, end: float) -> float | None:
-        return min((span[0] for span in self._rebuilds if overlaps([span], begin, end)), default=None)
+    def logged_a_rebuild(self, begin: float, end: float) -> bool:
+        return any(begin <= time <= end for time in self._rebuilds_at)
 
-    def emptied_unseen(self, begin: float, end: float) -> set[str]:
-        """The nodes that lost their memory in that time, just as the index was lost. No log has that."""
+    def unheard(self, born: float, away_since: float, end: float, kinds: set[str]) -> set[str]:
+        """The nodes of whose replicas, made after `born`, a rebuilt shard may not have heard. No log has that.
+
+        Each went out before the rebuild had ended. It then met a fault of those `kinds`, or had not returned by
+        `away_since`. Whatever a node loses later is logged.
+        """
+        rebuilds = [(a, b + REBUILD_S) for a, b in self._rebuilds if overlaps([(a, b)], born, end)]
         return {
             node
-            for first, last in _common([(a - RETURN_S, b) for a, b in self._logged_rebuilds], [(begin, end)])
-            for node in self.nodes_hit(LOSES_MEMORY - {"stop"}, first, last)
+            for began, ended in rebuilds
+            for node in self._nodes
+            for first, last in self._out[node]
+            if first <= min(ended, end) and born <= last
+            if max(began, away_since) <= last or node in self.nodes_hit(kinds, max(first, born), min(last, end))
         }
 
     def last_whole(self, time: float) -> float:

@@ -1,5 +1,6 @@
 """The checker must pass what the documents allow, and fail a history that differs from that by one event."""
 
+import copy
 import math
 from collections import Counter
 
@@ -159,7 +160,7 @@ def away(kind: str, until: float, by: str = "gate") -> Story:
 
 
 ALLOWED = {
-    "two holders out, one of them without leave": twice(None).miss(3),
+    "two holders out, one of them without leave": twice(None).miss(3, "unavailable"),
     "two holders lost, one of them without leave": twice(None).lose(3).miss(20),
     "a single copy that goes with an allowed loss": twice("status", on="a", namespace="single")
     .drop(3, "lost", "store-a", None)
@@ -193,7 +194,7 @@ ALLOWED = {
     .fault("kill", 1, 9, "etcd-a", "etcd-b")
     .fault("stall", 2, 2.3, "meta-c")
     .miss(3, "timeout"),
-    "a piece lost since the pool was whole": bereft().whole(0.5).fault("cut", 10, 15, "store-b").miss(12),
+    "a piece lost since the pool was whole": bereft().whole(0.5).fault("cut", 10, 15, "store-b").miss(12, "unavailable"),
     "two pieces lost before the pool was whole": bereft()
     .fault("kill", 4, 5, "store-b")
     .drop(6, "lost", "store-b", None)
@@ -203,17 +204,17 @@ ALLOWED = {
     .strand(METAS[:2], "client-a")
     .fault("power", 2, 4, "meta-c")
     .miss(3, "unavailable"),
-    "two pieces away": in_pieces().fault("pause", 1, 5, "store-a", "store-e").miss(3).hit(20),
+    "two pieces away": in_pieces().fault("pause", 1, 5, "store-a", "store-e").miss(3, "unavailable").hit(20),
     "a piece lost and another away": in_pieces()
     .fault("kill", 1, 2, "store-a")
     .drop(3, "lost", "store-a")
     .fault("cut", 10, 15, "store-b")
-    .miss(12),
+    .miss(12, "unavailable"),
     "a moved piece and another away": in_pieces()
     .drop(1, "drained", "store-a")
     .fault("cut", 10, 15, "store-b", "store-f")
-    .miss(12),
-    "two racks away": in_racks().fault("cut", 1, 5, "store-a1", "store-b1").miss(3),
+    .miss(12, "unavailable"),
+    "two racks away": in_racks().fault("cut", 1, 5, "store-a1", "store-b1").miss(3, "unavailable"),
     "both holders split off": Story().fault("split", 1, 9, "store-a", "store-b").miss(3, "unavailable"),
     "more than the only holder's link carries": large().slow(80, "store-a").crowd(10, 8),
     "more than it carries behind earlier reads": large().slow(80, "store-a").crowd(9, 10),
@@ -250,12 +251,12 @@ ALLOWED = {
     .put(2, 2, "unknown")
     .call("remove", 2.05, True)
     .hit(3, 2),
-    "both holders away": Story().fault("pause", 1, 5, "store-a", "store-b").miss(3).hit(20),
+    "both holders away": Story().fault("pause", 1, 5, "store-a", "store-b").miss(3, "unavailable").hit(20),
     "the last holder away": Story()
     .fault("kill", 1, 2, "store-a")
     .drop(3, "lost", "store-a")
     .fault("cut", 10, 15, "store-b")
-    .miss(12),
+    .miss(12, "unavailable"),
     "both holders killed": Story().fault("kill", 1, 2, "store-a", "store-b").lose(3).miss(30).put(31, 2),
     "both away beyond the grace": Story().fault("cut", 1, 20, "store-a", "store-b").lose(15).miss(30),
     "everything killed": Story().fault("kill", 1, 2, *METAS, "store-a", "store-b").miss(60),
@@ -906,3 +907,54 @@ def test_a_loss_that_a_rebuild_hid_explains_a_refusal_while_the_other_holder_is_
     if change == "repaired":
         story.whole(40)
     assert story.put(70, 2, "refused").broken(full=False) == ({"refused"} if change else set())
+
+
+def hidden(story: Story, second_out: tuple[float, float] = (45, 80), kind: str = "stop") -> Story:
+    """store-a comes back empty as all metadata servers die, so no log has its loss. store-b is out as well."""
+    story.fault("kill", 19, 20, "store-a").fault("kill", 20, 21, *METAS).fault(kind, *second_out, "store-b")
+    story.history.rebuilds_at = [21.5]
+    return story
+
+
+def never_stored() -> Story:
+    story = Story()
+    story.history.calls.clear()
+    story.history.stores.clear()
+    return story.put(20, 1, "refused")
+
+
+def starting_on_a_lagging_drive() -> Story:
+    return in_pieces().fault("lag", 10, 60, "store-a").fault("kill", 19, 20, "store-a")
+
+
+@pytest.mark.parametrize(
+    ("story", "broken"),
+    [
+        (hidden(in_pieces()).put(70, 2, "refused"), set()),
+        (hidden(Story("c d")).put(70, 2, "refused"), {"refused"}),
+        (hidden(never_stored()).put(70, 2, "refused"), {"refused"}),
+        (hidden(in_pieces().call("remove", 40, True).drop(40.05, "removed", None)).put(70, 2, "refused"), {"refused"}),
+        (hidden(in_pieces(), (600, 640)).put(630, 2, "refused"), {"refused"}),
+        (hidden(in_pieces()).miss(70, "unavailable"), set()),
+        (hidden(in_pieces()).miss(70), {"saved"}),
+        (hidden(in_pieces()).miss(120), {"saved"}),
+        (hidden(in_pieces(), (15, 80)).miss(70), set()),
+        (hidden(in_pieces(), (15, 80)).miss(120), {"saved"}),
+        (hidden(in_pieces(), (15, 80), "kill").miss(120), set()),
+        (hidden(in_pieces(), (15, 80)).put(70, 2).hit(75, 2), set()),
+        (hidden(in_pieces(), (45, 50), "kill").miss(120), {"saved"}),
+        (hidden(in_pieces(), (45, 50), "kill").drop(51, "lost", "store-b").miss(120), set()),
+        (starting_on_a_lagging_drive().fault("pause", 48, 52, "store-b").miss(50), {"saved"}),
+        (in_pieces().fault("pause", 1, 5, "store-a", "store-b").miss(3), {"saved"}),
+    ],
+)
+def test_a_node_that_is_only_away_explains_no_loss(story: Story, broken: set[str]) -> None:
+    assert story.broken(full=False) == broken
+
+
+@pytest.mark.parametrize("name", [name for name in FORBIDDEN if not name.startswith("a false miss")])
+def test_what_is_forbidden_as_a_miss_is_also_forbidden_as_unavailable(name: str) -> None:
+    promise, story = copy.deepcopy(FORBIDDEN[name])
+    for call in story.history.calls:
+        call.stopped_by = "unavailable" if call.stopped_by == "miss" else call.stopped_by
+    assert promise in story.broken()
