@@ -18,7 +18,7 @@ from kept_memory import claim_for_this_machine
 
 FIXTURES = Path(__file__).parent / "fixtures"
 COMMITS = ("7b3d991", "3cd7f4d", "7bf192d")  # These could forget a Remove.
-RELEASES = (*COMMITS, "format2", "9484a8c")
+RELEASES = (*COMMITS, "format2", "9484a8c", "4660a828")
 ABSENT_NODE = "store-c"
 _MANIFEST = "manifest.json"
 _SECTOR = 4096
