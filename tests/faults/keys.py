@@ -344,7 +344,7 @@ class KeyCheck:
     ) -> str | None:
         """What may have ended, in that time, the object that one of the `witnesses` saw.
 
-        With `at`, it must still have been gone then: a node that had returned with its replica explains nothing.
+        With `at`, it must still have been gone then, so a node that was back by then explains nothing.
         """
         put_began = min(self._put_began.get(id(witness), -math.inf) for witness in witnesses) - self._skew
         begin, end = begin - self._skew, end + self._skew
@@ -378,7 +378,9 @@ class KeyCheck:
 
     def _unheard(self, born: float, away_since: float, end: float) -> set[str]:
         """A node that is asked to stop keeps its replicas, unless it has yet to hear of their publish."""
-        in_doubt = [put for put, result in self._key.puts.values() if result == "unknown" and put.begin <= end]
+        in_doubt = [
+            put for put, result in self._key.puts.values() if result == "unknown" and put.begin <= end
+        ]
         young = [(put.begin, min(put.end, end) + SETTLED_S) for put in in_doubt]
         stopped = {node for span in young for node in self._outages.nodes_hit({"stop"}, *span)}
         return self._outages.unheard(born, away_since, end, LOSES_MEMORY - {"stop"}) | (

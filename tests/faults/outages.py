@@ -198,10 +198,10 @@ class Outages:
         return any(begin <= time <= end for time in self._rebuilds_at)
 
     def unheard(self, born: float, away_since: float, end: float, kinds: set[str]) -> set[str]:
-        """The nodes of whose replicas, made after `born`, a rebuilt shard may not have heard. No log has that.
+        """The nodes of whose replicas, made after `born`, a rebuilt shard may never have heard.
 
-        Each went out before the rebuild had ended. It then met a fault of those `kinds`, or had not returned by
-        `away_since`. Whatever a node loses later is logged.
+        Each went out before the rebuild had ended. It then met a fault of those `kinds`, or had not returned
+        by `away_since`. Whatever a node loses later is logged.
         """
         rebuilds = [(a, b + REBUILD_S) for a, b in self._rebuilds if overlaps([(a, b)], born, end)]
         return {
@@ -210,7 +210,8 @@ class Outages:
             for node in self._nodes
             for first, last in self._out[node]
             if first <= min(ended, end) and born <= last
-            if max(began, away_since) <= last or node in self.nodes_hit(kinds, max(first, born), min(last, end))
+            if max(began, away_since) <= last
+            or node in self.nodes_hit(kinds, max(first, born), min(last, end))
         }
 
     def last_whole(self, time: float) -> float:

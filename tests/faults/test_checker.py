@@ -194,7 +194,10 @@ ALLOWED = {
     .fault("kill", 1, 9, "etcd-a", "etcd-b")
     .fault("stall", 2, 2.3, "meta-c")
     .miss(3, "timeout"),
-    "a piece lost since the pool was whole": bereft().whole(0.5).fault("cut", 10, 15, "store-b").miss(12, "unavailable"),
+    "a piece lost since the pool was whole": bereft()
+    .whole(0.5)
+    .fault("cut", 10, 15, "store-b")
+    .miss(12, "unavailable"),
     "two pieces lost before the pool was whole": bereft()
     .fault("kill", 4, 5, "store-b")
     .drop(6, "lost", "store-b", None)
@@ -910,7 +913,7 @@ def test_a_loss_that_a_rebuild_hid_explains_a_refusal_while_the_other_holder_is_
 
 
 def hidden(story: Story, second_out: tuple[float, float] = (45, 80), kind: str = "stop") -> Story:
-    """store-a comes back empty as all metadata servers die, so no log has its loss. store-b is out as well."""
+    """store-a comes back empty as all metadata servers die, so no log has its loss. store-b is out too."""
     story.fault("kill", 19, 20, "store-a").fault("kill", 20, 21, *METAS).fault(kind, *second_out, "store-b")
     story.history.rebuilds_at = [21.5]
     return story
@@ -933,7 +936,10 @@ def starting_on_a_lagging_drive() -> Story:
         (hidden(in_pieces()).put(70, 2, "refused"), set()),
         (hidden(Story("c d")).put(70, 2, "refused"), {"refused"}),
         (hidden(never_stored()).put(70, 2, "refused"), {"refused"}),
-        (hidden(in_pieces().call("remove", 40, True).drop(40.05, "removed", None)).put(70, 2, "refused"), {"refused"}),
+        (
+            hidden(in_pieces().call("remove", 40, True).drop(40.05, "removed", None)).put(70, 2, "refused"),
+            {"refused"},
+        ),
         (hidden(in_pieces(), (600, 640)).put(630, 2, "refused"), {"refused"}),
         (hidden(in_pieces()).miss(70, "unavailable"), set()),
         (hidden(in_pieces()).miss(70), {"saved"}),
