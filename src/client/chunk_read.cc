@@ -26,7 +26,7 @@ bool ChunkRead::HasPlaceFor(const wire::LookupAnswer& answer) const {
          members_[answer.member()] == nullptr;
 }
 
-void ChunkRead::Found(Chunk& chunk, const wire::LookupAnswer& answer, Instant lease_until) {
+void ChunkRead::Found(Chunk& chunk, const wire::LookupAnswer& answer, Instant asked_at, Duration term) {
   if (chunk.outcome) return;
   if (!object_ || object_->id != ObjectId{answer.object().id()}) {
     const Object object = FromWire(answer.object());
@@ -59,10 +59,11 @@ void ChunkRead::Found(Chunk& chunk, const wire::LookupAnswer& answer, Instant le
     source->listed = true;
     source->node = &context_.nodes[location.node()];  // It may have restarted at another address.
     given_relays_ |= location.relay();
-    if (!location.relay()) source->lease_until = lease_until;
+    if (!location.relay()) source->lease_until = asked_at + term;
     if (location.relay()) source->plan = answer.plan();
   }
-  chunk.looked_since_failure = true;
+  // An answer from before the failure may name replicas that have moved since.
+  chunk.looked_since_failure = asked_at >= failed_at_ || KVTARN_MUTANT("late_answer_ends_read");
   if (!Readable()) GiveLastTries();
   Reconsider();
 }
@@ -317,10 +318,11 @@ void ChunkRead::Blame(Instant now, Source& source, const PartResult& result) {
     source.rest_until = now + context_.random.Jitter(context_.settings.timing.resend / 10 * source.failures);
     last_failure_ = status == wire::BUSY ? StopReason::kOverloaded : StopReason::kUnavailable;
   }
-  NoteFailure();
+  NoteFailure(now);
 }
 
-void ChunkRead::NoteFailure() {
+void ChunkRead::NoteFailure(Instant now) {
+  failed_at_ = now;
   for (Chunk* chunk : chunks_) chunk->looked_since_failure = false;
 }
 
@@ -364,7 +366,7 @@ void ChunkRead::StartOverIfStuck(Instant now) {
   if (ranges_out_ > 0 || std::ranges::none_of(chunks_, spoiled) || std::ranges::any_of(pieces_, wants))
     return;
   last_failure_ = StopReason::kCorrupt;
-  NoteFailure();
+  NoteFailure(now);
   FindFault(now);
   if (restarts_++ >= kMaxRestarts) return Fail(last_failure_);
   for (Source& source : sources_) source.bytes_given = 0, source.sum_given = {};

@@ -73,7 +73,7 @@ class ChunkRead {
   // Whether a hit is for one more member of the run that this is still reading.
   bool HasPlaceFor(const wire::LookupAnswer& answer) const;
   // A hit, from the chunk's first lookup or a renewal.
-  void Found(Chunk& chunk, const wire::LookupAnswer& answer, Instant lease_until);
+  void Found(Chunk& chunk, const wire::LookupAnswer& answer, Instant asked_at, Duration term);
   // Its latest lookup was no hit. The read goes on while the replicas that it knows of may still answer.
   void NotFound(Chunk& chunk, StopReason why);
   // None of a chunk's bytes is asked for before this.
@@ -170,7 +170,7 @@ class ChunkRead {
   void Begin(const Object& object);
   void Join(Chunk& chunk, const wire::LookupAnswer& answer);
   void AddSums(const Range& range, const StrideSums& sums);
-  void NoteFailure();
+  void NoteFailure(Instant now);
   void Blame(Instant now, Source& source, const PartResult& result);
   void GiveUp(Source& source);
   void GiveLastTries();
@@ -202,6 +202,7 @@ class ChunkRead {
   Instant first_busy_relay_at_ = kNever;
   ReplicaId failed_relay_{};
   StopReason last_failure_ = StopReason::kUnavailable;
+  Instant failed_at_ = Instant::min();
 };
 
 }  // namespace kvtarn::client

@@ -260,7 +260,7 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     const auto* hit = outcome == StopReason::kNone ? std::get<const wire::LookupAnswer*>(answer) : nullptr;
     if (hit != nullptr) {
       if (std::exchange(lookups_[chunk].awaited, false)) written_at_ = then;
-      Found(chunk, *hit, now + term);
+      Found(chunk, *hit, now, term);
     } else if (outcome == StopReason::kMiss && !chunks_[chunk].found && then < wait_until_) {
       lookups_[chunk].awaited = true;
       lookups_[chunk].missed_at = now;
@@ -278,13 +278,13 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
 }
 
 // Reads go in the order of their places, so a chunk never joins that of a later one.
-void RestoreCall::Found(size_t chunk, const wire::LookupAnswer& hit, Instant lease_until) {
+void RestoreCall::Found(size_t chunk, const wire::LookupAnswer& hit, Instant asked_at, Duration term) {
   if (!chunks_[chunk].found && hit.object().member_count() > 0) {
     size_t& read = run_reads_.try_emplace(ObjectId{hit.object().id()}, chunk).first->second;
     if (read > chunk || !chunk_reads_[read].HasPlaceFor(hit)) read = chunk;
     lookups_[chunk].read = read;
   }
-  ReadOf(chunk).Found(chunks_[chunk], hit, lease_until);
+  ReadOf(chunk).Found(chunks_[chunk], hit, asked_at, term);
   if (chunk < readable_) ReadOf(chunk).Admit(chunks_[chunk]);
 }
 

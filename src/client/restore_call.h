@@ -59,7 +59,7 @@ class RestoreCall final : public Call {
   void ReviewOne(Instant now, size_t chunk);
   void TakeBack(Instant now, size_t chunk);
   ChunkRead& ReadOf(size_t chunk) { return chunk_reads_[lookups_[chunk].read]; }
-  void Found(size_t chunk, const wire::LookupAnswer& hit, Instant lease_until);
+  void Found(size_t chunk, const wire::LookupAnswer& hit, Instant asked_at, Duration term);
   void FailFrom(size_t first, StopReason why);
   void EndIfTurnedAway(Instant now);
   void Settle();

@@ -71,6 +71,32 @@ TEST_F(Reclaim, OldFreeArrivesAfterDemotionAndPromotion) {
   EXPECT_EQ(Get(item), StopReason::kNone);
 }
 
+TEST_F(Reclaim, ARenewalFromBeforeADemotionIsAnsweredAfterTheReadHasFailed) {
+  Boot({.nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 32 * node::kSectorBytes});
+  const Item item = Saved();
+  ClientHost& reader = client(1);
+  world().network.Cut(reader, world().nodes[0]);
+  int answers = 0;
+  world().network.filter = [&](Packet& packet) {
+    if (&packet.from == &reader) return held_.empty() || packet.message->lookups().empty();
+    if (&packet.to != &reader || packet.message->lookup_answers().empty() || ++answers == 1) return true;
+    held_.push_back(packet);
+    return false;
+  };
+  std::optional<StopReason> outcome;
+  reader.Restore({{item.key, 0}}, 5s, [&](const ReadResult& result) { outcome = result.stopped_by; });
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  RunFor(2 * kTiming.restore_lease);
+  Demote(item);
+
+  world().network.Mend(reader, world().nodes[0]);
+  RunFor(50ms);
+  ASSERT_FALSE(outcome);
+  Release();
+  ASSERT_TRUE(RunUntil([&] { return outcome.has_value(); }));
+  EXPECT_EQ(outcome, StopReason::kNone);
+}
+
 TEST_F(Reclaim, PromotionIsRequestedAgainAfterItHasHappened) {
   Boot({.nodes = 1, .replicas = 1, .memory_bytes = 3000, .ssd_bytes = 32 * node::kSectorBytes});
   const Item item = Saved();
