@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "bench/state_bytes.h"
+
 namespace kvtarn::bench {
 namespace {
 
@@ -47,23 +49,31 @@ uint64_t Mix(uint64_t value) {
   return value;
 }
 
-Tape::Tape(uint64_t spread_bytes, uint64_t largest_chunk_bytes)
-    : spread_bytes_(std::max(spread_bytes, kAlignmentBytes)),
+Tape::Tape(uint64_t spread_bytes, uint64_t largest_chunk_bytes, Kind kind)
+    : kind_(kind),
+      spread_bytes_(std::max(spread_bytes, alignment_bytes())),
       memory_(spread_bytes_ + largest_chunk_bytes + sizeof(uint64_t)) {
+  if (kind_ == Kind::kState) {
+    FillWithState({reinterpret_cast<uint16_t*>(memory_.bytes().data()), memory_.bytes().size() / 2});
+    return;
+  }
   auto* words = reinterpret_cast<uint64_t*>(memory_.bytes().data());
   const size_t count = memory_.bytes().size() / sizeof(uint64_t);
   for (size_t i = 0; i < count; ++i) words[i] = Word(i);
 }
 
+uint64_t Tape::alignment_bytes() const { return kind_ == Kind::kState ? kStateBlockBytes : kAlignmentBytes; }
+
 uint64_t Tape::OffsetOf(uint64_t id) const {
-  return Mix(id) % (spread_bytes_ / kAlignmentBytes) * kAlignmentBytes;
+  return Mix(id) % (spread_bytes_ / alignment_bytes()) * alignment_bytes();
 }
 
 bool Tape::CheckAndSpoil(uint64_t id, std::span<std::byte> buffer) const {
-  const size_t lines = buffer.size() / sizeof(Line);
+  const size_t lines = kind_ == Kind::kRandom ? buffer.size() / sizeof(Line) : 0;
   const size_t tail = lines * sizeof(Line);
-  const bool right = LinesMatch(OffsetOf(id) / sizeof(uint64_t), buffer.data(), lines) &&
-                     std::ranges::equal(buffer.subspan(tail), Chunk(id, buffer.size()).subspan(tail));
+  const bool right =
+      LinesMatch(OffsetOf(id) / sizeof(uint64_t), buffer.data(), lines) &&
+      std::memcmp(buffer.data() + tail, Chunk(id, buffer.size()).data() + tail, buffer.size() - tail) == 0;
   for (size_t at = 0; right && at < buffer.size(); at += kSpoilEveryBytes) buffer[at] = ~buffer[at];
   return right;
 }

@@ -17,9 +17,13 @@ uint64_t Mix(uint64_t value);
 
 class Tape {
  public:
+  // A tape of state (state_bytes.h) packs as real state does. Its chunks begin with a block, and are checked
+  // against the tape itself.
+  enum class Kind { kRandom, kState };
+
   // Chunks begin within the first `spread_bytes`, on which writers and readers must agree. Make that larger
   // than the processor's cache, or writers will find their bytes there. Forked processes share one tape.
-  Tape(uint64_t spread_bytes, uint64_t largest_chunk_bytes);
+  Tape(uint64_t spread_bytes, uint64_t largest_chunk_bytes, Kind kind = Kind::kRandom);
 
   std::span<const std::byte> Chunk(uint64_t id, size_t size_bytes) const {
     return bytes().subspan(OffsetOf(id), size_bytes);
@@ -32,6 +36,9 @@ class Tape {
   bool CheckAndSpoil(uint64_t id, std::span<std::byte> buffer) const;
 
  private:
+  uint64_t alignment_bytes() const;
+
+  Kind kind_;
   uint64_t spread_bytes_;
   Prefaulted memory_;
 };

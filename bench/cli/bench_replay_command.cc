@@ -12,6 +12,7 @@
 #include "base/parity.h"
 #include "base/status.h"
 #include "bench/cli/bench_flags.h"
+#include "bench/replay/coding_agents.h"
 #include "bench/replay/replay.h"
 #include "bench/replay/workload.h"
 #include "bench/stats.h"
@@ -25,6 +26,7 @@ namespace kvtarn::cli {
 namespace {
 
 constexpr double kMostOfferedBytes = 1e14;
+constexpr char kCoding[] = "coding";  // The workload that has a shape and a pace of its own.
 
 // The standard runs are for 32 cores. The defaults shrink with a smaller machine.
 double MachineShare() { return std::min(1.0, net::UsableCores() / 32.0); }
@@ -42,6 +44,8 @@ struct ReplayFlags {
   double poolfuls = 0;
   double seconds = 0;
   double surge = 1;
+  double stickiness = -1;  // The workload's own.
+  double engine_cache = 0;
   bool dump = false;
 
   bool loopback = false;
@@ -68,6 +72,7 @@ struct ReplayFlags {
   PartFlags parts;
   ResultFlags result;
 
+  bool is_coding() const { return trace.empty() && workload == kCoding; }
   // A run has one of three shapes: a fleet of servers that it makes on this machine; real servers, each of
   // which plays a part and says how fast its --link is; or no links at all.
   bool makes_fleet() const { return !loopback && (!pool.named.names_a_pool() || !start.empty()); }
@@ -96,6 +101,22 @@ void CompleteWide(ReplayFlags& flags) {
   Default(flags.timeout, 15s);
   Default(flags.client_threads, bench::kWideThreads);
   SetNodeThreads(spec, bench::kWideThreads);
+}
+
+// A fleet with real agents, in which sizes are a 256th and times a tenth. So a prompt is as large against
+// memory, and takes as long against a pause, as it really does.
+void CompleteCoding(ReplayFlags& flags) {
+  launch::PoolSpec& spec = flags.pool.spec;
+  Default(spec.nodes, flags.makes_fleet() ? 24 : flags.real_servers());
+  Default(flags.scale, std::exp2(std::floor(std::log2(std::max(MachineShare(), 1.0 / 16)))) / 256);
+  Default(flags.link.gbit_per_s, 256 * flags.scale);
+  if (spec.memory_bytes == 0) Default(spec.ssd_bytes, 5 * bench::kCodingMemoryBytes * flags.scale);
+  Default(spec.memory_bytes, bench::kCodingMemoryBytes * flags.scale);
+  Default(flags.seconds, 240);
+  Default(flags.timeout, 30s);
+  Default(flags.client_threads, 2);
+  SetNodeThreads(spec, 2);
+  if (flags.stickiness < 0) flags.stickiness = 0.8;
 }
 
 void CompleteFleet(ReplayFlags& flags) {
@@ -137,6 +158,12 @@ absl::Status Complete(ReplayFlags& flags) {
     return absl::InvalidArgumentError("--wide is not for --loopback or a named pool");
   if (flags.wide) CompleteWide(flags);
   const bool has_links = flags.makes_fleet() || flags.servers() > 0;
+  if (!has_links && (flags.is_coding() || flags.engine_cache > 0 || flags.stickiness >= 0))
+    return absl::InvalidArgumentError(
+        "--workload coding, --engine-cache and --stickiness need servers with links");
+  if (flags.is_coding() && (flags.wide || flags.poolfuls > 0))
+    return absl::InvalidArgumentError("--workload coding takes neither --wide nor --poolfuls");
+  if (flags.is_coding()) CompleteCoding(flags);
   if (has_links) CompleteFleet(flags);
   if (has_links && !flags.makes_fleet()) {
     flags.pool.asks = flags.parts.part == 0 ? bench::Pool::Asks::kMeta : bench::Pool::Asks::kNobody;
@@ -175,6 +202,22 @@ double BytesToOffer(const ReplayFlags& flags, uint64_t capacity_bytes) {
     if (limit > 0) bytes = std::min(bytes, limit);
   }
   return bytes;
+}
+
+// The filling is enough for a pool that holds more than a byte of state in a byte.
+bench::Trace CodingTrace(const ReplayFlags& flags, uint64_t capacity_bytes) {
+  bench::Trace trace = bench::GenerateCodingAgents(
+      {.seed = flags.seed,
+       .servers = flags.servers(),
+       .clients_each = flags.clients,
+       .stickiness = flags.stickiness,
+       .seconds = flags.seconds * bench::SurgeStretch(flags.surge),
+       .speed_up = flags.link.gbit_per_s / flags.scale / bench::kCodingLinkGbitPerS,
+       .offered_bytes_per_s = flags.gbit_per_s * bench::kGB / 8 / flags.scale,
+       .filling_bytes = 1.2 * static_cast<double>(capacity_bytes) / flags.scale});
+  bench::Scale(trace, flags.scale);
+  bench::Surge(trace, flags.surge);
+  return trace;
 }
 
 // Gives a trace its sizes, its length and its pace. An empty one is generated first.
@@ -218,6 +261,10 @@ bench::Setup MakeSetup(const ReplayFlags& flags, const bench::Trace& trace, uint
   setup.set_racks(flags.nodes.racks);
   setup.set_disk_bytes_per_s(flags.nodes.disk_bytes_per_s);
   setup.set_ssd_bytes(flags.pool.spec.ssd_bytes * flags.pool.spec.nodes);
+  if (flags.stickiness >= 0) setup.set_stickiness(flags.stickiness);
+  setup.set_engine_cache_bytes(
+      static_cast<uint64_t>(flags.engine_cache * static_cast<double>(flags.pool.spec.memory_bytes)));
+  setup.set_like_state(flags.is_coding());
   return setup;
 }
 
@@ -392,14 +439,18 @@ absl::Status Replay(ReplayFlags& flags) {
                                       : spec.nodes * (spec.memory_bytes + spec.ssd_bytes);
   if (flags.quota > 0 && *pool != nullptr)
     KVTARN_TRY((*pool)->SetQuotas(static_cast<uint64_t>(flags.quota * capacity_bytes), flags.tenants));
-  Shape(*trace, flags, capacity_bytes);
+  if (flags.is_coding()) {
+    *trace = CodingTrace(flags, capacity_bytes);
+  } else {
+    Shape(*trace, flags, capacity_bytes);
+  }
   if (!flags.dump) return Play(flags, *std::move(trace), capacity_bytes, pool->get());
   bench::WriteTrace(*trace, std::cout);
   return absl::OkStatus();
 }
 
 void AddTrafficFlags(Command& replay, ReplayFlags& flags) {
-  std::vector<std::string> workloads;
+  std::vector<std::string> workloads = {kCoding};
   for (const auto& [name, workload] : bench::WorkloadsByName()) workloads.push_back(name);
   replay.Add("TRACE", flags.trace,
              "A file of requests, one JSON object a line; without it, traffic is generated");
@@ -416,6 +467,12 @@ void AddTrafficFlags(Command& replay, ReplayFlags& flags) {
              "Stop after this long; with neither, 10 poolfuls (without links 60, or the whole trace)", 0,
              1e6);
   replay.Add("--surge", flags.surge, "Multiply the load by this for the middle fifth of the run", 1, 1000);
+  replay
+      .Add("--stickiness", flags.stickiness,
+           "The share of turns that stay on their server; by default 0.9, or for coding 0.8", 0, 1)
+      .default_text.clear();
+  replay.Add("--engine-cache", flags.engine_cache,
+             "Give each server's engine a cache of its own, of this many times its --memory", 0, 1000);
   replay.Add("--dump", flags.dump, "Print the traffic as a trace, and do not play it");
 }
 
@@ -469,7 +526,8 @@ void AddBenchReplayCommand(Command& bench) {
                  "Buffer memory of each; 0 is enough for a pool that keeps up");
   replay.Add("--wait", flags.wait, "A restore waits this long for chunks whose Puts are under way", 0s);
   replay.Add("--timeout", flags.timeout,
-             "A restore that takes longer counts as infinite; 0 is 5s, or with --wide 15s", 0s);
+             "A restore that takes longer counts as infinite; 0 is 5s, with --wide 15s, or for coding 30s",
+             0s);
   replay
       .Add("--fault", flags.fault,
            "kill, pause, slow, link, cut, jumbo or none, for a server's name or role: link:node@20")

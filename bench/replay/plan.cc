@@ -38,6 +38,24 @@ void SizeBuffers(Plan& plan, const Setup& setup) {
   }
 }
 
+// Takes from each request the chunks that its server's engine still has, and returns those. One that needs no
+// more does not reach the pool, and goes.
+std::vector<std::vector<uint64_t>> TakeHeldByEngines(Trace& trace, const Setup& setup) {
+  if (setup.engine_cache_bytes() == 0) return std::vector<std::vector<uint64_t>>(trace.size());
+  std::map<uint32_t, IdealLru> engines;
+  std::vector<std::vector<uint64_t>> held;
+  for (Request& request : trace) {
+    IdealLru& engine =
+        engines.try_emplace(*request.client % setup.servers(), setup.engine_cache_bytes()).first->second;
+    const auto lacking = std::ranges::find_if_not(request.ids, [&](uint64_t id) { return engine.Holds(id); });
+    engine.Use(request.ids, request.chunk_bytes);
+    if (lacking != request.ids.end()) held.emplace_back(request.ids.begin(), lacking);
+    request.ids.erase(request.ids.begin(), lacking);
+  }
+  std::erase_if(trace, [](const Request& request) { return request.ids.empty(); });
+  return held;
+}
+
 }  // namespace
 
 uint64_t CacheBytes(const Setup& setup) {
@@ -47,11 +65,13 @@ uint64_t CacheBytes(const Setup& setup) {
 
 Plan MakePlan(Trace trace, uint64_t run, const Setup& setup) {
   const uint32_t clients = setup.clients();
-  if (setup.servers() > 0) Route(trace, setup.servers(), clients);
+  if (setup.servers() > 0)
+    Route(trace, setup.servers(), clients, setup.has_stickiness() ? setup.stickiness() : kUsualStickiness);
   // The same id at another size is another model's chunk.
   for (Request& request : trace) {
     for (uint64_t& id : request.ids) id = Mix(Mix(id ^ run) + request.chunk_bytes);
   }
+  const std::vector<std::vector<uint64_t>> held = TakeHeldByEngines(trace, setup);
   const std::vector<uint32_t> ideal = IdealPrefixes(trace, CacheBytes(setup));
   const std::vector<uint32_t> ideal_raw = IdealPrefixes(trace, setup.capacity_bytes());
   const std::vector<uint32_t> ideal_three_quarters = IdealPrefixes(trace, setup.capacity_bytes() / 4 * 3);
@@ -66,6 +86,7 @@ Plan MakePlan(Trace trace, uint64_t run, const Setup& setup) {
     sample.set_server(setup.servers() > 0 ? client % setup.servers() : 0);
     sample.set_arrival_s(ToSeconds(request.arrival));
     sample.mutable_ids()->Add(request.ids.begin(), request.ids.end());
+    sample.mutable_held_ids()->Add(held[i].begin(), held[i].end());
     sample.set_chunk_bytes(request.chunk_bytes);
     sample.set_ideal(ideal[i]);
     sample.set_ideal_raw(ideal_raw[i]);

@@ -91,7 +91,8 @@ class Player {
                             sample.ideal(),
                             deadline,
                             done,
-                            stage_.wait});
+                            stage_.wait,
+                            {sample.held_ids().begin(), sample.held_ids().end()}});
     }
     lock.lock();
     return true;
@@ -108,7 +109,8 @@ class Player {
     Store::Publishing call{.ids = {sample.ids().begin() + sample.restored(), sample.ids().end()},
                            .deadline = Now() + stage_.timeout,
                            .done = [this, &sample](const auto& results) { Published(sample, results); },
-                           .prefix = {sample.ids().begin(), sample.ids().begin() + sample.restored()}};
+                           .prefix = {sample.held_ids().begin(), sample.held_ids().end()}};
+    call.prefix.insert(call.prefix.end(), sample.ids().begin(), sample.ids().begin() + sample.restored());
     for (const uint64_t id : call.ids) call.chunks.push_back(stage_.tape.Chunk(id, sample.chunk_bytes()));
     lock.unlock();
     stage_.store.Publish(std::move(call));

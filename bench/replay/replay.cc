@@ -179,7 +179,8 @@ class Run {
 Tape MakeTape(const Plan& plan, const Setup& setup) {
   const auto spread_bytes = std::clamp<uint64_t>(setup.capacity_bytes() / std::max(setup.parts(), 1u) / 8,
                                                  64 << 20, uint64_t{2} << 30);
-  return Tape(spread_bytes, plan.largest_chunk_bytes);
+  return Tape(spread_bytes, plan.largest_chunk_bytes,
+              setup.like_state() ? Tape::Kind::kState : Tape::Kind::kRandom);
 }
 
 absl::StatusOr<Record> Replay(const Plan& plan, const Tape& tape, const Subject& subject,

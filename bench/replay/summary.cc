@@ -114,6 +114,8 @@ class Summary {
                    {"ssd_bytes", setup_.ssd_bytes()},
                    {"disk_bytes_per_s", setup_.disk_bytes_per_s()},
                    {"racks", setup_.racks()}});
+    if (setup_.has_stickiness()) report["stickiness"] = Figure(setup_.stickiness());
+    if (setup_.engine_cache_bytes() > 0) report["engine_cache_bytes"] = setup_.engine_cache_bytes();
     return report;
   }
 

@@ -119,8 +119,7 @@ void Scale(Trace& trace, double factor) {
 // Traces do not name conversations. A request is taken for the next turn of the one that last used its
 // deepest known chunk, unless another has already gone on from that chunk, as many do from a system prompt's
 // last.
-void Route(Trace& trace, uint32_t servers, uint32_t clients) {
-  constexpr double kLoyalty = 0.9;
+void Route(Trace& trace, uint32_t servers, uint32_t clients, double stickiness) {
   struct Chunk {
     uint32_t client = 0;
     bool continued = false;
@@ -131,7 +130,7 @@ void Route(Trace& trace, uint32_t servers, uint32_t clients) {
   for (Request& request : trace) {
     const auto server = static_cast<uint32_t>(random.Fraction() * servers);
     uint32_t client = server + servers * static_cast<uint32_t>(random.Fraction() * clients_each);
-    const bool loyal = random.Chance(kLoyalty);
+    const bool loyal = random.Chance(stickiness);
     const auto deepest = std::find_if(request.ids.rbegin(), request.ids.rend(),
                                       [&](uint64_t id) { return known.contains(id); });
     if (deepest != request.ids.rend() && !std::exchange(known[*deepest].continued, true) && loyal) {

@@ -39,9 +39,10 @@ void Pace(Trace& trace, double gbit_per_s);
 void Scale(Trace& trace, double factor);
 
 // Gives each request that names no client one of `clients`, of which client c is on server c % `servers`. As
-// behind a router that keeps sessions, a conversation begins anywhere, and nine of its ten turns go where the
-// last one went. A request's server depends on the trace and on `servers` alone.
-void Route(Trace& trace, uint32_t servers, uint32_t clients);
+// behind a router that keeps sessions, a conversation begins anywhere, and that share of its turns go where
+// the last one went. A request's server does not depend on `clients`.
+inline constexpr double kUsualStickiness = 0.9;
+void Route(Trace& trace, uint32_t servers, uint32_t clients, double stickiness = kUsualStickiness);
 
 // A surge lasts for this part of a run.
 inline constexpr double kSurgeFrom = 0.4;

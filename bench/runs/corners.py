@@ -39,9 +39,10 @@ def rate(flags: str, cases: dict[str, str]) -> Corner:
     return Corner(bench(f"rate {flags}"), figures, cases, peer_command=compare(f"rate {flags}"))
 
 
-def main_job(flags: str) -> Corner:
+def main_job(flags: str, cases: dict[str, str] | None = None) -> Corner:
     figures = {
         "p99 ms": "wait_ms/p99",
+        "mean ms": "mean_wait_ms",
         "link limit p99 ms": "link_limit_ms/p99",
         "mean over perfect": "mean_over_perfect",
         "short slowdown p50": "shortest_quarter_slowdown/p50",
@@ -55,7 +56,7 @@ def main_job(flags: str) -> Corner:
         "wrong": "wrong_chunks",
         "valid": "valid",
     }
-    return Corner(bench(f"replay {flags}"), figures, seeded=True, peer_command=compare(f"replay {flags}"))
+    return Corner(bench(f"replay {flags}"), figures, cases or {"": ""}, True, compare(f"replay {flags}"))
 
 
 CALLS = {"restore": "", "publish": "--publish"}
@@ -76,7 +77,10 @@ CROWDS = {
     for victim in ("relay", "holder", "leader")
 }
 
+ROUTINGS = {"sticky": "", "scattered": "--stickiness=0", "engine-cache": "--engine-cache=1"}
+
 CORNERS = {
+    "agents": main_job("--workload=coding --load=50% --mtu=9000 --link-queue=2MB", ROUTINGS),
     "fast": rate("", CALLS | DISTANT_CALLS),
     "small": rate("--chunk-bytes=224KiB --chunks=2000", CALLS | AGENT_CALLS),
     "shared": rate("--link=2.5 --link-queue=4MB --chunks=4 --foreign-streams=4", CALLS),

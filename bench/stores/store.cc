@@ -14,6 +14,11 @@ std::vector<std::vector<Span>> InOnePiece(const std::vector<Span>& chunks) {
 
 CallOptions Until(Instant deadline) { return {.timeout = std::max<Duration>(deadline - Now(), 1us)}; }
 
+std::vector<std::string> KeysOfPrompt(std::vector<uint64_t> prefix, const std::vector<uint64_t>& rest) {
+  prefix.insert(prefix.end(), rest.begin(), rest.end());
+  return GroupKeys(KeysOf(prefix));
+}
+
 class PoolStore : public Store {
  public:
   explicit PoolStore(const ClientOptions& options) : client_(options) {}
@@ -21,16 +26,15 @@ class PoolStore : public Store {
   void Restore(Restoring call) override {
     CallOptions options = Until(call.deadline);
     options.wait = call.wait;
+    const std::vector<std::string> keys = KeysOfPrompt(call.prefix, call.ids);
     client_.RestoreAsync(
-        GroupKeys(KeysOf(call.ids)), InOnePiece(call.buffers),
+        std::span(keys).last(call.ids.size()), InOnePiece(call.buffers),
         [done = std::move(call.done)](const ReadResult& result) { done(result.count, result.stopped_by); },
         options);
   }
 
   void Publish(Publishing call) override {
-    std::vector<uint64_t> prompt(call.prefix.begin(), call.prefix.end());
-    prompt.insert(prompt.end(), call.ids.begin(), call.ids.end());
-    const std::vector<std::string> keys = GroupKeys(KeysOf(prompt));
+    const std::vector<std::string> keys = KeysOfPrompt(call.prefix, call.ids);
     CallOptions options = Until(call.deadline);
     options.prefix = std::span(keys).first(call.prefix.size());
     client_.PublishAsync(std::span(keys).last(call.ids.size()), InOnePiece(call.chunks), std::move(call.done),

@@ -25,7 +25,8 @@ class Store {
     uint32_t ideal = 0;  // What an ideal LRU would restore. Only the reference may look.
     Instant deadline;
     std::function<void(size_t count, StopReason stopped_by)> done;
-    Duration wait = {};  // For chunks that are being written, if the store can.
+    Duration wait = {};                 // For chunks that are being written, if the store can.
+    std::vector<uint64_t> prefix = {};  // The ids that come before these in their prompt.
   };
   struct Publishing {
     std::vector<uint64_t> ids;
