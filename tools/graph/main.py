@@ -1,4 +1,4 @@
-"""Runs the suites under CTest and reports: main.py 'SUITE...' [--failed] [CTEST_OPTION...]"""
+"""Runs the suites under CTest and reports: main.py 'SUITE...' [quick] [--failed] [CTEST_OPTION...]"""
 
 import os
 import re
@@ -8,6 +8,7 @@ import sys
 import time
 
 import plan
+from quick import quick_tests
 from suites import all_tests
 from weights import LOGS, TREE, read_results
 
@@ -49,7 +50,10 @@ def main(suites: list[str], options: list[str]) -> int:
         options.remove("--failed")
         options += ["-R", "^(" + "|".join(map(re.escape, last_failed())) + ")$"]
 
-    jobs = plan.jobs_of(all_tests(suites))
+    tests = all_tests(suites)
+    if options[:1] == ["quick"]:
+        tests, options = quick_tests(tests), options[1:]
+    jobs = plan.jobs_of(tests)
     machine = plan.split_machine(jobs)
     for folder in (GRAPH, LOGS):
         folder.mkdir(exist_ok=True)
