@@ -34,6 +34,7 @@ int main(int argc, char** argv) {
   AddObjectCommands(kvtarn);
   AddNamespaceCommands(kvtarn);
   AddQuotaCommand(kvtarn);
+  AddMaxAgeCommand(kvtarn);
   AddAdminCommands(kvtarn);
   AddReleaseHeldCommand(kvtarn);
   AddRollCommand(kvtarn);

@@ -20,8 +20,8 @@ constexpr Unit kSizeUnits[] = {
     {"", 1},        {"B", 1},       {"KB", 1e3},     {"MB", 1e6},     {"GB", 1e9},     {"TB", 1e12},
     {"K", 0x1p10},  {"M", 0x1p20},  {"G", 0x1p30},   {"T", 0x1p40},   {"Ki", 0x1p10},  {"Mi", 0x1p20},
     {"Gi", 0x1p30}, {"Ti", 0x1p40}, {"KiB", 0x1p10}, {"MiB", 0x1p20}, {"GiB", 0x1p30}, {"TiB", 0x1p40}};
-constexpr Unit kDurationUnits[] = {{"", 1e9},  {"us", 1e3}, {"ms", 1e6},
-                                   {"s", 1e9}, {"m", 60e9}, {"h", 3600e9}};
+constexpr Unit kDurationUnits[] = {{"", 1e9},   {"us", 1e3},   {"ms", 1e6},   {"s", 1e9},
+                                   {"m", 60e9}, {"h", 3600e9}, {"d", 86400e9}};
 
 std::optional<int64_t> ParseScaled(std::string_view text, std::span<const Unit> units) {
   const size_t digits = std::min(text.find_first_not_of("0123456789."), text.size());

@@ -13,6 +13,7 @@ void AddStatusCommand(Command& kvtarn);
 void AddObjectCommands(Command& kvtarn);
 void AddNamespaceCommands(Command& kvtarn);
 void AddQuotaCommand(Command& kvtarn);
+void AddMaxAgeCommand(Command& kvtarn);
 void AddRecoverCommand(Command& kvtarn);
 void AddAdminCommands(Command& kvtarn);
 void AddReleaseHeldCommand(Command& kvtarn);

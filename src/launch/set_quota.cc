@@ -20,14 +20,9 @@ absl::StatusOr<wire::ShardMap> MapAt(const Address& server, const net::Identity&
   return answer->map();
 }
 
-}  // namespace
-
-absl::Status SetQuota(const wire::ShardMap& map, const net::Identity& identity, const std::string& pattern,
-                      uint64_t limit_bytes, Duration timeout) {
-  wire::Message request;
+absl::Status AskInTurn(const wire::ShardMap& map, const net::Identity& identity, wire::Message request,
+                       Duration timeout) {
   request.set_pool(map.pool());
-  request.mutable_set_quota()->set_pattern(pattern);
-  request.mutable_set_quota()->set_limit_bytes(limit_bytes);
   const Instant deadline = Now() + timeout;
   const auto patience = [&] { return std::clamp<Duration>(deadline - Now(), 1ms, kServerPatience); };
   for (int turn = 0; Now() < deadline && map.servers_size() > 0; std::this_thread::sleep_for(10ms)) {
@@ -45,6 +40,24 @@ absl::Status SetQuota(const wire::ShardMap& map, const net::Identity& identity, 
     }
   }
   return absl::UnavailableError("the pool did not confirm it in time; see `kvtarn status`, and try again");
+}
+
+}  // namespace
+
+absl::Status SetQuota(const wire::ShardMap& map, const net::Identity& identity, const std::string& pattern,
+                      uint64_t limit_bytes, Duration timeout) {
+  wire::Message request;
+  request.mutable_set_quota()->set_pattern(pattern);
+  request.mutable_set_quota()->set_limit_bytes(limit_bytes);
+  return AskInTurn(map, identity, std::move(request), timeout);
+}
+
+absl::Status SetMaxAge(const wire::ShardMap& map, const net::Identity& identity, const std::string& pattern,
+                       Duration age, Duration timeout) {
+  wire::Message request;
+  request.mutable_set_quota()->set_pattern(pattern);
+  request.mutable_set_quota()->mutable_max_age()->set_age_us(ToMicros(age));
+  return AskInTurn(map, identity, std::move(request), timeout);
 }
 
 }  // namespace kvtarn::launch

@@ -58,6 +58,17 @@ std::vector<wire::QuotaUsage> AddUpQuotas(const std::vector<absl::StatusOr<wire:
   return quotas;
 }
 
+std::map<std::string, Duration> NewestMaxAges(const std::vector<absl::StatusOr<wire::Message>>& answers) {
+  const wire::NamespacesAnswer* newest = &wire::NamespacesAnswer::default_instance();
+  for (const absl::StatusOr<wire::Message>& message : answers) {
+    if (message.ok() && message->namespaces_answer().quotas_version() > newest->quotas_version())
+      newest = &message->namespaces_answer();
+  }
+  std::map<std::string, Duration> max_ages;
+  for (const wire::MaxAge& each : newest->max_ages()) max_ages[each.pattern()] = FromMicros(each.age_us());
+  return max_ages;
+}
+
 // Whether every server that answered knows the same limits. One that has yet to read etcd knows none.
 bool AgreeOnQuotas(const std::vector<absl::StatusOr<wire::Message>>& answers) {
   std::set<uint64_t> versions;
@@ -69,7 +80,7 @@ bool AgreeOnQuotas(const std::vector<absl::StatusOr<wire::Message>>& answers) {
 }
 
 Listing AddUp(const std::vector<absl::StatusOr<wire::Message>>& answers, uint32_t shards) {
-  Listing listing{.quotas = AddUpQuotas(answers)};
+  Listing listing{.quotas = AddUpQuotas(answers), .max_ages = NewestMaxAges(answers)};
   std::map<uint64_t, wire::Usage> by_id;
   uint32_t led_shards = 0;
   for (const absl::StatusOr<wire::Message>& message : answers) {

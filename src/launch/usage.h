@@ -3,6 +3,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -17,9 +18,10 @@ absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net
                                          Duration patience);
 
 struct Listing {
-  std::vector<wire::Usage> namespaces;   // By name. Those whose names are unknown come first.
-  std::vector<wire::QuotaUsage> quotas;  // Those within the pattern, by pattern.
-  std::string omission;                  // What is left out and why, or nothing.
+  std::vector<wire::Usage> namespaces;       // By name. Those whose names are unknown come first.
+  std::vector<wire::QuotaUsage> quotas;      // Those within the pattern, by pattern.
+  std::map<std::string, Duration> max_ages;  // Those that bear on it.
+  std::string omission;                      // What is left out and why, or nothing.
 };
 
 // The namespaces that match the pattern, as far as the token covers them.

@@ -19,6 +19,7 @@ struct MetaConfig {
   std::optional<uint32_t> least_piece_bytes = {};  // For the simulator, whose objects are tiny.
   std::optional<uint32_t> bars_per_pack = {};      // Likewise, since its Removes are few.
   uint32_t lanes = 1;                              // See lane.h.
+  uint64_t machine = 0;                            // See net/machine.h.
   bool no_fan_out = false;
   bool keep_leaders = false;                     // Never hand a shard over merely to even the load.
   std::optional<uint64_t> doubted_restore = {};  // The payments for it do not count (control/receipts.h).

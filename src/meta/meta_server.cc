@@ -36,7 +36,8 @@ MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Arc
             for (const auto& [peer, name_space] : std::exchange(early_clients_, {}))
               Greeted(peer, name_space.first, name_space.second);
             return *shards_;
-          }) {}
+          }),
+      calendar_(config.machine) {}
 
 std::optional<absl::Status> MetaServer::outcome() const {
   if (replicator_.record_store().found_behind() && !(restitution_ && restitution_->over()))
@@ -60,6 +61,10 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
       KVTARN_LOG(kError, "another running pool lists this server's address; check --etcd");
     rivals_.HearRival(now);
   }
+  // A server also gets what it sends to its predecessor, and that is no second clock.
+  if (Incarnation{message.replication().to()} == self() &&
+      PoolId{message.replication().pool()} == record().id)
+    calendar_.Hear(message.replication().dates());
   if (message.has_replication()) return replicator_.Receive(now, message.replication());
   if (message.has_status_request()) AnswerStatus(now, from, message.status_request());
   if (!shards_) return;
@@ -178,11 +183,27 @@ Instant MetaServer::Poll(Instant now) {
   replicator_.Advance(now);
   for (const Address& asker : replicator_.TakeRetireAskers())
     *outbox().To(asker).mutable_meta_status() = Status(now);
+  if (shards_) KeepCalendar(now);
   if (shards_) shards_->FollowQuotas(record(), replicator_.self());
   if (shards_) shards_->TellOfAwaitedNodes(now, record(), replicator_.self());
   const Instant index_wakes = shards_ ? shards_->Poll(now) : kNever;
   if (shards_) Redirect(now);
-  return std::min(index_wakes, replicator_.Flush(now));
+  const Instant replicator_wakes = replicator_.Flush(now);
+  TellDates(now);
+  return std::min(index_wakes, replicator_wakes);
+}
+
+void MetaServer::KeepCalendar(Instant now) {
+  const bool leads =
+      std::ranges::any_of(record().shards, [&](const auto& each) { return each.leader == self(); });
+  calendar_.Advance(now, leads, shards_->HasDatedAnObject());
+  shards_->FollowCalendar(calendar_);
+}
+
+void MetaServer::TellDates(Instant now) {
+  for (const auto& [peer, batch] : outbox().batches()) {
+    if (batch->has_replication()) calendar_.Tell(now, *batch->mutable_replication()->mutable_dates());
+  }
 }
 
 // Nothing would show that etcd had lost a write that has no mark yet. So after a lapse it is simply repeated.

@@ -29,6 +29,8 @@ class MetaServer : public Actor {
   void Join(Instant now);
   Incarnation self() const { return replicator_.self(); }
 
+  // Call it before the first turn, and often afterwards.
+  void ReadWallClock(Instant now, Date date) { calendar_.ReadWallClock(now, date); }
   // Begins to hand this server's shards to the others, as an event of a turn.
   void Stop(Instant now) { replicator_.Stop(now); }
   // Set once the server has stopped acting, and its process should exit.
@@ -54,6 +56,8 @@ class MetaServer : public Actor {
   void AnswerMapRequest(Instant now, const Address& from, const wire::MapRequest& request);
   void PassToShards(Instant now, const Address& from, const wire::Message& message);
   void FollowWrites(Instant now);
+  void KeepCalendar(Instant now);
+  void TellDates(Instant now);
   void Redirect(Instant now);
   const wire::ShardMap& map(Instant now);
 
@@ -64,6 +68,7 @@ class MetaServer : public Actor {
   // Until then: the clients that have connected, and their namespaces.
   absl::btree_map<Address, std::pair<NamespaceId, std::string>> early_clients_;
   Replicator replicator_;
+  Calendar calendar_;
   Leaves leaves_;
   Rivals rivals_;
   bool held_back_ = false;

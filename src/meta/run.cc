@@ -19,6 +19,7 @@
 #include "meta/tenants/saved_names.h"
 #include "net/actor_loop.h"
 #include "net/clock.h"
+#include "net/machine.h"
 #include "net/thread.h"
 
 namespace kvtarn::meta {
@@ -52,6 +53,11 @@ absl::StatusOr<std::string> AwaitEtcd(const EtcdAccess& etcd,
   }
 }
 
+void ReadWallClock(MetaServer& server) {
+  const Date date{ToMicros(std::chrono::system_clock::now().time_since_epoch())};
+  server.ReadWallClock(Now(), date);
+}
+
 }  // namespace
 
 absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<wire::MetaStatus>& window,
@@ -70,12 +76,14 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   GatewayEtcd etcd(options.etcd, loop, last_write);
   GatewayArchive archive(options.etcd, loop, last_write);
   Random random(FreshSeed());
+  config.machine = net::MachineId();
   config.lanes = std::clamp(net::UsableCores() / 2, 1, kMostLanes);
   asio::thread_pool backups(config.lanes);
   const auto apply = [&](std::packaged_task<void()> task) {
     asio::post(backups, [task = std::move(task)]() mutable { task(); });
   };
   MetaServer server(config, random, etcd, archive, apply, loop.StartWorkers(config.lanes));
+  ReadWallClock(server);
   SavedNames saved_names(options.etcd);
   const auto exchange_names = [&](Instant now) {
     if (Namespaces* namespaces = server.namespaces()) saved_names.Serve(now, *namespaces);
@@ -92,6 +100,7 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   for (bool stopping = false; running.wait_for(stopping ? 5ms : 0ms) != std::future_status::ready;) {
     stopping = stopping || await_stop(100ms);
     loop.Post([&, stopping](Instant now) {
+      ReadWallClock(server);
       exchange_names(now);
       if (server.outcome()) return loop.Stop();
       if (stopping) server.Stop(now);

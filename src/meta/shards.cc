@@ -105,6 +105,10 @@ void Shards::Disconnected(Instant, const Address& peer) {
   server_->namespaces.Disconnected(peer);
 }
 
+bool Shards::HasDatedAnObject() const { return server_->last_date != 0; }
+
+void Shards::FollowCalendar(const Calendar& calendar) { server_->calendar = calendar; }
+
 void Shards::FollowQuotas(const PoolRecord& record, Incarnation self) {
   if (std::exchange(record_version_, record.version) != record.version)
     server_->namespaces.FollowQuotas(record, self);
@@ -222,6 +226,7 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   counters_->Report(status);
   server_->namespaces.ReportTenants(status);
   server_->quotas.List("*", *status.mutable_quotas());
+  server_->namespaces.ListMaxAges("*", *status.mutable_max_ages());
   status.set_default_replicas(server_->default_replicas);
   auto& gauges = *status.mutable_counters();
   // The record's payments may come from a backup, and only a node's notebook can show that.

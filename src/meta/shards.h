@@ -11,6 +11,7 @@
 #include "meta/index/executor.h"
 #include "meta/leader/time_budget.h"
 #include "meta/replicated.h"
+#include "meta/tenants/calendar.h"
 #include "wire/actor.h"
 #include "wire/stint.h"
 
@@ -55,7 +56,9 @@ class Shards : public Replicated {
   void Receive(Instant now, const Address& from, const wire::Message& message);
   Duration Backlog() const;
   void Disconnected(Instant now, const Address& peer);
-  // Call it before every Poll.
+  bool HasDatedAnObject() const;
+  // Call these two before every Poll.
+  void FollowCalendar(const Calendar& calendar);
   void FollowQuotas(const PoolRecord& record, Incarnation self);
   void HearQuotaReport(Instant now, const wire::QuotaReport& report);
   // Between servers: see Fleet::ListAwaited. Call the first in every turn.

@@ -147,6 +147,13 @@ void AddQuotas(const wire::MetaStatus& status, Exposition& out) {
               each(&QuotaUsage::evictions));
 }
 
+void AddMaxAges(const wire::MetaStatus& status, Exposition& out) {
+  std::vector<Exposition::Case> cases;
+  for (const wire::MaxAge& max_age : status.max_ages())
+    cases.push_back({Printable(max_age.pattern()), ToSeconds(FromMicros(max_age.age_us()))});
+  out.Gauge("max_age_seconds", "The greatest age of the objects under a prefix.", "prefix", cases);
+}
+
 void AddTenants(const wire::MetaStatus& status, Exposition& out) {
   const auto each = [&](auto count) {
     std::vector<Exposition::Case> cases;
@@ -189,6 +196,7 @@ std::string Metrics(const wire::MetaStatus& status) {
   AddNodes(status, counters, out);
   AddTenants(status, out);
   AddQuotas(status, out);
+  AddMaxAges(status, out);
   out.Counter("other_events", "Counters that have no metric of their own.", "event", counters.TakeAll(""));
   return out.ToText();
 }

@@ -84,3 +84,15 @@ def test_it_opens_whole_after_kills_in_mid_migration(load: Load, name: str) -> N
             break
     fleet.start(*fleet.metas)
     check_whole(pool)
+
+
+@pytest.mark.parametrize("commit", RELEASES)
+def test_what_has_no_date_is_too_old_for_any_greatest_age(load: Load, commit: str) -> None:
+    pool = load(f"{commit}-stopped")
+    pool.fleet.start(*NODES, *pool.fleet.metas)
+    check_whole(pool)
+    aged = next(item.namespace for item in pool.items if not item.gone)
+    pool.fleet.run("max-age", aged, "365d")
+    for item in pool.items:
+        item.gone |= item.namespace == aged
+    check_whole(pool)

@@ -24,7 +24,8 @@ History::History(Scheduler& scheduler, Network& network, EtcdCluster& etcd, Ledg
       leases_(leases),
       rounds_(rounds),
       removes_(scheduler),
-      quotas_(network, etcd) {
+      quotas_(network, etcd),
+      ages_(scheduler, network) {
   network.on_received.push_back([this](const Packet& packet) { Received(packet); });
   network.on_sent.push_back([this](const Packet& packet) { Sent(packet); });
 }
@@ -216,6 +217,7 @@ void History::CheckShown(const Request& request, const ObjectFacts& object) {
     scheduler_.Fail("refused", "object ", Raw(object.id), " is shown, and its Put said ",
                     std::string(ToString(*put->result)));
   }
+  ages_.CheckShown(object, request.arrived_at);
   removes_.CheckShown(request.key, object, request.arrived_at);
   // Until a rebuild, the index bars the replicas that it listed, even those of absent nodes.
   const auto on_bad_disk = [](const ReplicaFacts* replica) { return replica->on_ssd && replica->lost; };
@@ -264,7 +266,7 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
   const ObjectFacts& object = *sighting.object;
   const Time since = sighting.from;
   if (object.proposed_at >= since || object.granted_at <= key.removable_until || key.collides) return true;
-  if (quotas_.MayEvict(object.key)) return true;
+  if (quotas_.MayEvict(object.key) || ages_.MayHaveExpired(object)) return true;
   const auto clearable = clearable_until_.find(object.key.name_space);
   if (clearable != clearable_until_.end() && object.puts.front()->began_at <= clearable->second) {
     const auto& namespaces = etcd_.record().namespaces;

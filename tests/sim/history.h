@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "sim/absences.h"
+#include "sim/age_facts.h"
 #include "sim/leases.h"
 #include "sim/quota_facts.h"
 #include "sim/removes.h"
@@ -36,6 +37,7 @@ class History {
   bool SaidHeld(const Key& key, Time since) { return keys_[key].held_at >= since; }
 
   const QuotaFacts& quotas() const { return quotas_; }
+  AgeFacts& ages() { return ages_; }
 
   // Whether the latest answer about the key was a miss, or named enough replicas, all of which exist.
   bool LastAnswerWasSound(const Key& key) { return keys_[key].sound; }
@@ -93,6 +95,7 @@ class History {
   Rounds& rounds_;
   Removes removes_;
   QuotaFacts quotas_;
+  AgeFacts ages_;
   absl::flat_hash_map<uint64_t, Request> requests_;  // By tag, which each client's life begins at random.
   absl::node_hash_map<Key, KeyFacts> keys_;
   std::vector<Clear> clears_;

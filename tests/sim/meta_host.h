@@ -19,16 +19,24 @@ class MetaHost final : public Process {
 
   // Otherwise a server that exits with an error fails the run.
   bool may_fail = false;
+  Duration wall_clock_error{};
+  uint64_t machine = 0;  // Unknown, so each server has a clock of its own.
 
  private:
   Actor& Boot() override {
     const Settings& settings = stage_.settings;
     random_.emplace(scheduler_.random().Next());
-    server_.emplace(meta::MetaConfig{name(), name(), settings.shards, settings.replicas, settings.timing,
-                                     settings.least_piece_bytes, settings.bars_per_pack, settings.lanes},
-                    *random_, etcd_, etcd_);
+    server_.emplace(
+        meta::MetaConfig{name(), name(), settings.shards, settings.replicas, settings.timing,
+                         settings.least_piece_bytes, settings.bars_per_pack, settings.lanes, machine},
+        *random_, etcd_, etcd_);
     server_->Greeted("a client of the limited tenant", kLimitedNamespace, kLimitedName);
     return *server_;
+  }
+
+  Instant Poll(Instant now) override {
+    server_->ReadWallClock(now, meta::Date{ToMicros(50 * 365 * 24h + scheduler_.now() + wall_clock_error)});
+    return server_->Poll(now);
   }
 
   void Destroy() override { server_.reset(); }

@@ -40,7 +40,10 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
   add(&Workload::Storm, 5, 0.5);
   add(&Workload::Remove, 6, 0.4);
   add(&Workload::Clear, 2, 0.2);
-  if (namespaces_ == Raw(kLimitedNamespace)) add(&Workload::ChangeQuota, 6, 1);
+  if (namespaces_ == Raw(kLimitedNamespace)) {
+    if (dice_.Chance(0.3)) max_age_ = dice_.Spread(100ms, 1s);
+    add(max_age_ > 0s ? &Workload::SetMaxAge : &Workload::ChangeQuota, 6, 1);
+  }
 
   for (ClientHost& client : world.clients) {
     if (dice_.Chance(0.3))
@@ -174,6 +177,10 @@ void Workload::ChangeQuota(ClientHost&) {
   const uint64_t most = std::max<uint64_t>(world_.history.quotas().most_bytes(), 1);
   const uint64_t limit = roomy_quota_ ? most : dice_.Between(1, most);
   world_.SetQuota(dice_.Pick(world_.metas), dice_.Chance(0.1) ? 0 : limit);
+}
+
+void Workload::SetMaxAge(ClientHost&) {
+  if (!world_.calm) world_.SetMaxAge(dice_.Pick(world_.metas), max_age_);
 }
 
 }  // namespace kvtarn::sim

@@ -37,6 +37,7 @@ class Workload {
   void Remove(ClientHost& client);
   void Clear(ClientHost& client);
   void ChangeQuota(ClientHost& client);
+  void SetMaxAge(ClientHost& client);
 
   World& world_;
   Scheduler& dice_;
@@ -44,7 +45,8 @@ class Workload {
   std::vector<Item> counterparts_;  // Two keys with one digest, or none.
   std::vector<Action> actions_;     // Each as often as it should be drawn.
   Duration gap_;
-  uint64_t namespaces_ = 2;  // Or three, the last of which gets a quota.
+  uint64_t namespaces_ = 2;  // Or three, the last of which gets a quota or a greatest age.
+  Duration max_age_{};
   bool roomy_quota_ = false;
   bool stopped_ = false;
 };

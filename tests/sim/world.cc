@@ -156,6 +156,15 @@ void World::SetQuota(MetaHost& through, uint64_t limit_bytes) {
   network.Send(clients.front(), through.name(), std::move(message));
 }
 
+void World::SetMaxAge(MetaHost& through, Duration age) {
+  scheduler.Trace("the greatest age is to be ", ToSeconds(age));
+  auto message = std::make_unique<wire::Message>();
+  message->mutable_set_quota()->set_pattern(kLimitedPattern);
+  message->mutable_set_quota()->mutable_max_age()->set_age_us(ToMicros(age));
+  message->mutable_set_quota()->set_as_of(etcd.record().version);
+  network.Send(clients.front(), through.name(), std::move(message));
+}
+
 uint64_t World::QuotaLimit() const {
   return etcd.record().quotas.empty() ? 0 : etcd.record().quotas.at(kLimitedPattern);
 }

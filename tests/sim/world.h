@@ -40,6 +40,8 @@ class World : public Stage {
   bool MayRestart(const std::set<std::string>& names);
   // What `kvtarn quota` does for kLimitedNamespace, but only once. Zero removes the limit.
   void SetQuota(MetaHost& through, uint64_t limit_bytes);
+  // The same for `kvtarn max-age`.
+  void SetMaxAge(MetaHost& through, Duration age);
   // As etcd has it.
   uint64_t QuotaLimit() const;
   // The space that a namespace's objects take, by what the nodes hold.

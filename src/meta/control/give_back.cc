@@ -104,6 +104,17 @@ void GiveBackQuotas(const PoolRecord& lost, PoolRecord& next) {
   }
 }
 
+// Of two changes to one pattern, the later stands. If a removal has been forgotten, the age does.
+void GiveBackMaxAges(const PoolRecord& lost, PoolRecord& next) {
+  for (const auto& [pattern, theirs] : lost.max_ages) {
+    if (next.Contains(theirs.changed_in)) continue;
+    MaxAge& ours = next.max_ages[pattern];
+    if (ours.changed_in != 0 && !next.eras.Before(ours.changed_in, theirs.changed_in)) continue;
+    ours = theirs;
+    next.quotas_changed_in = next.version + 1;
+  }
+}
+
 void GiveBackRetirements(const PoolRecord& lost, PoolRecord& next) {
   for (const auto& [node, order] : lost.orders) {
     if (order.kind == NodeOrder::Kind::kRetire && !next.Contains(order.given_in))
@@ -189,6 +200,7 @@ PoolRecord Renumbered(PoolRecord lost, const PoolRecord& record) {
     if (version == lost.facts_changed_in) version = facts_version;
   };
   for (auto& [pattern, version] : lost.quota_changed_in) renumber(version);
+  for (auto& [pattern, max_age] : lost.max_ages) renumber(max_age.changed_in);
   for (auto& [node, order] : lost.orders) renumber(order.given_in);
   lost.version = record.Distinct(lost.version, lost.stamp);
   return lost;
@@ -207,6 +219,7 @@ void GiveBack(const PoolRecord& lost, PoolRecord& next) {
   if (KVTARN_MUTANT("nothing_given_back")) return;
   GiveBackClears(lost, next);
   GiveBackQuotas(lost, next);
+  GiveBackMaxAges(lost, next);
   GiveBackRetirements(lost, next);
   KVTARN_INVARIANT(AccountsFor(next, lost.version));
 }

@@ -40,26 +40,52 @@ void ForgetOldRemovals(PoolRecord& record) {
     record.quota_changed_in.erase(std::ranges::min(removed).second);
 }
 
+void SetMaxAge(const std::string& pattern, Duration age, PoolRecord& next) {
+  next.quotas_changed_in = next.version + 1;
+  next.max_ages[pattern] = {age, next.quotas_changed_in};
+  std::vector<std::pair<Rank, std::string>> removed;
+  for (const auto& [other, max_age] : next.max_ages) {
+    if (max_age.removed()) removed.emplace_back(next.eras.RankOf(max_age.changed_in), other);
+  }
+  if (removed.size() > Remembered().removed_quotas) next.max_ages.erase(std::ranges::min(removed).second);
+}
+
+Duration MaxAgeOf(const std::string& pattern, const PoolRecord& record) {
+  const auto found = record.max_ages.find(pattern);
+  return found == record.max_ages.end() ? kNoMaxAge : found->second.age;
+}
+
+std::string ObjectionToAnother(const std::string& pattern, const PoolRecord& record) {
+  size_t bytes = SizeOf(pattern);
+  for (const auto& [other, limit_bytes] : record.quotas) bytes += SizeOf(other);
+  for (const auto& [other, max_age] : record.max_ages) bytes += max_age.removed() ? 0 : SizeOf(other);
+  return bytes > kMaxQuotaBytes ? "the pool has no room for more quotas or greatest ages; remove some first"
+                                : "";
+}
+
 }  // namespace
 
 void QuotaChanges::Receive(const Address& from, const wire::SetQuota& request) {
   if (waiting_.size() == kMaxWaiting) return outbox_.To(from).mutable_quota_answer()->set_again(true);
   waiting_.push_back(
-      {from, request.pattern(), request.limit_bytes(), request.as_of(), peers_.awake() + kHeldFor});
+      {from, request.pattern(), request.limit_bytes(), request.as_of(), peers_.awake() + kHeldFor,
+       request.has_max_age() ? std::optional(MaxAge::FromStored(request.max_age().age_us())) : std::nullopt});
 }
 
 std::string QuotaChanges::Objection(const Request& request, const PoolRecord& record) {
   if (request.pattern.empty() || request.pattern.size() > kMaxKeyBytes) return "that is not a pattern";
+  if (request.max_age) {
+    const bool adds = *request.max_age != kNoMaxAge && MaxAgeOf(request.pattern, record) == kNoMaxAge;
+    return adds ? ObjectionToAnother(request.pattern, record) : "";
+  }
   if (request.limit_bytes == 0 || record.quotas.contains(request.pattern)) return "";
-  size_t bytes = SizeOf(request.pattern);
   for (const auto& [other, limit_bytes] : record.quotas) {
     if (Covers(other, request.pattern) || Covers(request.pattern, other)) {
       return absl::StrCat("'", Printable(request.pattern), "' overlaps the quota on '", Printable(other),
                           "', and a namespace can be under only one; remove that first");
     }
-    bytes += SizeOf(other);
   }
-  return bytes > kMaxQuotaBytes ? "the pool has no room for more quotas; remove some first" : "";
+  return ObjectionToAnother(request.pattern, record);
 }
 
 // Even a request that changes nothing makes a swap. That proves that this server's record was not out of
@@ -68,6 +94,10 @@ void QuotaChanges::Plan(PoolRecord& next) {
   for (const Request& request : waiting_) {
     const bool overtaken = record_.quotas_changed_in > request.as_of;
     if (overtaken || !record_.Contains(request.as_of) || !Objection(request, next).empty()) continue;
+    if (request.max_age) {
+      SetMaxAge(request.pattern, *request.max_age, next);
+      continue;
+    }
     next.quota_removals_listed_from = RemovalsListedFrom(next, next.eras);
     next.quotas[request.pattern] = request.limit_bytes;
     if (request.limit_bytes == 0) next.quotas.erase(request.pattern);
@@ -88,7 +118,12 @@ bool QuotaChanges::Answer(const Request& request) {
   const std::string objection = Objection(request, record_);
   if (objection.empty() && record_.quotas_changed_in <= request.as_of) return false;
   const auto found = record_.quotas.find(request.pattern);
-  const bool met = (found == record_.quotas.end() ? 0 : found->second) == request.limit_bytes;
+  const bool met = request.max_age
+                       ? MaxAgeOf(request.pattern, record_) == *request.max_age
+                       : (found == record_.quotas.end() ? 0 : found->second) == request.limit_bytes;
+  if (met && request.max_age && !peers_.LeadersHave(record_, record_.quotas_changed_in) &&
+      !KVTARN_MUTANT("max_age_confirmed_early"))
+    return false;
   if (!met && objection.empty()) KVTARN_REACHED("quota_change_overtaken");
   wire::QuotaAnswer& answer = *outbox_.To(request.from).mutable_quota_answer();
   answer.set_refusal(objection);

@@ -1,4 +1,4 @@
-// Setting and removing quotas at an operator's request, by changing the pool's record.
+// Setting and removing quotas and greatest ages at an operator's request, by changing the pool's record.
 #pragma once
 
 #include <vector>
@@ -11,9 +11,11 @@ namespace kvtarn::meta {
 // A request names the version of the record that its sender last saw, and acts only if no quota has changed
 // since. So one that is repeated, or was held up in a paused server, cannot undo a later one.
 //
-// Each change also begins a generation for its pattern, and clears nothing. So an object shows whether it was
-// stored under a limit that etcd has since lost, and the earlier limit is not held against it
+// Each change of a quota also begins a generation for its pattern, and clears nothing. So an object shows
+// whether it was stored under a limit that etcd has since lost, and the earlier limit is not held against it
 // (tenants/namespaces.h).
+//
+// A greatest age is a promise, so a change of one is confirmed only when every leader knows of it.
 //
 // A request is held for a few seconds at most. Whoever still wants it by then has asked again.
 class QuotaChanges {
@@ -33,6 +35,7 @@ class QuotaChanges {
     uint64_t limit_bytes;  // Zero to remove it.
     uint64_t as_of;
     Duration expiry;
+    std::optional<Duration> max_age;  // If it has one, it leaves the quota alone.
   };
 
   // Why the record cannot take it, or nothing.

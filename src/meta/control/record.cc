@@ -73,6 +73,12 @@ void WriteQuotas(const PoolRecord& record, stored::Pool& pool) {
     out.set_limit_bytes(quota.first);
     out.set_changed_in(quota.second);
   }
+  for (const auto& [pattern, max_age] : record.max_ages) {
+    auto& out = *pool.add_max_ages();
+    out.set_pattern(pattern);
+    out.set_age_us(max_age.stored());
+    out.set_changed_in(max_age.changed_in);
+  }
   pool.set_quotas_changed_in(record.quotas_changed_in);
 }
 
@@ -81,6 +87,8 @@ void ReadQuotas(const stored::Pool& pool, PoolRecord& record) {
     if (in.limit_bytes() != 0) record.quotas[in.pattern()] = in.limit_bytes();
     if (in.changed_in() != 0) record.quota_changed_in[in.pattern()] = in.changed_in();
   }
+  for (const auto& in : pool.max_ages())
+    record.max_ages[in.pattern()] = {MaxAge::FromStored(in.age_us()), in.changed_in()};
   record.quotas_changed_in = pool.quotas_changed_in();
   record.quota_removals_listed_from = pool.quota_removals_listed_from();
 }

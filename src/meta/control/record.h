@@ -13,6 +13,7 @@
 
 #include "base/ids.h"
 #include "meta/control/debts.h"
+#include "meta/control/max_ages.h"
 #include "meta/control/node_order.h"
 #include "meta/replicated.h"
 #include "wire/actor.h"
@@ -25,7 +26,7 @@ inline constexpr size_t kCopies = 3;
 // The room for what has been cleared: about 8,000 namespaces. It keeps a swap, which carries the record
 // twice, under etcd's limit on the size of a request.
 inline constexpr size_t kMaxClearedBytes = 256 << 10;
-// The same for quotas: about 4,000 of them.
+// The same for quotas and greatest ages: about 4,000 of them together.
 inline constexpr size_t kMaxQuotaBytes = 96 << 10;
 
 // One process. An id that has left the record is "gone": it will never acknowledge anything again, because
@@ -90,6 +91,7 @@ struct PoolRecord {
   // The same for each pattern, and for those whose quotas were removed last.
   absl::btree_map<std::string, uint64_t> quota_changed_in;
   uint64_t quota_removals_listed_from = 0;      // See RemovalsListedFrom, in give_back.h.
+  MaxAges max_ages;                             // A change of these counts in `quotas_changed_in` too.
   std::vector<ClockRecovery> clock_recoveries;  // In order.
   Eras eras;
   // For each restore of etcd that has had its hold, the base of the first era that surely followed it.

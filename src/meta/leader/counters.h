@@ -49,6 +49,7 @@ namespace kvtarn::meta {
   X(replicas_over_quota)                                                                          \
   X(replicas_removed)                                                                             \
   X(replicas_cleared)                                                                             \
+  X(replicas_expired)                                                                             \
   X(replicas_lost)                                                                                \
   X(replicas_damaged)                                                                             \
   X(replicas_drained)                                                                             \

@@ -36,6 +36,9 @@ std::string SummariseRecord(const Leader& leader, const Record& record) {
 std::string SummariseMiss(const Leader& leader, const Key& key) {
   if (leader.claims.Writing(key) != nullptr) return "A writer has claimed it, but has not yet published it.";
   if (const auto departure = leader.removals.Recall(key)) {
+    if (departure->cause == Cause::kExpired)
+      return "It has expired: it reached the greatest age that `kvtarn max-age` has set, or its age was "
+             "unknown.";
     return absl::StrFormat(
         "It was %s %s ago%s.", NameOf(departure->cause),
         FormatDuration(leader.leadership.now() - departure->at),
@@ -43,6 +46,14 @@ std::string SummariseMiss(const Leader& leader, const Key& key) {
   }
   if (leader.leadership.rebuilding()) return "Its shard is being rebuilt, and no node has offered it so far.";
   return "It was never published, or it went longer ago than its leader remembers.";
+}
+
+std::string SummariseAge(const Leadership& leadership, const Object& object) {
+  const std::optional<Duration> age = leadership.AgeOf(object);
+  const Duration max_age = leadership.namespaces().MaxAgeOf(object.key.name_space);
+  if (!age || max_age == kNoMaxAge) return "";
+  return absl::StrFormat(" It is %s old, and expires in %s.", FormatDuration(*age),
+                         FormatDuration(max_age - *age));
 }
 
 uint64_t HeldRecords(const Leadership& leadership) {
@@ -71,6 +82,7 @@ void Explain(Leader& leader, const Address& from, const wire::Explain& request) 
   }
   if (const Duration left = leader.wishes.TimeLeft(record.object.key); left > 0s)
     absl::StrAppendFormat(explanation.mutable_summary(), " It is kept for another %s.", FormatDuration(left));
+  explanation.mutable_summary()->append(SummariseAge(leader.leadership, record.object));
   ToWire(record.object, explanation.mutable_object());
   explanation.set_held(leader.leadership.IsHeld(record.object));
   explanation.set_leased_for_us(ToMicros(record.leased_until - now));

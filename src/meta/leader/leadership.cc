@@ -103,6 +103,12 @@ void Leadership::LogName(NamespaceId id) {
   if (!name.empty() && index_.records().spaces().Has(id)) Commit(SetName{id, std::string(name)});
 }
 
+bool Leadership::IsExpired(const Object& object) const {
+  const Duration max_age = namespaces().MaxAgeOf(object.key.name_space);
+  return max_age != kNoMaxAge && AgeOf(object).value_or(max_age) >= max_age &&
+         !KVTARN_MUTANT("max_age_ignored");
+}
+
 // A writer, or whoever waited for it, gets a moment in which to look the object up. A rebuilt index does not
 // know what is leased.
 Instant Leadership::EvictableAt(const Record& record) const {

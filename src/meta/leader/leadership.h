@@ -36,6 +36,7 @@ class Leadership {
   TenantView& namespaces() const { return shared_state_.namespaces; }
   Quotas& quotas() const { return shared_state_.namespaces.quotas(); }
   Counters& counters() const { return shared_state_.counters; }
+  ObjectId NextObjectId() const { return shared_state_.server.NextObjectId(shard_); }
 
   // Until the grace period of a rebuild is over, the index may lack objects and leases that exist (R10).
   // Time alone does not end it: see nodes/rebuild.h.
@@ -55,6 +56,11 @@ class Leadership {
   bool IsCleared(NamespaceId name_space, Generation generation, Epoch epoch) const {
     return namespaces().IsCleared(name_space, shared_state_.log.GenerationForClears(generation, epoch));
   }
+  std::optional<Duration> AgeOf(const Object& object) const {
+    return meta::AgeOf(object.id, shared_state_.server.today());
+  }
+  // Whether its namespace has a greatest age, and it is not known to be younger (R19).
+  bool IsExpired(const Object& object) const;
   // A held object may have been taken by a call that etcd has lost (R12). It stays in the index, where it is
   // repaired and evicted as usual. A release counts here only once the index has the Removes that were put
   // back.

@@ -15,6 +15,7 @@
 #include "meta/leader/reads/holder_loads.h"
 #include "meta/leader/writes/placement.h"
 #include "meta/replicated.h"
+#include "meta/tenants/calendar.h"
 #include "meta/tenants/namespaces.h"
 #include "meta/tenants/wished_space.h"
 #include "net/brief_mutex.h"
@@ -47,10 +48,12 @@ class SharedArchive : public Archive {
 struct ServerState {
   // Greater than any before. Ids follow the clock, because a count of one shard's tickets would show each
   // writer on which shards the keys of others lie.
-  ObjectId NextObjectId() {
-    const auto by_clock = first_object_id + static_cast<uint64_t>(now.time_since_epoch().count());
-    return ObjectId{last_object_id.Update([&](uint64_t last) { return std::max(last + 1, by_clock); })};
+  ObjectId NextObjectId(ShardId shard) {
+    static_assert(kMaxShards <= 1 << kShardBitsOfId);
+    return DatedId(Date{last_date.Update([&](uint64_t last) { return std::max(last + 1, Raw(today())); })},
+                   shard);
   }
+  Date today() const { return calendar.At(now); }
 
   const uint32_t shard_count;
   const uint32_t default_replicas;
@@ -58,8 +61,6 @@ struct ServerState {
   Random& random;
   ShardLog& log;  // A lane names only its own shards to it.
 
-  // Ids start anywhere, so that servers do not share them, and low enough never to wrap round.
-  const uint64_t first_object_id = random.Next() >> 2;
   std::unique_ptr<SharedArchive> archive{};
   std::string archive_root{};               // Of this pool's keys.
   std::vector<ShardId> archive_answered{};  // Since the last poll.
@@ -69,7 +70,8 @@ struct ServerState {
   uint32_t shards_led = 0;
   Instant overwhelmed_until{};
   Duration unread{};
-  Instant now{};  // Of the event being handled.
+  Instant now{};         // Of the event being handled.
+  Calendar calendar{0};  // A copy of the server's, made in each turn.
 
   PagePool pages{};
   Fleet fleet{timing};
@@ -77,8 +79,8 @@ struct ServerState {
   Reachability reachability{fleet, timing};
   Placement placement{fleet, random};
   WishedSpace wished_space{};
-  Relaxed<uint64_t> last_object_id{};
-  Relaxed<uint32_t> repairs{};  // In progress.
+  Relaxed<uint64_t> last_date{};  // Of an object's id.
+  Relaxed<uint32_t> repairs{};    // In progress.
   Relaxed<Instant> next_rewrite_of_bars = Instant::min();
 
   BriefMutex tenants_mutex{};  // For the next two: see tenants/tenant_view.h.

@@ -25,8 +25,6 @@ struct SharedState {
   // server that repeated its questions while the answers stood in its own queue would never catch up.
   Instant heard_until() const { return now - unread; }
 
-  ObjectId NextObjectId() { return server.NextObjectId(); }
-
   FreesDue& FreesDueTo(NodeId node) {
     if (Raw(node) >= frees_due.size()) frees_due.resize(fleet.size());
     return frees_due[Raw(node)];

@@ -105,6 +105,9 @@ void Namespaces::SetName(Namespace& name_space, const std::string& name) {
   for (const auto& [pattern, cleared] : prefixes_) {
     if (Covers(pattern, name)) name_space.by_prefix.Raise(cleared, log_.eras());
   }
+  for (const auto& [pattern, max_age] : max_ages_) {
+    if (Covers(pattern, name)) name_space.max_age = std::min(name_space.max_age, max_age.age);
+  }
   if (Quota* quota = quotas_.Covering(name)) PutUnder(*quota, name_space);
   if (nameless_.erase(name_space.id) == 0) return;
   ++name_space.tenant->with_objects;
@@ -197,6 +200,7 @@ void Namespaces::FollowQuotas(const PoolRecord& record, Incarnation self) {
     ForEachMatch(quota.pattern, [&](Namespace& name_space) { PutUnder(quota, name_space); });
   };
   quotas_.Follow(record, self, removed, added);
+  FollowMaxAges(record.max_ages);
   for (const NamespaceId id : std::exchange(partly_charged_, {})) {
     if (QuotaOf(id) != nullptr) ExtendCharge(*Find(id));
   }
@@ -251,6 +255,33 @@ Quota* Namespaces::QuotaCharged(const Object& object) {
 Quota* Namespaces::QuotaOf(NamespaceId id) {
   const Namespace* name_space = quotas_.empty() ? nullptr : Find(id);
   return name_space == nullptr ? nullptr : name_space->quota;
+}
+
+// ---- Greatest ages ----
+
+void Namespaces::FollowMaxAges(MaxAges max_ages) {
+  absl::erase_if(max_ages, [](const auto& entry) { return entry.second.removed(); });
+  if (max_ages == max_ages_) return;
+  max_ages_ = std::move(max_ages);
+  for (const auto& [name, name_space] : by_name_) name_space->max_age = kNoMaxAge;
+  for (const auto& entry : max_ages_)
+    ForEachMatch(entry.first,
+                 [&](Namespace& each) { each.max_age = std::min(each.max_age, entry.second.age); });
+}
+
+Duration Namespaces::MaxAgeOf(NamespaceId id) {
+  const Namespace* name_space = Find(id);
+  return name_space == nullptr ? kNoMaxAge : name_space->max_age;
+}
+
+void Namespaces::ListMaxAges(std::string_view pattern,
+                             google::protobuf::RepeatedPtrField<wire::MaxAge>& out) const {
+  for (const auto& [other, max_age] : max_ages_) {
+    if (!Covers(pattern, other) && !Covers(other, pattern)) continue;
+    wire::MaxAge& listed = *out.Add();
+    listed.set_pattern(other);
+    listed.set_age_us(max_age.stored());
+  }
 }
 
 // ---- Counts ----
@@ -342,12 +373,13 @@ void Namespaces::List(Instant now, const wire::NamespacesRequest& request, wire:
   for (const std::string& pattern : request.patterns()) {
     ForEachMatch(pattern, list);
     quotas_.List(pattern, *answer.mutable_quotas());
+    ListMaxAges(pattern, *answer.mutable_max_ages());
     if (pattern != "*") continue;
     for (const NamespaceId id : nameless_) list(*Find(id));
   }
   if (!request.tenant().empty())
     listed_until_[request.tenant()] =
-        now + kPausePerListed * (answer.namespaces_size() + answer.quotas_size());
+        now + kPausePerListed * (answer.namespaces_size() + answer.quotas_size() + answer.max_ages_size());
 }
 
 void Namespaces::ReportTenants(wire::MetaStatus& status) {

@@ -4,9 +4,9 @@
 // Keys carry only a digest of their namespace's name. The name comes from the Hello of a client's connection,
 // or from the log of a shard that the server inherits. After a rebuild it comes from the nodes, and failing
 // that from the names that servers have saved in etcd (saved_names.h). So a namespace can hold objects while
-// its name is unknown. Its objects then belong to no tenant, and a Clear of a prefix does not reach them.
-// That is safe, because nobody can read them either until a client of that namespace connects, and the name
-// is learned, and the Clear applied, before its first request is looked at.
+// its name is unknown. Its objects then belong to no tenant, and no Clear of a prefix or greatest age reaches
+// them. That is safe, because nobody can read them either until a client of that namespace connects, and the
+// name is learned, and the Clear applied, before its first request is looked at.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -93,6 +93,14 @@ class Namespaces {
   // evicted, until the next change of the quota begins a generation that is later still.
   Quota* QuotaCharged(const Object& object);
 
+  // ---- Greatest ages. FollowQuotas follows these too. ----
+
+  bool has_max_ages() const { return !max_ages_.empty(); }
+  // kNoMaxAge if it is under none, or has no name.
+  Duration MaxAgeOf(NamespaceId id);
+  // Those that bear on any namespace within the pattern.
+  void ListMaxAges(std::string_view pattern, google::protobuf::RepeatedPtrField<wire::MaxAge>& out) const;
+
   // ---- Counts ----
 
   // Objects enter or leave the shards that this server leads.
@@ -122,6 +130,7 @@ class Namespaces {
     std::string name;  // Empty, and `tenant` null, until it is known.
     Tenant* tenant = nullptr;
     Quota* quota = nullptr;
+    Duration max_age = kNoMaxAge;
     Generation charged_through{};                                  // The quota counts no later generation.
     absl::InlinedVector<std::pair<Generation, Holdings>, 1> held;  // None is empty.
     Generations by_prefix;                       // The greatest of all the cleared prefixes of its name.
@@ -143,6 +152,7 @@ class Namespaces {
   void Forget(Namespace& name_space);
   Generations ByPrefix(NamespaceId id);
   void FollowClears();
+  void FollowMaxAges(MaxAges max_ages);
   void AddUsage(const Namespace& name_space, wire::Usage& usage);
   template <typename Visit>
   void ForEachMatch(std::string_view pattern, Visit visit);
@@ -161,6 +171,7 @@ class Namespaces {
   Activity nobodys_;
 
   ClearedPrefixes prefixes_;  // As last applied.
+  MaxAges max_ages_;          // Likewise, and none that has been removed.
   uint64_t counted_clears_version_ = 0;
   uint64_t followed_version_ = 0;
   Relaxed<uint64_t> names_found_cleared_;

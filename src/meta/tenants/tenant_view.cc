@@ -69,6 +69,12 @@ bool TenantView::IsCleared(NamespaceId id, Generation generation) {
   return namespaces_.IsCleared(id, generation);
 }
 
+Duration TenantView::MaxAgeOf(NamespaceId id) {
+  if (!has_max_ages()) return kNoMaxAge;
+  const Lock lock = Take();
+  return namespaces_.MaxAgeOf(id);
+}
+
 uint64_t TenantView::TenantDigestOf(NamespaceId id) {
   const Lock lock = Take();
   return namespaces_.TenantDigestOf(id);

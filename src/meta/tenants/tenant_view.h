@@ -1,8 +1,9 @@
 // One lane's way to the namespaces and the quotas, which all the lanes of a server share under one lock.
 //
-// Most calls take the lock for an instant, and those of a lookup need none unless the pool has a quota or a
-// cleared prefix. But a lane that has been given a quota or a name keeps the lock until its decision is made.
-// So each decision about a quota sees all the earlier ones whole, just as if there were one thread.
+// Most calls take the lock for an instant, and those of a lookup need none unless the pool has a quota, a
+// greatest age or a cleared prefix. But a lane that has been given a quota or a name keeps the lock until its
+// decision is made. So each decision about a quota sees all the earlier ones whole, just as if there were one
+// thread.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -40,6 +41,8 @@ class TenantView {
   void Unpin(NamespaceId id);
   Generation CurrentGeneration(NamespaceId id);
   bool IsCleared(NamespaceId id, Generation generation);
+  bool has_max_ages() const { return namespaces_.has_max_ages(); }
+  Duration MaxAgeOf(NamespaceId id);
   uint64_t clears_version() const { return namespaces_.clears_version(); }
   uint64_t TenantDigestOf(NamespaceId id);
   void Add(NamespaceId id, Generation generation, const Holdings& holdings);

@@ -97,6 +97,18 @@ TEST_F(GiveBackTest, AChangeOfAQuotaSinceTheRestoreStands) {
               testing::ElementsAre(Pair("b/*", 3), Pair("d/x", 3), Pair("e/*", 2)));
 }
 
+TEST_F(GiveBackTest, SoDoesAChangeOfAGreatestAge) {
+  const auto with = [&](const PoolRecord& record, const std::string& pattern, Duration age) {
+    return InNewEra(record, [&](PoolRecord& next) { next.max_ages[pattern] = {age, next.version + 1}; });
+  };
+  const PoolRecord backup = with(with(backup_, "a/*", 1h), "b/*", 1h);
+  const PoolRecord lost = with(with(with(backup, "a/*", kNoMaxAge), "b/*", 2h), "c/*", 2h);
+  const MaxAges ages = Given(with(backup, "b/*", 3h), lost).max_ages;
+  EXPECT_TRUE(ages.at("a/*").removed());
+  EXPECT_EQ(ages.at("b/*").age, 3h);
+  EXPECT_EQ(ages.at("c/*").age, 2h);
+}
+
 TEST_F(GiveBackTest, ErasTakeBoundedRoomAndForgottenOnesRaiseNoAlarm) {
   PoolRecord record = backup_;
   for (size_t i = 0; i < Eras::kMostKept + 100; ++i, ++record.version) record.BeginEra(random_.Next());

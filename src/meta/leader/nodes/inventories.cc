@@ -104,7 +104,8 @@ bool Inventories::Withholds(const wire::Inventory::Replica& offered) {
   const Object object = FromWire(offered.object());
   const std::optional<Record> record = removals_.Find(object.key);
   return (!record || record->object.birth() != object.birth()) && object.has_list() &&
-         Barred(object) != FirstMembers(object.key_count()) && !leadership_.IsCleared(object);
+         Barred(object) != FirstMembers(object.key_count()) && !leadership_.IsCleared(object) &&
+         !leadership_.IsExpired(object);
 }
 
 // What a node offers may be old news, since it may have been away for any length of time. The first of these
@@ -162,6 +163,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   const bool made_way = tombstone.stays == Tombstone::Until::kFreedOrOffered;
   if ((tombstone.IsCondemnedOn(node) && !made_way) || leadership_.IsCleared(object))
     return refuse(Cause::kSuperseded);
+  if (leadership_.IsExpired(object)) return refuse(Cause::kExpired);
 
   if (record && record->object.id != object.id && Supersedes(object, record->object)) {
     removals_.DropAll(*record, Cause::kSuperseded);

@@ -22,6 +22,8 @@ uint64_t& CounterOf(Counters& counters, Cause cause) {
       return counters.replicas_removed;
     case Cause::kCleared:
       return counters.replicas_cleared;
+    case Cause::kExpired:
+      return counters.replicas_expired;
     case Cause::kLost:
       return counters.replicas_lost;
     case Cause::kDamaged:
@@ -39,7 +41,7 @@ uint64_t& CounterOf(Counters& counters, Cause cause) {
 }  // namespace
 
 std::string_view NameOf(Cause cause) {
-  constexpr std::string_view kNames[] = {"evicted", "removed", "cleared",    "lost",
+  constexpr std::string_view kNames[] = {"evicted", "removed", "cleared",    "expired", "lost",
                                          "damaged", "drained", "superseded", "evicted"};
   return kNames[Raw(cause)];
 }
@@ -70,13 +72,18 @@ std::optional<Removals::Found> Removals::FindKey(const Key& key) {
 
 bool Removals::IsTidy(const Record& record) const {
   const auto lost = [&](const Replica& replica) { return sessions_.IsEnded(replica.slot); };
-  return std::ranges::none_of(record.replicas, lost) && !leadership_.IsCleared(record.object);
+  return std::ranges::none_of(record.replicas, lost) && !leadership_.IsCleared(record.object) &&
+         !leadership_.IsExpired(record.object);
 }
 
 bool Removals::Tidy(Record& record) {
   if (IsTidy(record)) return true;
   Drop(record, Cause::kLost, [&](const Replica& replica) { return sessions_.IsEnded(replica.slot); });
   if (leadership_.IsCleared(record.object)) DropAll(record, Cause::kCleared);
+  if (leadership_.IsExpired(record.object)) {
+    KVTARN_REACHED("object_expired");
+    DropAll(record, Cause::kExpired);
+  }
   return !record.replicas.empty();
 }
 

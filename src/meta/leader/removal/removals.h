@@ -27,7 +27,17 @@
 
 namespace kvtarn::meta {
 
-enum class Cause { kEvicted, kRemoved, kCleared, kLost, kDamaged, kDrained, kSuperseded, kOverQuota };
+enum class Cause {
+  kEvicted,
+  kRemoved,
+  kCleared,
+  kExpired,
+  kLost,
+  kDamaged,
+  kDrained,
+  kSuperseded,
+  kOverQuota
+};
 
 std::string_view NameOf(Cause cause);
 
@@ -36,7 +46,7 @@ class Removals {
   Removals(Leadership& leadership, Sessions& sessions);
 
   // The key's record, once what is dead in it has been dropped: replicas of ended sessions, or all of an
-  // object whose namespace has been cleared. Every decision starts here.
+  // object that has been cleared or has expired. Every decision starts here.
   std::optional<Record> Find(const Key& key);
   // The same by a key that a client has put, which may be that of a run's member.
   struct Found {

@@ -37,7 +37,7 @@ std::string SavedBars::Prefix() const {
 
 std::string SavedBars::NewKey() const {
   return absl::StrCat(Prefix(), absl::Hex(Raw(leadership_.epoch()), absl::kZeroPad16),
-                      absl::Hex(Raw(leadership_.shared_state().NextObjectId()), absl::kZeroPad16));
+                      absl::Hex(Raw(leadership_.NextObjectId()), absl::kZeroPad16));
 }
 
 bool SavedBars::HasPlaceFor(const Key& key, Birth cutoff) const {

@@ -8,6 +8,9 @@ namespace {
 constexpr uint32_t kRowsPerStep = 1'024;
 constexpr uint32_t kChangesPerStep = 64;
 constexpr uint32_t kFilingsPerStep = 512;
+// A walk for old objects reads every record, so a larger shard rests for longer after one.
+constexpr Duration kLeastRest = 5s;
+constexpr Duration kRestPerRecord = 50us;
 
 }  // namespace
 
@@ -18,10 +21,23 @@ bool Sweeper::HasWork() {
   const Quotas& quotas = leadership_.quotas();
   const bool unfiled = std::exchange(unfiled_seen_, quotas.unfiled_version()) != quotas.unfiled_version() &&
                        quotas.HasUnfiled();
-  pass_wanted_ |= cleared || lost || unfiled;
+  pass_wanted_ |= TakeTurnForAges() || cleared || lost || unfiled;
   const bool has_work = pass_wanted_ || cursor_ > 0;
   has_losses_ = has_work && (has_losses_ || lost);
   return has_work;
+}
+
+bool Sweeper::TakeTurnForAges() {
+  TenantView& namespaces = leadership_.namespaces();
+  if (!namespaces.has_max_ages() || leadership_.now() < ages_due_ || KVTARN_MUTANT("old_objects_not_swept"))
+    return false;
+  const RecordTable& records = leadership_.index().records();
+  ages_due_ = leadership_.now() + kLeastRest + kRestPerRecord * records.end();
+  bool limited = false;
+  records.spaces().ForEach([&](const Spaces::Name& name, const Holdings&) {
+    limited = limited || namespaces.MaxAgeOf(name.name_space) != kNoMaxAge;
+  });
+  return limited;
 }
 
 void Sweeper::Step() {

@@ -1,5 +1,5 @@
-// Drops, a little at a time, what a lost node or a cleared namespace has left in the index. No answer depends
-// on its speed, since Removals::Find drops the same when it comes across it.
+// Drops, a little at a time, what a lost node, a Clear or a greatest age has left in the index. No answer
+// depends on its speed, since Removals::Find drops the same when it comes across it.
 //
 // The same walk enters objects in the eviction order of their quota, when the quota or the leader is new.
 #pragma once
@@ -22,12 +22,16 @@ class Sweeper {
   uint64_t ClearedRecords() const;
 
  private:
+  // Whether it is time to look for objects that are too old. Asking counts as having looked.
+  bool TakeTurnForAges();
+
   Leadership& leadership_;
   Sessions& sessions_;
   Removals& removals_;
   uint64_t losses_seen_ = 0;
   std::optional<uint64_t> generations_seen_;
   std::optional<uint64_t> unfiled_seen_;
+  Instant ages_due_{};
   RecordTable::Position cursor_ = 0;
   bool has_losses_ = false;
   bool pass_wanted_ = false;  // A whole one, after any that is under way.

@@ -67,7 +67,7 @@ class Claims {
   // Whether every key of the object misses (R3). A claim and its publish must both find it so.
   bool IsVacant(const Object& wanted);
   // Later than every ticket so far, this leader's or another's.
-  Birth NextBirth() { return {leadership_.epoch(), leadership_.shared_state().NextObjectId()}; }
+  Birth NextBirth() { return {leadership_.epoch(), leadership_.NextObjectId()}; }
 
   // A Remove of the key has been given this cutoff. A writer in doubt about an earlier ticket for the key may
   // not try again (R3). The log does not say which key it was, so later leaders must refuse every such

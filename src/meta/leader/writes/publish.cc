@@ -97,7 +97,8 @@ void Publish(Leader& leader, const Address& from, const wire::Publish& request) 
 
   const std::optional<Replicas> replicas = SealedReplicas(leader, *ticket, request);
   if (!replicas || !IsOfTicket(claimed, ticket->object) || IsTaken(leader, claimed) ||
-      leader.leadership.IsCleared(claimed) || leader.leadership.IsHeld(claimed)) {
+      leader.leadership.IsCleared(claimed) || leader.leadership.IsHeld(claimed) ||
+      leader.leadership.IsExpired(claimed)) {
     leader.claims.EndUnpublished(key);
     return Reject(leader, caller, /*never_published=*/true);
   }

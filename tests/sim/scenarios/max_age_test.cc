@@ -1,0 +1,141 @@
+// Nothing is read beyond its namespace's greatest age, and nothing goes for that reason any sooner.
+#include "sim/scenarios/scenario.h"
+
+namespace kvtarn::sim {
+namespace {
+
+class MaxAge : public Scenario {
+ protected:
+  static constexpr Duration kAge = 40s;
+
+  bool Confirmed() { return world().history.ages().confirmed(); }
+
+  void StoreUnderIt() {
+    world().SetMaxAge(leader(), kAge);
+    ASSERT_TRUE(RunUntil([&] { return Confirmed(); }));
+    item_ = world().NewItem(kLimitedNamespace);
+    ASSERT_EQ(Put(item_), PutResult::kStored);
+    stored_at_ = world().scheduler.now();
+  }
+
+  void RunToAge(Duration age) { RunFor(stored_at_ + age - world().scheduler.now()); }
+
+  void ExpectItToExpireOnTime() {
+    RunToAge(kAge - 1s);
+    EXPECT_EQ(Get(item_), StopReason::kNone);
+    RunToAge(kAge + 1s);
+    EXPECT_EQ(Get(item_), StopReason::kMiss);
+  }
+
+  Item item_;
+  Time stored_at_{};
+};
+
+TEST_F(MaxAge, NeitherARepairNorARebuildMakesAnObjectYounger) {
+  Boot({.racks = 0});
+  const Item elsewhere = Saved();
+  StoreUnderIt();
+  RunFor(5s);
+  Restart({HoldersOf(item_).front()});
+  RunFor(5s);
+  ASSERT_EQ(world().UnderReplicated(), 0);
+  Restart(Metas());
+  ExpectItToExpireOnTime();
+  EXPECT_EQ(Get(elsewhere), StopReason::kNone);
+  EXPECT_EQ(Put(item_), PutResult::kStored);
+}
+
+TEST_F(MaxAge, AServerThatStartsWithASlowWallClockTakesThePoolsTime) {
+  Boot({});
+  StoreUnderIt();
+  RunFor(15s);
+  for (MetaHost& server : world().metas) {
+    server.wall_clock_error = -10s;
+    Restart({&server});
+    RunFor(3s);
+  }
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, OneClockThatJumpsAheadExpiresNothing) {
+  Boot({});
+  StoreUnderIt();
+  leader().wall_clock_error = 24h;
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, NorDoesItWhenItsServerRestartsAndLeadsAlone) {
+  Boot({});
+  StoreUnderIt();
+  MetaHost& wrong = backup(0);
+  wrong.wall_clock_error = 24h;
+  Restart({&wrong});
+  RunFor(5s);
+  for (MetaHost& server : world().metas) {
+    if (&server != &wrong) server.Kill();
+  }
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, NorWhenAllServersRestartTogether) {
+  Boot({});
+  StoreUnderIt();
+  world().metas.front().wall_clock_error = 24h;
+  Restart(Metas());
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, NorWhenTheServersShareThatClock) {
+  Boot({});
+  for (MetaHost& server : world().metas) server.machine = 7;
+  Restart(Metas());
+  RunFor(15s);
+  StoreUnderIt();
+  for (MetaHost& server : world().metas) server.wall_clock_error = 24h;
+  ExpectItToExpireOnTime();
+}
+
+// As after a suspension of the servers' machines, which their monotonic clocks do not count.
+TEST_F(MaxAge, TwoClocksThatAgreeAreBelieved) {
+  Boot({});
+  StoreUnderIt();
+  backup(0).wall_clock_error = backup(1).wall_clock_error = kAge;
+  world().history.ages().LetClocksRunAhead(kAge);
+  RunFor(1s);
+  EXPECT_EQ(Get(item_), StopReason::kMiss);
+}
+
+TEST_F(MaxAge, WallClocksThatGoBackChangeNothing) {
+  Boot({});
+  StoreUnderIt();
+  for (MetaHost& server : world().metas) server.wall_clock_error = -1h;
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, AnObjectThatNobodyAsksForIsFreed) {
+  Boot({});
+  StoreUnderIt();
+  RunToAge(kAge + 7s);
+  EXPECT_EQ(world().BytesHeld(kLimitedNamespace), 0);
+}
+
+TEST_F(MaxAge, ItIsConfirmedOnlyWhenEveryLeaderKnows) {
+  Boot({.shards = 3});
+  RunFor(5s);  // The leads spread over the servers.
+  MetaHost& slow = backup(0);
+  world().etcd.Cut(slow);
+  world().network.filter = [&](Packet& packet) {
+    if (&packet.to == &slow && packet.message->has_replication())
+      packet.message->mutable_replication()->clear_record();
+    return true;
+  };
+  world().SetMaxAge(leader(), kAge);
+  RunFor(100ms);
+  EXPECT_FALSE(Confirmed());
+  StopHolding();
+  world().etcd.Mend(slow);
+  EXPECT_TRUE(RunUntil([&] { return Confirmed(); }));
+}
+
+}  // namespace
+}  // namespace kvtarn::sim
