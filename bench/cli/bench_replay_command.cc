@@ -205,7 +205,16 @@ double BytesToOffer(const ReplayFlags& flags, uint64_t capacity_bytes) {
 }
 
 // The filling is enough for a pool that holds more than a byte of state in a byte.
-bench::Trace CodingTrace(const ReplayFlags& flags, uint64_t capacity_bytes) {
+absl::StatusOr<bench::Trace> CodingTrace(const ReplayFlags& flags, uint64_t capacity_bytes) {
+  constexpr double kMostLoadOfFilling = 0.55;
+  const double filling_bytes = 1.2 * static_cast<double>(capacity_bytes);
+  const double least_s = filling_bytes * 8 / (flags.link.gbit_per_s * bench::kGB * flags.servers()) /
+                         kMostLoadOfFilling / bench::kFillingShare;
+  if (flags.seconds < least_s) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "these links need --seconds %.0f to fill the pool in the warm-up; or give it less --memory and --ssd",
+        std::ceil(least_s)));
+  }
   bench::Trace trace = bench::GenerateCodingAgents(
       {.seed = flags.seed,
        .servers = flags.servers(),
@@ -214,7 +223,7 @@ bench::Trace CodingTrace(const ReplayFlags& flags, uint64_t capacity_bytes) {
        .seconds = flags.seconds * bench::SurgeStretch(flags.surge),
        .speed_up = flags.link.gbit_per_s / flags.scale / bench::kCodingLinkGbitPerS,
        .offered_bytes_per_s = flags.gbit_per_s * bench::kGB / 8 / flags.scale,
-       .filling_bytes = 1.2 * static_cast<double>(capacity_bytes) / flags.scale});
+       .filling_bytes = filling_bytes / flags.scale});
   bench::Scale(trace, flags.scale);
   bench::Surge(trace, flags.surge);
   return trace;
@@ -440,7 +449,8 @@ absl::Status Replay(ReplayFlags& flags) {
   if (flags.quota > 0 && *pool != nullptr)
     KVTARN_TRY((*pool)->SetQuotas(static_cast<uint64_t>(flags.quota * capacity_bytes), flags.tenants));
   if (flags.is_coding()) {
-    *trace = CodingTrace(flags, capacity_bytes);
+    trace = CodingTrace(flags, capacity_bytes);
+    KVTARN_TRY(trace.status());
   } else {
     Shape(*trace, flags, capacity_bytes);
   }
