@@ -35,6 +35,8 @@ class Store {
     virtual ~Hold() = default;
     // They were lent to the kernel, and nobody can say any more when it will be done with them.
     virtual void Expose() = 0;
+    // Other readers need their memory, and this one has had its time. Its connection is then closed.
+    virtual bool Recalled(Instant /*now*/) const { return false; }
   };
 
   // One read's range.

@@ -97,6 +97,13 @@ bool Outbound::HasLoanWithin(uint64_t bytes) const {
   return std::ranges::any_of(loans_, [&](const auto& loan) { return loan.second.ends_at <= bytes; });
 }
 
+bool Outbound::HasRecalledHold(Instant now) const {
+  const auto recalled = [&](const std::shared_ptr<Store::Hold>& hold) { return hold->Recalled(now); };
+  return std::ranges::any_of(loans_, [&](const auto& loan) { return recalled(loan.second.hold); }) ||
+         std::ranges::any_of(parcels_,
+                             [&](const Shipped& each) { return std::ranges::any_of(each.holds, recalled); });
+}
+
 bool Outbound::NoteDepartures(Instant now) {
   const uint64_t departed =
       std::max(departed_bytes_, sent_bytes_ - std::min(sent_bytes_, hub_.carrier.QueuedBytes(connection_)));

@@ -52,6 +52,7 @@ class Outbound {
   uint64_t departed_bytes() const { return departed_bytes_; }
   // Whether a loan lies within so many of the connection's first bytes.
   bool HasLoanWithin(uint64_t bytes) const;
+  bool HasRecalledHold(Instant now) const;
   // It keeps far more than it would for any peer that reads what it is sent.
   bool overdrawn() const;
 

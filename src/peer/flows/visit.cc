@@ -118,8 +118,8 @@ bool Visit::ServesRestoreFrom(Instant time, Instant now) const {
   });
 }
 
-// The visitor has stalled if it takes none of what it is sent, sits on a loan, or owes a move and says
-// nothing.
+// The visitor has stalled if it takes none of what it is sent, sits on a loan or on a buffer that others
+// need, or owes a move and says nothing.
 bool Visit::Stalled(Instant now) {
   const Mark mark{now, outbound().departed_bytes()};
   const bool sending = !outbound().idle() || outbound().departing();
@@ -127,7 +127,7 @@ bool Visit::Stalled(Instant now) {
       now - reviewed_at_ > 2 * hub().review_period())
     moved_ = mark;
   reviewed_at_ = now;
-  if (now - moved_.at >= kLongestSilence) return true;
+  if (now - moved_.at >= kLongestSilence || outbound().HasRecalledHold(now)) return true;
   if (now - audited_.at >= kLongestSilence &&
       outbound().HasLoanWithin(std::exchange(audited_, mark).departed_bytes))
     return true;

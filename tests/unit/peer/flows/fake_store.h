@@ -22,6 +22,7 @@ struct FakeStore final : Store {
   struct FakeHold final : Hold {
     explicit FakeHold(FakeStore& owner) : store(owner) {}
     void Expose() override { ++store.exposed; }
+    bool Recalled(Instant /*now*/) const override { return store.recalls; }
 
     FakeStore& store;
     Counted counted{store.holds};
@@ -105,6 +106,7 @@ struct FakeStore final : Store {
   wire::TransferStatus beyond = wire::OK;
   bool awaits_source = false;
   bool scarce = false;
+  bool recalls = false;
   Space::State space_state = Space::State::kOpen;
   std::optional<uint64_t> refused;  // This replica gets no space.
 

@@ -58,6 +58,20 @@ TEST_F(VisitTest, ALoanThatBreaksOffIsExposed) {
   EXPECT_EQ(held(), 0);
 }
 
+TEST_F(VisitTest, AVisitorIsCutOffOnceWhatItHoldsIsRecalled) {
+  for (const bool lent : {true, false}) {
+    store_.recalls = false;
+    Plug& plug = Visit({.encrypted = !lent});
+    if (!lent) plug.may_send = 0;
+    Say(plug, kLentRead);
+    wires_->Run(2 * Timing().node_heartbeat);
+    EXPECT_EQ(store_.holds, 1);
+    store_.recalls = true;
+    wires_->Run(2 * Timing().node_heartbeat);
+    EXPECT_EQ(held(), 0);
+  }
+}
+
 TEST_F(VisitTest, NothingIsLentToANarrowTokenOrUnderTls) {
   for (const Visitor& visitor : {Visitor{.party = {1, 1}}, Visitor{.encrypted = true}}) {
     Plug& plug = Visit(visitor);
