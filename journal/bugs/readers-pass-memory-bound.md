@@ -19,9 +19,33 @@ Nor can three drives have 48 MiB each within 128. There the bound wins, since pa
 
 **Cost.** A drive with more buffers out than places copies bytes, and may fault in pages. Its speed was not measured.
 
-## What is still open
+## The hard limit
 
-A drive needs 2 MiB of buffers, so a small node with dozens of drives still passes the bound, as the case `64` shows. One pool for all drives would cure that, but a hung drive could hold it. That was not tried.
+That fix was incomplete. In whole runs of the tests, one drive took 144 MiB and twelve took 184. Sixty-four always failed.
 
-**The fix is incomplete even for one drive.** In a whole run of the tests, that case took 144 MiB, so it is marked as open again.
-By reading, a reader that stops still holds the buffers that its socket has not taken, until it is cut off, and nothing limits those. That is the likely cause, though 256 readers that were paused together took only 80 MiB with one drive, and 112 with 24.
+**Where it went.** The node's mappings were sampled every 50 ms. The program was 23 MiB throughout, and the heap 5 MiB and 0.36 for each drive. All the rest was buffers.
+
+- *Dozens of drives* had 2 MiB each, whatever the allowance.
+- *A range that a socket had not taken* kept its buffer, and nothing limited those. On loopback a socket takes megabytes, which hid this. Pauses of 2 s and 32 threads were wrong guesses: they took 66 to 83 MiB.
+  With sockets of 64 KiB it showed at once. The kernel also keeps sockets small when TCP is short of memory. That this happened in the failed run is a guess.
+
+| MiB beyond `--memory`, single runs | Before | Now |
+|---|--:|--:|
+| 1 drive; 12; 64 | 90; 84; 206 | 89; 86; 92 |
+| Small sockets: 1 drive; 12 | 140; 239 | 107; 96 |
+| The same with 12 drives, 32 threads and readers at the lowest priority | 317 | 101 |
+
+**Fix.** A drive is asked for a stretch only while it has a buffer for it. Each has its share of the kept buffers, of a reserve of up to 16 MiB, and of the room that records have never used. A share under 2 MiB gets
+shorter stretches, down to 64 KiB. A restore or a narrow token may hold no more buffers than are free, so a few stalled readers leave room. If many take it all, the node hangs up on those that have held one for 0.5 s.
+In the runs above, every restore that was not shed still ended whole.
+
+| Option, on paper | Why it lost |
+|---|---|
+| One pool for all drives | A hung drive could hold it. |
+| Only make reads wait | Paused readers would then stop a drive for the 5 s of the usual patience. |
+| Take a buffer back, and read it again later | Its frame's header has left, so the whole connection would wait for the drive, in the carrier's threads. |
+| Pay for buffers out of `--memory` | Sixty-four drives wanted twice this node's memory. |
+
+**Cost.** Beside eight tokens of its own tenant that hoard buffers, a restore took 57 ms, against 19 alone. Shorter stretches and the hang-ups were not timed.
+
+**Tests.** `small_sockets_pass_memory_bound.py`, `SsdReadsTest.WithNoBufferFree*` and `OneJobOrToken*`, `VisitTest.AVisitorIsCutOff*`, and `BufferPlan.*`.

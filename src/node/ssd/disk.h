@@ -68,7 +68,8 @@ struct DiskContents {
   bool opened_whole = false;
 };
 
-// Clients' reads take a replica off the disk in *stretches*, which begin at multiples of this.
+// Clients' reads take a replica off the disk in *stretches*, which begin at multiples of their size. That is
+// this, unless the Disk says otherwise.
 inline uint64_t StretchBytes() { return 2 * BlockBytes(); }
 
 // One stretch in memory. It stays as it is until its last owner lets go.
@@ -131,8 +132,11 @@ class Disk {
                     Fetched fetched) = 0;
   // Called about once a second. It may free buffers that reads no longer need.
   virtual void TrimBuffers() {}
-  // It may keep so much more of what it has read, for the next readers, until it is told less.
+  // Its buffers may take so much more memory, until it is told less.
   virtual void SetSpareBuffers(uint64_t /*bytes*/) {}
+  // How many more stretches it has the memory to read, until the owners of others let go.
+  virtual size_t free_buffers() const { return SIZE_MAX; }
+  virtual uint64_t stretch_bytes() const { return StretchBytes(); }
   // How many stretches it has the buffers to keep waiting for their readers (read_places.h).
   virtual size_t read_places() const { return SIZE_MAX; }
 };

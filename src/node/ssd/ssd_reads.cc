@@ -10,23 +10,28 @@ namespace kvtarn::node {
 class SsdReads::BufferHold final : public Store::Hold {
  public:
   BufferHold(SsdReads& reads, ReadJob job, DiskBuffer::Shared buffer)
-      : reads_(reads), job_(job), buffer_(std::move(buffer)) {
+      : reads_(reads), job_(job), buffer_(std::move(buffer)), since_(reads.now_) {
     ++reads_.held_;
-    if (job_.party.token == 0) return;
     reads_.held_by_job_.Add(job_, 1);
     reads_.held_by_token_.Add(job_.party.token, 1);
   }
   ~BufferHold() override {
     --reads_.held_;
-    if (job_.party.token != 0) reads_.LetGo(job_);
+    buffer_.reset();
+    reads_.LetGo(job_);
   }
 
   void Expose() override { buffer_->Expose(); }
+  bool Recalled(Instant now) const override {
+    return now - since_ >= reads_.longest_hold() && reads_.out_of_buffers_ &&
+           reads_.awaiting_places_.total() > 0;
+  }
 
  private:
   SsdReads& reads_;
   ReadJob job_;
   DiskBuffer::Shared buffer_;
+  Instant since_;
 };
 
 class SsdReads::Read final : public Source {
@@ -48,7 +53,7 @@ class SsdReads::Read final : public Source {
     reads_.reads_.erase(name_);
     reads_.held_up_.erase({job_, name_});
     reads_.places_.Remove(name_);
-    if (!stretches_.empty()) reads_.Fetch();
+    if (!std::exchange(stretches_, {}).empty()) reads_.Fetch();
   }
 
   Slice Next(Instant now, uint64_t most) override {
@@ -80,7 +85,7 @@ class SsdReads::Read final : public Source {
 
   void Fill(uint64_t offset, const absl::StatusOr<DiskBuffer::Shared>& buffer) {
     if (offset < OffsetOf(0) || offset >= OffsetOf(stretches_.size())) return;
-    const size_t index = (offset - OffsetOf(0)) / StretchBytes();
+    const size_t index = (offset - OffsetOf(0)) / stretch_bytes_;
     stretches_[index] = {buffer.value_or(nullptr), reads_.now_};
     if (index > 0 || !pulled_) return;
     reads_.places_.Pulled(name_, reads_.now_);
@@ -102,7 +107,7 @@ class SsdReads::Read final : public Source {
     Instant came_at = kNever;
   };
 
-  uint64_t OffsetOf(size_t stretch) const { return (next_ / StretchBytes() + stretch) * StretchBytes(); }
+  uint64_t OffsetOf(size_t stretch) const { return (next_ / stretch_bytes_ + stretch) * stretch_bytes_; }
 
   bool WantMore() {
     std::optional<Need> need;
@@ -120,8 +125,8 @@ class SsdReads::Read final : public Source {
     Slice slice{.bytes = {buffer->bytes().subspan(next_ - OffsetOf(0), length)},
                 .hold = std::make_unique<BufferHold>(reads_, job_, buffer),
                 .stored_sum = replica().payload_sum,
-                .lendable = reads_.held_ <= reads_.places_.size(),
-                .scarce = reads_.held_ > kMostHeldAtLeisure * reads_.places_.size() / ReadPlaces::kPlaces};
+                .lendable = reads_.held_ <= reads_.MostLent(),
+                .scarce = reads_.held_ > kMostHeldAtLeisure * reads_.MostLent() / ReadPlaces::kPlaces};
     if (next_ + length == std::min(end_, OffsetOf(1))) {
       stretches_.erase(stretches_.begin());
       reads_.places_.Release(name_, 1);
@@ -185,6 +190,7 @@ class SsdReads::Read final : public Source {
   const Store::Wake wake_;
   uint64_t next_;
   const uint64_t end_;
+  const uint64_t stretch_bytes_ = reads_.disk_.stretch_bytes();
   absl::InlinedVector<Stretch, kMostAhead> stretches_;  // One for each of its places. The first has `next_`.
   bool pulled_ = false;
   bool said_in_line_ = false;
@@ -202,7 +208,9 @@ std::unique_ptr<Source> SsdReads::Open(Instant now, Pin pin, uint64_t offset, ui
 
 void SsdReads::Fetch() {
   // A stretch that has lost its place keeps its buffer until the drive has filled that.
-  while (at_disk_ < std::min(kMostAtDisk, places_.size())) {
+  while (true) {
+    out_of_buffers_ = disk_.free_buffers() == 0;
+    if (out_of_buffers_ || at_disk_ == std::min(kMostAtDisk, places_.size())) return;
     const auto least = at_disk_ < kMostAtDisk / 2 ? ReadPlaces::Need::kOpened : ReadPlaces::Need::kPulled;
     const std::optional<ReadPlaces::Turn> turn = places_.Next(now_, least);
     if (!turn) return;
@@ -210,7 +218,7 @@ void SsdReads::Fetch() {
     Read& read = *reads_.at(turn->name);
     const Replica& replica = read.replica();
     const uint64_t offset = read.Extend();
-    const uint64_t length = std::min(StretchBytes(), replica.object.piece_bytes() - offset);
+    const uint64_t length = std::min(disk_.stretch_bytes(), replica.object.piece_bytes() - offset);
     ++at_disk_;
     disk_.Read(replica.id, replica.extents, offset, length,
                [this, name = turn->name, offset, length, operation = health_.Begin()](
@@ -231,7 +239,10 @@ void SsdReads::Fetched(Name name, uint64_t offset, const absl::StatusOr<DiskBuff
 
 // Many clients may share a token, and some be paused. So a job gets a fifth of what the others leave.
 bool SsdReads::MayHoldMore(ReadJob job) const {
-  return 4 * held_by_job_.Of(job) + held_by_token_.Of(job.party.token) < kMostHeldByToken;
+  const int64_t by_job = held_by_job_.Of(job);
+  if (job.party.token == 0) return std::cmp_less_equal(by_job, disk_.free_buffers());
+  const int64_t by_token = held_by_token_.Of(job.party.token);
+  return 4 * by_job + by_token < kMostHeldByToken && std::cmp_less_equal(by_token, disk_.free_buffers());
 }
 
 void SsdReads::LetGo(ReadJob job) {
@@ -242,13 +253,14 @@ void SsdReads::LetGo(ReadJob job) {
   auto next = held_up_.lower_bound({job, 0});
   if (!of_party(next)) next = held_up_.lower_bound({{.party = job.party}, 0});
   if (of_party(next)) held_up_.extract(next).mapped()();
+  if (out_of_buffers_) Fetch();
 }
 
 // A read that LetGo has woken may never take its buffer, since its connection may be stuck.
 void SsdReads::WakeSomeHeldUp() {
   for (auto it = held_up_.begin(); it != held_up_.end();) {
     const Party party = it->first.first.party;
-    int64_t room = kMostHeldByToken - held_by_token_.Of(party.token);
+    int64_t room = kMostHeldByToken - (party.token == 0 ? 0 : held_by_token_.Of(party.token));
     while (room > 0 && it != held_up_.end() && it->first.first.party == party) {
       const ReadJob job = it->first.first;
       if (MayHoldMore(job)) {

@@ -1,7 +1,9 @@
 // Clients' reads of one drive: fetches their stretches ahead of their pulls, and hands out the buffers.
 //
-// A buffer that has been handed out takes no place (read_places.h), so a reader that is slow to take its
-// bytes, or to give a receipt, delays no other. A narrow token may hold only so many such buffers.
+// A buffer that has been handed out takes no place (read_places.h), but the drive has only so many buffers.
+// So that a reader which is slow to take its bytes, or to give a receipt, leaves some for the others, no job
+// and no narrow token may hold more than are free. If many readers stall and none is free, reads wait, and
+// the buffers that have been held for long are recalled: the endpoint hangs up on their readers.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -40,6 +42,9 @@ class SsdReads {
   void Tick(Instant now);
 
   const ReadQueue& queue() const { return queue_; }
+  // While others wait for a buffer. The review that finds one overdue comes within as long again, and they
+  // are turned away only after the whole of write_stall.
+  Duration longest_hold() const { return timing_.write_stall / 4; }
 
  private:
   class Read;
@@ -50,6 +55,8 @@ class SsdReads {
   void Fetch();
   void Fetched(Name name, uint64_t offset, const absl::StatusOr<DiskBuffer::Shared>& buffer);
   bool MayHoldMore(ReadJob job) const;
+  // So many buffers may be out on loan, where only a receipt can free them.
+  size_t MostLent() const { return std::min(places_.size(), disk_.free_buffers()); }
   void LetGo(ReadJob job);
   void WakeSomeHeldUp();
 
@@ -62,14 +69,15 @@ class SsdReads {
   absl::flat_hash_map<Name, Read*> reads_;
   absl::btree_map<Name, Read*> waiting_;  // For a place or for the drive.
   Counts<Party> awaiting_places_;
-  // These three are of narrow tokens alone. The last has the reads that wait until a buffer has been let go.
   Counts<ReadJob> held_by_job_;
   Counts<uint64_t> held_by_token_;
+  // The reads that wait until their job, or their token, has let go of a buffer.
   absl::btree_map<std::pair<ReadJob, Name>, Store::Wake> held_up_;
   Name opened_ = 0;
   size_t at_disk_ = 0;
   size_t held_ = 0;
-  Instant now_{};  // Of the latest event, for destructors.
+  bool out_of_buffers_ = false;  // The last Fetch ended for that reason.
+  Instant now_{};                // Of the latest event, for destructors.
   Instant fetched_at_{};
   Instant trim_at_{};
 };

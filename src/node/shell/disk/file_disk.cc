@@ -59,7 +59,8 @@ FileDisk::FileDisk(Folder folder, uint64_t wanted_bytes, Logic logic, BufferPlan
       wanted_bytes_(wanted_bytes),
       logic_(std::move(logic)),
       buffers_(buffers),
-      serving_buffers_(std::make_shared<Staging>(buffers.serving)) {
+      serving_buffers_(std::make_shared<Staging>(buffers.serving, buffers.buffer_bytes)) {
+  SetSpareBuffers(0);
   for (size_t i = 0; i < buffers.threads; ++i)
     threads_.emplace_back([this](const std::stop_token& stop) { Work(stop); });
 }
@@ -211,19 +212,21 @@ void FileDisk::Read(ReplicaId replica, const Extents& extents, uint64_t offset, 
 }
 
 void FileDisk::SetSpareBuffers(uint64_t bytes) {
-  if (buffers_.total() == kFewestBuffers) return;  // That room may be paying for these.
-  const uint64_t lacking = kSharedBuffers - std::min(kSharedBuffers, buffers_.serving);
-  serving_buffers_->SetSpare(std::min(bytes / Staging::kBufferBytes, lacking));
+  const size_t spare = bytes / buffers_.buffer_bytes;
+  const size_t shared = kSharedBytes / buffers_.buffer_bytes;
+  serving_buffers_->SetSpare(std::min(spare, shared - std::min(shared, buffers_.serving)));
+  serving_buffers_->SetMost(buffers_.serving + buffers_.reserve + spare);
 }
 
 // Not by way of the actor, which would cost every stretch a wake-up and a poll of the whole node.
 void FileDisk::ReportFetched() {
   std::unique_lock lock(fetched_mutex_);
-  const std::vector<Event> events = std::exchange(fetched_, {});
+  std::vector<Event> events = std::exchange(fetched_, {});
   lock.unlock();
   if (events.empty()) return;
   logic_.run([&events](Instant now) {
-    for (const Event& event : events) event(now);
+    // Each lets go of its buffer at once, since the next may want to use that again.
+    for (Event& event : events) std::exchange(event, nullptr)(now);
   });
 }
 
@@ -234,8 +237,8 @@ void FileDisk::Enqueue(Job job) {
 }
 
 void FileDisk::Work(const std::stop_token& stop) {
-  const auto for_reads = std::make_shared<Staging>(buffers_.in_flight);
-  const auto for_writes = Arena::Map(buffers_.in_flight * Staging::kBufferBytes);
+  const auto for_reads = std::make_shared<Staging>(buffers_.in_flight, buffers_.buffer_bytes);
+  const auto for_writes = Arena::Map(buffers_.in_flight * buffers_.buffer_bytes);
   KVTARN_CHECK(for_writes.ok());
   while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);

@@ -43,6 +43,8 @@ class FileDisk final : public Disk {
             Fetched fetched) override;
   void SetSpareBuffers(uint64_t bytes) override;
   void TrimBuffers() override { serving_buffers_->Trim(); }
+  uint64_t stretch_bytes() const override { return buffers_.buffer_bytes; }
+  size_t free_buffers() const override { return serving_buffers_->room(); }
   // The other buffers are for what has been handed to the link.
   size_t read_places() const override { return buffers_.serving - buffers_.serving / 5; }
 

@@ -42,12 +42,12 @@ Staging::Buffer Staging::Take() {
 
 // On an arena's huge pages a buffer is one segment of a request to the disk, not 128.
 void Staging::Grow() {
-  auto arena = Arena::Map(kept_buffers_ * kBufferBytes);
+  auto arena = Arena::Map(kept_buffers_ * buffer_bytes_);
   KVTARN_CHECK(arena.ok());
   const std::span<std::byte> bytes = arenas_.emplace_back(*std::move(arena))->bytes();
   for (size_t i = kept_buffers_; i > 0; --i) {
     bare_.push_back(&slots_.emplace_back());
-    bare_.back()->data_ = &bytes[(i - 1) * kBufferBytes];
+    bare_.back()->bytes_ = bytes.subspan((i - 1) * buffer_bytes_, buffer_bytes_);
     bare_.back()->in_first_arena_ = arenas_.size() == 1;
   }
 }
@@ -97,7 +97,7 @@ void Staging::Unlabel(Slot& slot) {
 
 Staging::Buffer Staging::Lend(Slot& slot) {
   free_.erase(*std::exchange(slot.free_at_, std::nullopt));
-  crowded_ |= slots_.size() - bare_.size() - free_.size() > kept_buffers_ + spare_buffers_;
+  crowded_ |= ++in_use_ > kept_buffers_ + spare_buffers_;
   Buffer buffer(&slot, [self = shared_from_this()](Slot* returned) mutable {
     // The slot's weak pointer keeps this deleter alive, which therefore must not go on keeping the slots
     // alive.
@@ -111,8 +111,10 @@ void Staging::GiveBack(Slot& slot) {
   std::lock_guard lock(mutex_);
   const bool exposed = slot.exposed_.exchange(false) && !KVTARN_MUTANT("lent_buffer_reused");
   // Otherwise each of a node's drives would keep the most that it has lately needed.
-  const bool excess = !slot.in_first_arena_ &&
-                      slots_.size() - bare_.size() > kept_buffers_ + std::max(kept_buffers_, spare_buffers_);
+  const size_t most_kept =
+      std::min<size_t>(kept_buffers_ + std::max(kept_buffers_, spare_buffers_), most_buffers_);
+  const bool excess = !slot.in_first_arena_ && slots_.size() - bare_.size() > most_kept;
+  --in_use_;
   if (exposed || excess) return Strip(slot);
   slot.free_at_ = free_.insert(slot.label_ ? free_.end() : free_.begin(), &slot);
 }
@@ -128,6 +130,13 @@ void Staging::SetSpare(size_t buffers) {
   if (std::exchange(spare_buffers_, buffers) > buffers) StripSurplus();
 }
 
+void Staging::SetMost(size_t buffers) {
+  const std::lock_guard lock(mutex_);
+  if (most_buffers_.exchange(buffers) <= buffers || slots_.size() <= buffers) return;
+  for (size_t i = 1; i < arenas_.size(); ++i) arenas_[i]->KeepHoles(true);
+  if (slots_.size() - bare_.size() > buffers) StripSurplus();
+}
+
 void Staging::StripSurplus() {
   for (size_t i = kept_buffers_ + spare_buffers_; i < slots_.size(); ++i) {
     if (!slots_[i].free_at_) continue;
@@ -138,7 +147,7 @@ void Staging::StripSurplus() {
 
 void Staging::Strip(Slot& slot) {
   Unlabel(slot);
-  Arena::ReplacePages({slot.data_, kBufferBytes});
+  Arena::ReplacePages(slot.bytes_);
   bare_.push_back(&slot);
 }
 

@@ -1,5 +1,5 @@
-// The aligned buffers through which every byte to or from the SSD passes. Their users bound how many are in
-// use (ssd/ssd_reads.h). Of the others, only a fixed number keep their memory for long.
+// The aligned buffers through which every byte to or from the SSD passes. Their users take one only while
+// there is room (ssd/ssd_reads.h). Of those not in use, only a fixed number keep their memory for long.
 //
 // It is also how many readers of one chunk share one disk read. A buffer that is read into gets a label,
 // which says what part of which replica it holds. Whoever wants the same part finds that buffer, whether the
@@ -31,8 +31,8 @@ namespace kvtarn::node {
 // Thread-safe.
 class Staging : public std::enable_shared_from_this<Staging> {
  public:
-  static constexpr uint64_t kBufferBytes = 2 * kBlockBytes;  // One stretch.
-  // A replica, and an offset in it that is a multiple of kBufferBytes.
+  static constexpr uint64_t kBufferBytes = 2 * kBlockBytes;  // Of the longest stretch.
+  // A replica, and an offset in it that is a multiple of a buffer's size.
   using Label = std::pair<ReplicaId, uint64_t>;
 
   class Slot;
@@ -41,8 +41,8 @@ class Staging : public std::enable_shared_from_this<Staging> {
 
   class Slot final : public DiskBuffer {
    public:
-    std::byte* data() const { return data_; }
-    std::span<const std::byte> bytes() const override { return {data_, kBufferBytes}; }
+    std::byte* data() const { return bytes_.data(); }
+    std::span<const std::byte> bytes() const override { return bytes_; }
     void Expose() override { exposed_ = true; }
     // The read into this buffer has ended.
     void Filled(const absl::Status& result);
@@ -52,7 +52,7 @@ class Staging : public std::enable_shared_from_this<Staging> {
    private:
     friend class Staging;
 
-    std::byte* data_ = nullptr;
+    std::span<std::byte> bytes_;
     bool in_first_arena_ = false;
     std::atomic<bool> exposed_ = false;
     std::mutex mutex_;  // Guards the next two.
@@ -66,15 +66,21 @@ class Staging : public std::enable_shared_from_this<Staging> {
     Instant labelled_at_;
   };
 
-  explicit Staging(size_t kept_buffers) : kept_buffers_(kept_buffers) {}
+  explicit Staging(size_t kept_buffers, uint64_t buffer_bytes = kBufferBytes)
+      : kept_buffers_(kept_buffers), buffer_bytes_(buffer_bytes) {}
 
   size_t kept_buffers() const { return kept_buffers_; }
+  uint64_t buffer_bytes() const { return buffer_bytes_; }
+  // How many more may be in use at once.
+  size_t room() const { return most_buffers_ - std::min<size_t>(most_buffers_, in_use_); }
   Buffer Take();
 
   // Frees the memory of all but the kept buffers, unless they have been too few since the last call.
   void Trim();
   // So many more count as kept. If that is fewer than before, those that are free go at once.
   void SetSpare(size_t buffers);
+  // No more than so many are to have memory, in use or not.
+  void SetMost(size_t buffers);
 
   // The caller is about to read this into its buffer, and will call Filled.
   void SetLabel(const Buffer& buffer, const Label& label, Instant now);
@@ -93,6 +99,9 @@ class Staging : public std::enable_shared_from_this<Staging> {
   void RecycleExpired(Instant now);
 
   const size_t kept_buffers_;
+  const uint64_t buffer_bytes_;
+  std::atomic<size_t> most_buffers_ = SIZE_MAX;
+  std::atomic<size_t> in_use_ = 0;
   std::mutex mutex_;
   size_t spare_buffers_ = 0;
   std::vector<std::unique_ptr<Arena>> arenas_;

@@ -66,11 +66,12 @@ absl::StatusOr<StrideSums> ReadPayload(Segments& segments, Staging& buffers, Sta
     shared.Forget(entry.replica);
     buffers.Forget(entry.replica);
   }
-  const auto length_at = [&](uint64_t offset) { return std::min(Staging::kBufferBytes, size - offset); };
+  const uint64_t stretch = buffers.buffer_bytes();
+  const auto length_at = [&](uint64_t offset) { return std::min(stretch, size - offset); };
   PayloadSummer summer(0, size, entry.object.grid());
   std::deque<Staging::Buffer> flights;
-  for (uint64_t offset = 0, asked = 0; offset < size; offset += Staging::kBufferBytes, flights.pop_front()) {
-    for (; asked < size && flights.size() < buffers.kept_buffers(); asked += Staging::kBufferBytes) {
+  for (uint64_t offset = 0, asked = 0; offset < size; offset += stretch, flights.pop_front()) {
+    for (; asked < size && flights.size() < buffers.kept_buffers(); asked += stretch) {
       flights.push_back(FetchStretch(segments, buffers, into.empty() ? buffers : shared,
                                      {entry.replica, asked}, entry.extents, length_at(asked)));
     }

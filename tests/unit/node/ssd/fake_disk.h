@@ -77,12 +77,17 @@ class FakeDisk final : public Disk {
 
   void Read(ReplicaId, const Extents& extents, uint64_t offset, uint64_t length, Fetched fetched) override {
     const auto buffer = std::make_shared<Buffer>();
+    KVTARN_CHECK(free_buffers() > 0);
+    buffer->counted = buffers_;
     buffer->copy.resize(length);
     Copy(AsConst(Slice(PiecesOf(extents, offset + length), offset, length)), {buffer->copy});
     reads.emplace_back(
         [this, buffer, fetched](Instant now) { error.ok() ? fetched(now, buffer) : fetched(now, error); });
   }
 
+  size_t free_buffers() const override { return most_buffers - (buffers_.use_count() - 1); }
+
+  size_t most_buffers = SIZE_MAX;
   std::vector<std::byte> bytes;
   std::vector<CatalogueEntry> catalogue;
   std::string notebook;
@@ -99,7 +104,10 @@ class FakeDisk final : public Disk {
     void Expose() override {}
 
     std::vector<std::byte> copy;
+    std::shared_ptr<int> counted;
   };
+
+  const std::shared_ptr<int> buffers_ = std::make_shared<int>();  // Each has a reference.
 
   static bool Overlap(const CatalogueEntry& one, const CatalogueEntry& other) {
     return std::ranges::any_of(one.extents, [&](const Extent& a) {

@@ -282,6 +282,35 @@ TEST(Staging, MakesAsManyBuffersAsAreHeldAndKeepsTheMemoryOfOnlyItsOwnNumber) {
   }
 }
 
+TEST(Staging, HasOnlySoMuchRoomAndGivesUpMemoryWhenThatShrinks) {
+  const auto staging = std::make_shared<Staging>(4, 64 << 10);
+  staging->SetMost(8);
+  std::vector<Staging::Buffer> held;
+  std::vector<const std::byte*> used;
+  while (staging->room() > 0) {
+    used.push_back(held.emplace_back(staging->Take())->data());
+    *held.back()->data() = std::byte{1};
+  }
+  EXPECT_EQ(used.size(), 8);
+  staging->SetMost(5);
+  EXPECT_EQ(staging->room(), 0);
+  while (!held.empty()) held.pop_back();
+  EXPECT_EQ(staging->room(), 5);
+  EXPECT_EQ(std::ranges::count(used, std::byte{1}, [](const std::byte* first) { return *first; }), 5);
+}
+
+TEST(BufferPlan, AnyNumberOfDrivesFitsInTheAllowance) {
+  for (const uint64_t memory : {16 * kMiB, 1024 * kMiB, 1024 * 1024 * kMiB}) {
+    for (size_t drives = 1; drives <= kMaxDrives; ++drives) {
+      const BufferPlan plan = BuffersFor(memory, drives);
+      EXPECT_GE(plan.total(), kFewestBuffers);
+      EXPECT_EQ(plan.buffer_bytes % kSectorBytes, 0);
+      EXPECT_LE(drives * ((plan.total() + plan.reserve) * plan.buffer_bytes + 384 * 1024),
+                memory / 250 + 44 * kMiB);
+    }
+  }
+}
+
 TEST(Staging, ABufferIsFoundByItsLabelUntilItIsReusedOldFailedOrForgotten) {
   const auto staging = std::make_shared<Staging>(2);
   const Instant now = Now();

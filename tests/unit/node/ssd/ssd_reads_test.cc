@@ -144,6 +144,48 @@ TEST_F(SsdReadsTest, APausedRestoreLeavesBuffersForTheOthersOfItsToken) {
   EXPECT_EQ(WaitsToRead(kTenant), 3);
 }
 
+TEST_F(SsdReadsTest, OneJobOrTokenLeavesHalfOfTheBuffers) {
+  for (const Party reader : {Party{}, kTenant}) {
+    disk_.most_buffers = 20;
+    std::vector<Source::Slice> held;
+    one_job_ = reader.token == 0;
+    for (int i = 0; i < 100; ++i) {
+      const auto source = Open(reader, kStretch);
+      disk_.FinishReads(now_);
+      held.push_back(source->Next(now_, kStretch));
+    }
+    EXPECT_EQ(disk_.free_buffers(), 10);
+    one_job_ = false;
+    EXPECT_LE(WaitsToRead({}), 4);
+  }
+}
+
+TEST_F(SsdReadsTest, WithNoBufferFreeAReadWaitsAndThoseHeldForLongAreRecalled) {
+  disk_.most_buffers = 20;
+  std::vector<Source::Slice> held;
+  while (disk_.free_buffers() > 0) {
+    const auto source = Open({}, kStretch);
+    disk_.FinishReads(now_);
+    ASSERT_EQ(Checked(held.emplace_back(source->Next(now_, kStretch)), 0), kStretch);
+  }
+  EXPECT_EQ(std::ranges::count(held, true, &Source::Slice::lendable), 10);
+  const Instant due = now_ + reads_.longest_hold();
+  EXPECT_FALSE(held[0].hold->Recalled(due)) << "nobody waits";
+
+  const auto source = Open();
+  EXPECT_EQ(Checked(source->Next(now_, 1), 0), 0);
+  EXPECT_TRUE(disk_.reads.empty());
+  EXPECT_FALSE(held[0].hold->Recalled(due - 1ns));
+  EXPECT_TRUE(held[0].hold->Recalled(due));
+
+  held.pop_back();
+  wakes_ = 0;
+  disk_.FinishReads(now_);
+  EXPECT_EQ(wakes_, 1);
+  EXPECT_EQ(Checked(source->Next(now_, 1), 0), 1);
+  EXPECT_FALSE(held[0].hold->Recalled(due));
+}
+
 TEST_F(SsdReadsTest, AReadWaitsInALineThatMovesAndIsToldBusyInOneThatDoesNot) {
   for (size_t i = 0; i < SsdReads::kMostAtDisk + 12; ++i)
     others_.emplace_back(Open({}, kStretch))->Next(now_, 1);
