@@ -362,8 +362,8 @@ void AddDrain(Command& kvtarn) {
   Command& drain =
       kvtarn.Subcommand("drain", "Move a node's replicas to other nodes, and wait until it is empty");
   drain.Footer(
-      "The node keeps running. It takes nothing new, even after a restart, until the drain is cancelled,\n"
-      "or it is retired with --dead, or it has been away for an hour.");
+      "The node keeps running. It takes nothing new, even after a restart or a long absence, until the\n"
+      "drain is cancelled or the node is retired with --dead.");
   AdminFlags& flags = AddMovingFlags(drain, "NODE", "Its name");
   drain.Add("--cancel", flags.cancel, "Let it take replicas again");
   drain.Run([&flags] {

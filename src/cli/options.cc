@@ -1,4 +1,5 @@
 // The kinds of value that an option can take, and what each says about a bad one.
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
@@ -89,10 +90,11 @@ Option& Command::AddSize(std::string name, uint64_t& bytes, std::string help, ui
 Option& Command::AddChoice(std::string name, std::string& value, std::string help,
                            std::vector<std::string> choices) {
   const auto set = [&value, choices](const std::string& text) {
-    if (std::ranges::find(choices, text) == choices.end()) {
+    const std::string choice = absl::AsciiStrToLower(text);
+    if (std::ranges::find(choices, choice) == choices.end()) {
       return Expected("one of " + absl::StrJoin(choices, ", "), text);
     }
-    value = text;
+    value = choice;
     return absl::OkStatus();
   };
   return AddCustom({name, help, absl::StrJoin(choices, "|"), value, set});

@@ -27,10 +27,16 @@ sigset_t StopSignals() {
 }
 
 void AddAddress(Command& command, std::string name, std::string& address, std::string help) {
-  command.AddCustom({name, help, "HOST:PORT", address, [&address](const std::string& text) {
-                       address = text;
-                       return net::ParseAddress(text).status();
-                     }});
+  // Whoever gives two expects the server on both.
+  const auto set = [&address, given = false](const std::string& text) mutable {
+    if (std::exchange(given, true) && text != address) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("it takes one address, and was given both ", address, " and ", text));
+    }
+    address = text;
+    return net::ParseAddress(text).status();
+  };
+  command.AddCustom({name, help, "HOST:PORT", address, set});
 }
 
 std::string HostOf(const std::string& address) { return net::ParseAddress(address)->host; }

@@ -3,6 +3,7 @@
 import contextlib
 import random
 import socket
+from pathlib import Path
 
 import pytest
 from harness import KIB, MIB, missing, run, save, start, wait_until
@@ -36,10 +37,12 @@ META = ["meta", "--etcd=127.0.0.1:1", "--listen=127.0.0.1:0"]
         ([*NODE, "--memory=1"], "--memory"),
         ([*NODE, "--name=two words"], "--name"),
         ([*NODE, "--log-level=loud"], "--log-level"),
-        ([*NODE, "--listen=0.0.0.0:7101"], "--insecure"),
-        ([*NODE, "--listen=0.0.0.0:7101", "--token= "], "--token"),
+        ([*NODE, "--listen=127.0.0.1:7101"], "--listen: it takes one address"),
+        ([*META, "--http=127.0.0.1:0", "--http=127.0.0.1:7201"], "--http: it takes one address"),
+        ([*NODE[:-1], "--listen=0.0.0.0:7101"], "--insecure"),
+        ([*NODE[:-1], "--listen=0.0.0.0:7101", "--token= "], "--token"),
         ([*NODE, "--token=kvt1.bW9uaXRvcg.c2VjcmV0"], "the pool's own token"),
-        ([*NODE, "--listen=0.0.0.0:7101", "--insecure"], "--advertise"),
+        ([*NODE[:-1], "--listen=0.0.0.0:7101", "--insecure"], "--advertise"),
         ([*META, "--shards=0"], "--shards"),
         ([*META, "--replicas=4"], "--replicas"),
         (["bench", "storm", "--nodes=1"], "--replicas"),
@@ -77,6 +80,15 @@ def test_a_bad_argument_is_named(arguments, named, tmp_path):
 def test_a_bad_setting_is_named(variables, file, named, tmp_path):
     (tmp_path / "node.toml").write_text(file)
     assert named in run(*NODE, "--config", tmp_path / "node.toml", env=variables, code=2, timeout=60).stderr
+
+
+def test_a_level_may_be_in_capitals(tmp_path: Path) -> None:
+    (tmp_path / "node.toml").write_text('log-level = "INFO"')
+    with start(*NODE, "--keep-memory=0", "--config", tmp_path / "node.toml") as node:
+        try:
+            assert node.stderr and any("level=info" in line for line in node.stderr)
+        finally:
+            node.terminate()
 
 
 def test_a_flag_beats_a_variable_which_beats_the_file(make_pool, tmp_path):
