@@ -207,7 +207,7 @@ Instant ClientActor::PollCall(Instant now, OpenCall& open) {
   if (sequel == nullptr || (sequel->wish == nullptr && !open.call->ended())) return wake;
   if (sequel->wish == nullptr) {
     const Instant deadline = std::max(sequel->report_by, now + kLeastTimeForWish);
-    const LookupTerms terms{.intent = wire::Lookup::KEEP, .keep_for = sequel->keep_for};
+    const LookupTerms terms{.intent = wire::Lookup::KEEP, .keep_for = sequel->keep_for, .insists = true};
     auto wish = std::make_unique<LookupCall>(context_, lookup_line_, now, deadline, sequel->keys, terms,
                                              [](const ReadResult&) {});
     sequel->wish = wish.get();
@@ -215,7 +215,7 @@ Instant ClientActor::PollCall(Instant now, OpenCall& open) {
     if (open.abandoned) open.call->GiveUp(StopReason::kTimeout);
     wake = open.call->Poll(now);
   }
-  if (sequel->report && (open.call->ended() || now >= sequel->report_by)) {
+  if (sequel->report && (open.call->ended() || sequel->wish->put_off() || now >= sequel->report_by)) {
     std::exchange(sequel->report, nullptr)();
     if (!lone_wishes_.HasRoomFor(open.keys)) open.call->GiveUp(StopReason::kOverloaded);
     open.CountIn(&lone_wishes_);

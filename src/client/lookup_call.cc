@@ -65,6 +65,10 @@ void LookupCall::Ask(Instant now) {
 
 void LookupCall::Hear(Instant now, size_t index, const Key& key, const Answer& answer) {
   const auto* found = std::get_if<const wire::LookupAnswer*>(&answer);
+  if (terms_.insists && (found == nullptr || (*found)->outcome() == wire::LookupAnswer::UNAVAILABLE)) {
+    if (!std::exchange(put_off_, true)) Wake();
+    return;
+  }
   if (found != nullptr && (*found)->wish() != 0) {
     // A taking back stays with the first wish that it learns of. A wish shows the leader's latest mark.
     uint64_t& wish = wishes_[index];

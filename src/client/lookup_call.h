@@ -20,6 +20,8 @@ struct LookupTerms {
   // Sent at the end, for what the cached prefix has on SSD. The keys behind a gap would be read for nothing.
   std::optional<wire::Lookup::Intent> advice = {};
   Duration keep_for = {};  // With KEEP.
+  // It asks again if a leader has no time for it, or cannot say. For a wish whose fate nobody is told.
+  bool insists = false;
 };
 
 class LookupCall final : public Call {
@@ -29,6 +31,8 @@ class LookupCall final : public Call {
 
   // It asks no more about these keys.
   void Drop(const absl::flat_hash_set<Key>& keys);
+  // It has had to insist.
+  bool put_off() const { return put_off_; }
 
  private:
   void Expire(StopReason why) override;
@@ -50,6 +54,7 @@ class LookupCall final : public Call {
   absl::btree_map<size_t, Key> on_ssd_;       // By their places among the keys.
   absl::btree_map<size_t, uint64_t> wishes_;  // Likewise: what answers have told it to ask with.
   size_t open_;
+  bool put_off_ = false;
   std::function<void(ReadResult)> done_;
 };
 

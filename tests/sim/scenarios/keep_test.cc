@@ -121,6 +121,79 @@ TEST_F(Keep, AWishOutlivesEveryServerThatHeardIt) {
   EXPECT_EQ(Wish(Saved(), 1h), StopReason::kOverloaded);
 }
 
+TEST_F(Keep, APublishWaitsUntilTheBackupsHaveItsWish) {
+  Boot({.nodes = 2});
+  const Item item = world().NewItem();
+  HoldKeeps([](const wire::Lookup&) { return true; });
+  client().keep_for = 1h;
+  const std::optional<PutResult>& result = BeginPut(item);
+  client().keep_for = 0s;
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  Release();
+  Hold([](const Packet& packet) { return packet.message->has_replication(); });
+  RunFor(kTiming.copy_silence / 2);
+  EXPECT_FALSE(result);
+  Release();
+  EXPECT_TRUE(RunUntil([&] { return result == PutResult::kStored; }));
+}
+
+TEST_F(Keep, AWishOutlivesTwoServersThatDieAtStoredAndTheHandingBack) {
+  Boot({.nodes = 2, .shards = 6, .memory_bytes = 400'000});
+  world().SetQuota(leader(), 40'000);
+  RunFor(2s);
+  for (size_t spared = 0; spared < 3; ++spared) {
+    const Item item = world().NewItem(kLimitedNamespace);
+    client().keep_for = 1h;
+    const std::optional<PutResult>& result = BeginPut(item);
+    client().keep_for = 0s;
+    ASSERT_TRUE(RunUntil([&] { return result == PutResult::kStored; }));
+    MetaHost* const was_leader = world().LeaderOf(ShardOf(item.key.key, 6));
+    Process* const survivor = MetasBut({was_leader})[spared % 2];
+    Restart(MetasBut({survivor}));
+    for (int puts = 0; puts < 400; ++puts, RunFor(30ms)) Put(world().NewItem(kLimitedNamespace));
+    ASSERT_TRUE(AwaitReady());
+    EXPECT_LT(
+        std::ranges::count_if(world().etcd.record().shards,
+                              [&](const meta::ShardRecord& each) { return each.leader == shard().leader; }),
+        6)
+        << "no shard was handed back";
+    EXPECT_TRUE(Reached("evicted_for_quota"));
+    EXPECT_TRUE(IsHeld(item));
+    EXPECT_EQ(Wish(item, 0s), StopReason::kNone);
+  }
+}
+
+TEST_F(Keep, AWishThatItsLeaderHasNoTimeForIsMadeAgain) {
+  Boot({.nodes = 2});
+  const Item item = world().NewItem();
+  // The leader never hears the wish, and its next message to the client turns that away.
+  std::optional<uint64_t> tag;
+  bool turned_away = false;
+  world().network.filter = [&](Packet& packet) {
+    for (const wire::Lookup& lookup : packet.message->lookups()) {
+      if (lookup.intent() != wire::Lookup::KEEP || turned_away) continue;
+      tag = lookup.tag();
+      packet.message->mutable_lookups(0)->set_intent(wire::Lookup::PROBE);
+    }
+    if (tag && &packet.to == &client() && !packet.message->lookup_answers().empty() &&
+        !std::exchange(turned_away, true)) {
+      packet.message->clear_lookup_answers();
+      wire::Deferral& deferral = *packet.message->add_deferrals();
+      deferral.set_tag(*tag);
+      deferral.set_reason(wire::Deferral::OVERLOADED);
+    }
+    return true;
+  };
+  client().keep_for = 1h;
+  EXPECT_EQ(Put(item), PutResult::kStored);
+  client().keep_for = 0s;
+  StopHolding();
+  ASSERT_TRUE(turned_away);
+  RunFor(1s);
+  Flood();
+  EXPECT_TRUE(IsHeld(item));
+}
+
 TEST_F(Keep, AWishGivesWayToAPut) {
   Boot({.nodes = 2});
   const Item item = Kept(1h);
