@@ -152,6 +152,21 @@ absl::Status Start(Launcher& launcher, Process& member, const Flags& more) {
   return launcher.Start(member, argv);
 }
 
+std::string CopyOf(const Process& member) { return member.dir + "/data-copy"; }
+
+absl::Status StartOnDatabase(Launcher& launcher, Process& member) {
+  const std::string copy = CopyOf(member);
+  std::error_code error;
+  fs::remove_all(copy, error);
+  fs::create_directories(copy + "/member/snap", error);
+  fs::permissions(copy, fs::perms::owner_all, error);
+  if (!fs::copy_file(DataOf(member) + "/member/snap/db", copy + "/member/snap/db", error))
+    return absl::AbortedError(
+        absl::StrCat("cannot copy the database of ", member.name, ": ", error.message()));
+  return Start(launcher, member,
+               {"--data-dir=" + copy, InitialCluster({&member}), "--initial-cluster-state=new"});
+}
+
 std::string InitialCluster(const std::vector<Process*>& members) {
   const auto entry = [](std::string* out, const Process* m) {
     absl::StrAppend(out, m->name, "=", PeerUrl(*m));

@@ -22,6 +22,10 @@ std::string DataOf(const Process& member);
 void Wipe(const Process& member);
 
 absl::Status Start(Launcher& launcher, Process& member, const std::vector<std::string>& more = {});
+// Starts it as a cluster of its own on a copy of its database, and so without what only its log has. Its disk
+// stays as it is. Delete CopyOf(member) afterwards.
+absl::Status StartOnDatabase(Launcher& launcher, Process& member);
+std::string CopyOf(const Process& member);
 // The flag that tells a new member who its fellows are.
 std::string InitialCluster(const std::vector<Process*>& members);
 

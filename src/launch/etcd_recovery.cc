@@ -113,13 +113,19 @@ absl::StatusOr<Json> ReadEveryKey(Launcher& launcher, const Process& member) {
 // Copies every key out of a lone disk. The member is not kept: being forced to serve alone cuts its log back
 // to the last commit that was flushed, and its database may be ahead of that. New members would replay the
 // log, and silently come to hold other values than it does.
-absl::Status Salvage(Launcher& launcher, Process& member) {
+//
+// A member whose Rejoin was cut short cannot be forced: its log makes it a learner, and leaves no voter.
+absl::Status Salvage(Launcher& launcher, Process& member, bool is_last) {
   launcher.Say("Only the disk of " + member.name +
                " is left, and it may lack etcd's latest writes. Recovering.");
   KVTARN_TRY(launcher.Stop(launcher.All(Role::kMeta), 0s));
   KVTARN_TRY(Start(launcher, member, {"--force-new-cluster"}));
-  const absl::StatusOr<Json> all = ReadEveryKey(launcher, member);
+  absl::StatusOr<Json> all = ReadEveryKey(launcher, member);
+  if (absl::IsAborted(all.status()) && is_last && StartOnDatabase(launcher, member).ok()) {
+    if (auto keys = ReadEveryKey(launcher, member); keys.ok() && !keys->empty()) all = std::move(keys);
+  }
   KVTARN_TRY(launcher.Stop({&member}, 0s));
+  fs::remove_all(CopyOf(member));
   KVTARN_TRY(all.status());
   return ReplaceFile(SalvageFile(launcher), all->dump());
 }
@@ -165,7 +171,7 @@ absl::Status Bootstrap(Launcher& launcher) {
 absl::Status StartFromDisks(Launcher& launcher, std::span<Process* const> ranked) {
   const absl::StatusOr<bool> paired = StartWithPartner(launcher, *ranked.front(), ranked.subspan(1));
   if (!paired.ok() || *paired) return paired.status();
-  const absl::Status salvaged = Salvage(launcher, *ranked.front());
+  const absl::Status salvaged = Salvage(launcher, *ranked.front(), ranked.size() == 1);
   if (absl::IsAborted(salvaged) && ranked.size() > 1) return StartFromDisks(launcher, ranked.subspan(1));
   KVTARN_TRY(salvaged);
   return Bootstrap(launcher);
