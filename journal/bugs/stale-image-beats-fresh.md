@@ -11,4 +11,8 @@ The age is the table's modification time. Its expiry would mislead when `--keep-
 
 **Test.** `tests/bugs/stale_image_beats_fresh.py`.
 
-**Cost.** None with one image. The stale image still wins if its process saves after the newer one has, or the clock is set back between the two.
+**Cost.** None with one image.
+
+**The stale image still won** if its process saved after the newer one had: 20 of 20 objects, in the case `late`. A clock that was set back would have done the same.
+The table now says when any of its replicas was last stored or read, on the boot's monotonic clock, and the latest wins. A new field needs no new format after all. Images of earlier releases lack it,
+and come after those that have it, by modification time. The start of each process was the other candidate. It lost because an older process may serve again after a younger one has gone.

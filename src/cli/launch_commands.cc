@@ -11,9 +11,17 @@
 #include "cli/server_flags.h"
 #include "kvtarn/client.h"
 #include "launch/local_pool.h"
+#include "node/shell/memory/memory_image.h"
 
 namespace kvtarn::cli {
 namespace {
+
+absl::Status Down(const std::string& dir) {
+  return launch::Down(dir, [](const std::string& folder) -> uint64_t {
+    const absl::StatusOr<node::MemoryImage> image = node::MemoryImage::OpenUnlocked(folder);
+    return image.ok() ? image->writer_born() : 0;
+  });
+}
 
 struct UpFlags {
   std::string dir;
@@ -64,7 +72,7 @@ absl::Status Watch(launch::PoolFile pool) {
       if (!running(process) && mourned.insert(process.id.pid).second) Say(process.name + " has stopped.");
     }
   }
-  return launch::Down(pool.dir);
+  return Down(pool.dir);
 }
 
 absl::Status Up(UpFlags& flags) {
@@ -167,7 +175,7 @@ void AddDown(Command& kvtarn) {
   Command& down = kvtarn.Subcommand("down", "Stop a local pool, and keep its disks");
   auto& dir = down.Keep<std::string>();
   AddDir(down, dir);
-  down.Run([&dir] { return launch::Down(dir); });
+  down.Run([&dir] { return Down(dir); });
 }
 
 }  // namespace

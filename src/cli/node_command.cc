@@ -104,6 +104,7 @@ absl::Status RunNode(NodeFlags& flags, bool ssd_given) {
     flags.options.memory_folder_prefix = launch::DefaultMemoryFolder(flags.server.name, "");
   }
   flags.options.name = flags.server.name;
+  flags.options.born = launch::TicksAtBirth(launch::ThisProcess());
   flags.options.address = flags.server.advertise;
   flags.options.identity = flags.server.identity;
   flags.options.meta_servers = *std::move(meta_servers);

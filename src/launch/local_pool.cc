@@ -281,6 +281,18 @@ absl::Status StopForGood(Launcher& launcher, const std::vector<Process*>& server
   return status;
 }
 
+// A copy of its folder has the same names and ports, and so keeps its memory in the same places.
+absl::Status CheckNoOtherPoolRanLater(const PoolFile& pool,
+                                      const std::function<uint64_t(const std::string& folder)>& writer_of) {
+  if (std::ranges::any_of(pool.processes, IsRunning, &Process::id)) return absl::OkStatus();
+  for (const Process& node : pool.processes) {
+    if (writer_of(DefaultMemoryFolder(node.name, node.listen)) <= TicksAtBirth(node.id)) continue;
+    return absl::InvalidArgumentError(absl::StrCat("the pool in ", pool.dir, " is stopped, and another ",
+                                                   node.name, " has run since, perhaps in a copy of it"));
+  }
+  return absl::OkStatus();
+}
+
 // A server that this program started could not join that one, or those that it runs with.
 absl::Status CheckSameProtocol(const PoolFile& pool, const Process& server) {
   const auto is_running_meta = [](const Process& p) { return p.role == Role::kMeta && IsRunning(p.id); };
@@ -378,11 +390,14 @@ absl::Status RemoveServer(const std::string& dir, const std::string& name) {
   return SavePoolFile(launcher->pool());
 }
 
-absl::Status Down(const std::string& dir) {
+absl::Status Down(const std::string& dir,
+                  const std::function<uint64_t(const std::string& folder)>& writer_of) {
   absl::StatusOr<Launcher> launcher = Launcher::Open(dir, {});
   KVTARN_TRY(launcher.status());
   // Nothing is left to stop then, and memory that is kept under these ports may be the other pool's.
-  if (const absl::Status in_place = CheckNoOtherPoolInItsPlace(launcher->pool()); !in_place.ok()) {
+  absl::Status in_place = CheckNoOtherPoolInItsPlace(launcher->pool());
+  if (in_place.ok() && writer_of) in_place = CheckNoOtherPoolRanLater(launcher->pool(), writer_of);
+  if (!in_place.ok()) {
     for (const Process* node : launcher->All(Role::kNode)) {
       const std::string folder = DefaultMemoryFolder(node->name, node->listen);
       if (std::error_code missing; fs::is_empty(folder, missing) || missing) continue;

@@ -41,7 +41,10 @@ absl::StatusOr<PoolFile> AddServer(const std::string& dir, Role role, const Laun
 // Stops a server that has been retired or drained, and takes it out of pool.json. Its folder stays.
 absl::Status RemoveServer(const std::string& dir, const std::string& name);
 
-// Leaves nothing running, and every disk as it is.
-absl::Status Down(const std::string& dir);
+// Leaves nothing running, and every disk as it is. It erases the nodes' kept memory, unless that may be a
+// copy's. `writer_of` gives the TicksAtBirth of the node that left its memory in a folder, or zero.
+// A caller whose folder nobody can have copied may leave it out.
+absl::Status Down(const std::string& dir,
+                  const std::function<uint64_t(const std::string& folder)>& writer_of = nullptr);
 
 }  // namespace kvtarn::launch

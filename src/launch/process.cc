@@ -1,7 +1,9 @@
 #include "launch/process.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -29,8 +31,12 @@ struct Sighting {
   bool ended = true;
 };
 
-Sighting Look(int pid) {
+const std::string& Boot() {
   static const std::string boot = ReadFile("/proc/sys/kernel/random/boot_id").value_or("").substr(0, 8);
+  return boot;
+}
+
+Sighting Look(int pid) {
   const std::string stat = ReadFile(absl::StrCat("/proc/", pid, "/stat")).value_or("");
   // proc(5) numbers the fields. The second, the name, may hold anything, so count from the third.
   const std::vector<std::string> fields =
@@ -38,7 +44,8 @@ Sighting Look(int pid) {
   if (fields.size() < 22) return {};
   const auto field = [&](int number) { return fields[number - 3]; };
   // The first thread is a zombie while the others, which keep the sockets open, are still on their way out.
-  return {.birth = boot + "-" + field(22), .ended = field(3) == "X" || (field(3) == "Z" && field(20) == "1")};
+  return {.birth = Boot() + "-" + field(22),
+          .ended = field(3) == "X" || (field(3) == "Z" && field(20) == "1")};
 }
 
 bool IsListed(const ProcessId& process) {
@@ -117,6 +124,14 @@ absl::StatusOr<ProcessId> Spawn(const std::vector<std::string>& argv, const std:
   char nothing = 0;
   TEMP_FAILURE_RETRY(read(heard.get(), &nothing, 1));
   return ProcessId{.pid = pid, .birth = Look(pid).birth};
+}
+
+ProcessId ThisProcess() { return {getpid(), Look(getpid()).birth}; }
+
+uint64_t TicksAtBirth(const ProcessId& process) {
+  absl::string_view birth = process.birth;
+  uint64_t ticks = 0;
+  return absl::ConsumePrefix(&birth, Boot() + "-") && absl::SimpleAtoi(birth, &ticks) ? ticks : 0;
 }
 
 bool IsRunning(const ProcessId& process) {

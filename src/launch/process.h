@@ -21,6 +21,10 @@ struct ProcessId {
 // the calling thread ends.
 absl::StatusOr<ProcessId> Spawn(const std::vector<std::string>& argv, const std::string& log, bool bound);
 
+ProcessId ThisProcess();
+// When it started, in the kernel's ticks since the boot. Zero if that was another boot.
+uint64_t TicksAtBirth(const ProcessId& process);
+
 // A paused process is running; a zombie is not.
 bool IsRunning(const ProcessId& process);
 

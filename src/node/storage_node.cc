@@ -103,6 +103,7 @@ KeptMemory StorageNode::KeepMemory(Instant now) const {
   kept.unproven = vetting_.memory_unproven();
   kept.replicas.insert(kept.replicas.begin(), kept_.replicas.begin(), kept_.replicas.end());
   kept.notebook = notebooks_.ToKeep();
+  for (const KeptReplica& each : kept.replicas) kept.last_used = std::max(kept.last_used, now - each.idle);
   return kept;
 }
 

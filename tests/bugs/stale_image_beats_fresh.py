@@ -2,7 +2,8 @@
 
 The node moves to a new port, and the new process starts before the old has saved its memory. It serves, and
 is stopped. Then the change of port is undone. Passes if what it held at its last stop is read, and if
-nothing that was removed or cleared is. With `control`, the old process ends first.
+nothing that was removed or cleared is. With `control`, the old process ends first. With `late`, it
+saves its memory only after the new one has.
 """
 
 import signal
@@ -29,10 +30,13 @@ else:
     old.send_signal(signal.SIGSTOP)  # It stands for the time that a large memory takes to save.
 new = pool.add_node("n")
 objects = save(client, "new", 20, MIB)
-stop(old)
+if "late" not in sys.argv:
+    stop(old)
 assert all(client.remove(key) for key in removed) and other.clear()
 assert not missing(client, objects)
 stop(new)
+if "late" in sys.argv:
+    stop(old)
 if "rebuild" in sys.argv:
     pool.kill("meta-a")
     pool.start("up", "--detach").wait()

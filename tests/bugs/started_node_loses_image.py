@@ -2,12 +2,14 @@
 
 It leaves its image in the old folder until it has joined, and its predecessor's `release-memory` deletes it
 there. The steps are those of docs/upgrades.md. Passes if every object is read afterwards. With `control`, the
-node keeps its port.
+node keeps its port. With `paused`, it is paused until the image has been deleted.
 """
 
+import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 from harness import MIB, missing, save, start, wait_until
 from lib import new_pool
@@ -38,8 +40,13 @@ objects = save(pool.client(), "k", 20, MIB)
 pool.kill("meta-a")
 node.terminate()
 assert node.wait() == 0
-start_node(7101 if "control" in sys.argv else 7103)
-time.sleep(12)
+node = start_node(7101 if "control" in sys.argv else 7103)
+if "paused" in sys.argv:
+    node.send_signal(signal.SIGSTOP)
+    wait_until(lambda: not any(Path("/dev/shm").glob("kvtarn-memory-n-*")), "the image to be deleted")
+    node.send_signal(signal.SIGCONT)
+else:
+    time.sleep(12)
 pool.restart("meta-a")
 wait_joined()
 lost = missing(pool.client(), objects)

@@ -33,6 +33,8 @@ struct KeptMemory {
   std::string notebook = {};                             // As for Disk::StoreNotebook.
   // It came without the signature that this node demands, so it may be a forgery (sessions/vetting.h).
   bool unproven = false;
+  // When any of its replicas was last stored or read. Of two images, that says which is the stale one.
+  Instant last_used{};
 };
 
 // Every replica in memory that an inventory would list, unless it is known to be damaged.

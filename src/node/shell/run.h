@@ -20,6 +20,7 @@ struct NodeOptions {
   std::string rack;
   std::vector<std::string> meta_servers;
   net::Identity identity;
+  uint64_t born = 0;  // As in ImageOwner.
   uint64_t memory_bytes = uint64_t{1} << 30;
   // Where its memory waits for the next start, and for how long. Zero keeps none.
   std::string memory_folder;

@@ -238,6 +238,32 @@ TEST_F(MemoryImageTest, ASuccessorWaitsForAnImageThatIsBeingWritten) {
   EXPECT_THAT(loaded.get(), ElementsAre(1, 2, 3));
 }
 
+TEST_F(MemoryImageTest, APinnedImageOutlivesItsExpiryButNotALoadOrARelease) {
+  const ImageOwner owner{"node", tokens_};
+  const auto save_and_pin = [&] {
+    std::ranges::copy(before_, arena_->bytes().begin());
+    Save();
+    return MemoryImage::Pin(folder_, owner).value();
+  };
+  MemoryImage loaded = save_and_pin();
+  EXPECT_THAT(Load(), ElementsAre(1, 2, 3));
+  EXPECT_TRUE(absl::IsNotFound(loaded.Lock()));
+
+  MemoryImage released = save_and_pin();
+  ASSERT_TRUE(MemoryImage::Release(folder_, 0s).ok());
+  EXPECT_EQ(released.size_bytes(), 0);
+  EXPECT_TRUE(absl::IsNotFound(released.Lock()));
+
+  MemoryImage expired = save_and_pin();
+  ASSERT_TRUE(MemoryImage::Release(folder_, 1ms).ok());
+  ASSERT_FALSE(fs::exists(folder_));
+  save_and_pin();
+  ASSERT_TRUE(expired.Lock().ok());
+  std::vector<std::byte> memory(before_.size());
+  EXPECT_EQ(std::move(expired).Load(owner, memory, kGranule).replicas.size(), 3);
+  EXPECT_THAT(Load(), ElementsAre(1, 2, 3)) << "the later image is left alone";
+}
+
 TEST_F(MemoryImageTest, AnUnfinishedImageIsReleasedAtOnceAndAFinishedOneIsLeftForTheSuccessor) {
   MemoryImage::Create(folder_).IgnoreError();
   EXPECT_TRUE(MemoryImage::Release(folder_, 1h).ok());

@@ -86,17 +86,19 @@ std::string ImageOrigin(const std::string& node, const std::filesystem::path& fo
 }
 
 ImageVerdict JudgeImage(const ImageTable& table, std::string_view text, const std::filesystem::path& folder,
-                        bool is_private, const ImageOwner& owner) {
+                        bool is_private, const ImageOwner& owner, bool pinned) {
   const std::pair<std::string, std::string> origin = absl::StrSplit(table.origin(), absl::MaxSplits('\n', 1));
   const Duration stated = FromMicros(std::min(table.expires_us(), ToMicros(Duration::max() / 2)));
   const Instant expires(stated + (table.format() == 0 ? kLongerIfUnnumbered : 0s));
-  if (!WasWrittenHere(folder, origin.second)) return {.why = "it is from before a reboot, or is a copy"};
-  if (Now() > expires) return {.why = "it has expired"};
+  if (!pinned && !WasWrittenHere(folder, origin.second))
+    return {.why = "it is from before a reboot, or is a copy"};
+  if (!pinned && Now() > expires) return {.why = "it has expired"};
   if (origin.first != owner.name) return {ImageVerdict::kAnotherNodes, "it is another node's"};
 
   ImageVerdict verdict{.kind = ImageVerdict::kUsable,
                        .pool = PoolId{table.pool()},
                        .expires = expires,
+                       .last_used = Instant(FromMicros(std::min(table.last_used_us(), ToMicros(stated)))),
                        .unproven = table.unproven()};
   const auto but = [&](ImageVerdict::Kind kind, const char* why) {
     verdict.kind = kind;

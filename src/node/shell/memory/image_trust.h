@@ -22,6 +22,7 @@ inline bool MaySignImages(std::string_view token) { return Credential::Parse(tok
 struct ImageOwner {
   std::string name;
   std::vector<std::string> tokens;  // With none, it signs nothing and demands no signature.
+  uint64_t born = 0;                // When its process started, in the kernel's ticks since the boot.
 };
 
 struct ImageVerdict {
@@ -39,6 +40,7 @@ struct ImageVerdict {
   std::string why = {};  // It is not usable.
   PoolId pool{};
   Instant expires{};
+  Instant last_used{};               // As in KeptMemory.
   std::optional<ImageKey> key = {};  // If one of the node's tokens has signed it.
   int signature = 0;                 // Which has that key.
   bool unproven = false;             // As in KeptMemory.
@@ -47,8 +49,8 @@ struct ImageVerdict {
 // For ImageTable::origin, once the parts have been written.
 std::string ImageOrigin(const std::string& node, const std::filesystem::path& folder);
 // `text` is `table` as it was written, with its rows. `is_private` says that no other user can write the
-// image's files.
+// image's files. One that is `pinned` (memory_image.h) was in its place, and had not expired, at that time.
 ImageVerdict JudgeImage(const ImageTable& table, std::string_view text, const std::filesystem::path& folder,
-                        bool is_private, const ImageOwner& owner);
+                        bool is_private, const ImageOwner& owner, bool pinned = false);
 
 }  // namespace kvtarn::node

@@ -189,15 +189,9 @@ std::string_view TagOf(const ImageTable::Replica& replica, int signature) {
 }
 
 // Leaves in `replicas` those that it has loaded. With a key, `tags` has one for each of them.
-void LoadReplicas(const fs::path& folder, uint64_t part_bytes, const std::optional<ImageKey>& key,
+void LoadReplicas(const std::vector<net::Fd>& parts, uint64_t part_bytes, const std::optional<ImageKey>& key,
                   std::string_view tags, std::span<std::byte> memory, uint64_t granule_bytes,
                   std::vector<KeptReplica>& replicas) {
-  std::vector<net::Fd> parts;
-  for (uint64_t index = 0; index < kMostParts; ++index) {
-    absl::StatusOr<net::Fd> part = OpenOwnFile(PartPath(folder, index));
-    parts.push_back(part.ok() ? *std::move(part) : net::Fd());
-  }
-
   // The memory is empty, so each replica gets one extent, right after the last.
   ExtentAllocator space(memory.size() / granule_bytes * granule_bytes, GranuleFor(replicas, granule_bytes));
   std::vector<Extent> places;
@@ -270,19 +264,46 @@ absl::StatusOr<MemoryImage> MemoryImage::OpenUnlocked(const fs::path& folder) {
 absl::StatusOr<MemoryImage> MemoryImage::Open(const fs::path& folder) {
   absl::StatusOr<MemoryImage> image = OpenUnlocked(folder);
   KVTARN_TRY(image.status());
-  for (const Instant give_up_at = Now() + kLockPatience;
-       flock(image->table_.get(), LOCK_EX | LOCK_NB) != 0;) {
+  KVTARN_TRY(image->Lock());
+  return image;
+}
+
+absl::StatusOr<MemoryImage> MemoryImage::Pin(const fs::path& folder, const ImageOwner& owner) {
+  absl::StatusOr<MemoryImage> image = OpenUnlocked(folder);
+  KVTARN_TRY(image.status());
+  std::vector<net::Fd> parts = image->OpenParts();
+  if (const ImageVerdict verdict = image->Judge(owner); !verdict.can_be_loaded())
+    return absl::NotFoundError(verdict.why);
+  image->pinned_parts_ = std::move(parts);
+  return image;
+}
+
+absl::Status MemoryImage::Lock() {
+  for (const Instant give_up_at = Now() + kLockPatience; flock(table_.get(), LOCK_EX | LOCK_NB) != 0;) {
     if (Now() >= give_up_at) {
       return absl::FailedPreconditionError(
           absl::StrFormat("another node is still saving its memory in %s; stop it, or give this one a "
                           "--memory-dir of its own",
-                          folder.string()));
+                          folder_.string()));
     }
     std::this_thread::sleep_for(kLockPause);
   }
-  if (StatOf(image->table_).st_nlink == 0) return absl::NotFoundError("the image has just been deleted");
-  KVTARN_TRY(CheckFormat(image->table_, folder));
-  return image;
+  const struct stat table = StatOf(table_);
+  if (pinned_parts_.empty() ? table.st_nlink == 0 : table.st_size == 0) {
+    flock(table_.get(), LOCK_UN);
+    return absl::NotFoundError("the image has just been deleted");
+  }
+  return CheckFormat(table_, folder_);
+}
+
+std::vector<net::Fd> MemoryImage::OpenParts() const {
+  std::vector<net::Fd> parts;
+  for (const net::Fd& part : pinned_parts_) parts.emplace_back(fcntl(part.get(), F_DUPFD_CLOEXEC, 0));
+  while (parts.size() < kMostParts) {
+    absl::StatusOr<net::Fd> part = OpenOwnFile(PartPath(folder_, parts.size()));
+    parts.push_back(part.ok() ? *std::move(part) : net::Fd());
+  }
+  return parts;
 }
 
 absl::Status MemoryImage::Release(const fs::path& folder, Duration after) {
@@ -306,22 +327,29 @@ absl::Status MemoryImage::ReleaseIn(const fs::path& folder, Duration after) {
     if (table.st_size == 0 || Now() >= due) break;
     flock(image->table_.get(), LOCK_UN);
   }
+  if (after == 0s) {  // The memory is wanted now, even if a node has pinned it.
+    std::ignore = ftruncate(image->table_.get(), 0);
+    for (const net::Fd& part : image->OpenParts()) std::ignore = ftruncate(part.get(), 0);
+  }
   image->Delete();
   return absl::OkStatus();
 }
 
 uint64_t MemoryImage::size_bytes() const {
   uint64_t bytes = 0;
-  for (uint64_t index = 0; index < kMostParts; ++index) {
-    if (const auto part = OpenOwnFile(PartPath(folder_, index)); part.ok())
-      bytes += StatOf(*part).st_blocks * 512;
-  }
+  for (const net::Fd& part : OpenParts()) bytes += StatOf(part).st_blocks * 512;
   return bytes;
 }
 
 std::chrono::nanoseconds MemoryImage::written() const {
   const timespec time = StatOf(table_).st_mtim;
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+uint64_t MemoryImage::writer_born() const {
+  const std::optional<TableHead> head = HeadOf(ReadTable(table_).value_or(""));
+  ImageTable table;
+  return head && table.ParseFromString(head->text) ? table.writer_born() : 0;
 }
 
 struct MemoryImage::Table {
@@ -346,10 +374,9 @@ ImageVerdict MemoryImage::Read(const ImageOwner& owner, Table& table) const {
   table.replicas = head->replicas;
   table.standings = head->standings;
   mode_t modes = StatOf(table_).st_mode;
-  for (uint64_t index = 0; index < kMostParts; ++index) {
-    if (const auto part = OpenOwnFile(PartPath(folder_, index)); part.ok()) modes |= StatOf(*part).st_mode;
-  }
-  return JudgeImage(table.head, table.text, folder_, (modes & (S_IWGRP | S_IWOTH)) == 0, owner);
+  for (const net::Fd& part : OpenParts()) modes |= StatOf(part).st_mode;
+  return JudgeImage(table.head, table.text, folder_, (modes & (S_IWGRP | S_IWOTH)) == 0, owner,
+                    !pinned_parts_.empty());
 }
 
 void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::byte> memory,
@@ -409,6 +436,8 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
   table.set_format(kFormat);
   table.set_origin(ImageOrigin(owner.name, folder_));
   table.set_expires_us(ToMicros((Now() + keep_for).time_since_epoch()));
+  table.set_last_used_us(ToMicros(kept.last_used.time_since_epoch()));
+  table.set_writer_born(owner.born);
   table.set_pool(Raw(kept.pool));
   table.set_part_bytes(part_bytes);
   std::vector<ImageKey::Signer> signers;
@@ -457,11 +486,12 @@ KeptMemory MemoryImage::Load(const ImageOwner& owner, std::span<std::byte> memor
     }
   });
   std::ranges::sort(kept.on_ssd, {}, &Standing::replica);
-  LoadReplicas(folder_, head.part_bytes(), verdict.key, tags, memory, granule_bytes, kept.replicas);
+  LoadReplicas(OpenParts(), head.part_bytes(), verdict.key, tags, memory, granule_bytes, kept.replicas);
   kept.horizons = head.has_horizons() ? std::optional(FromRow(head.horizons())) : std::nullopt;
   // A notebook would be believed at once.
   if (verdict.key || owner.tokens.empty()) kept.notebook = head.notebook();
   kept.unproven = verdict.unproven;
+  kept.last_used = verdict.last_used;
   Delete();
   KVTARN_LOG(kInfo, "memory is back from before the restart", {"replicas", kept.replicas.size()},
              {"of", table.replicas}, {"took_ms", (Now() - began) / 1ms});
@@ -477,6 +507,7 @@ void MemoryImage::Discard(const std::string& why) && {
 
 // The table goes last, so that whoever is cut short in here leaves what the next one looks for.
 void MemoryImage::Delete() {
+  if (StatOf(table_).st_nlink == 0) return;  // The folder may have a later image by now.
   InParallel(kMostParts, Threads(), [&](size_t index) { unlink(PartPath(folder_, index).c_str()); });
   unlink((folder_ / kTable).c_str());
   RemoveEmptyImageFolder(folder_);

@@ -52,14 +52,22 @@ class MemoryImage {
   static absl::StatusOr<MemoryImage> Open(const std::filesystem::path& folder);
   // The same without the lock or any wait, so it is good only for a look.
   static absl::StatusOr<MemoryImage> OpenUnlocked(const std::filesystem::path& folder);
+  // Likewise, if this node could load it. It keeps the files open, so that it still can after the image has
+  // expired and been deleted. It cannot if another node has loaded it, or it was released with no wait.
+  static absl::StatusOr<MemoryImage> Pin(const std::filesystem::path& folder, const ImageOwner& owner);
   // Deletes each image there or in a spare, unless a node loads it first. One that was never finished goes at
   // once.
   static absl::Status Release(const std::filesystem::path& folder, Duration after);
+
+  // Waits for the lock. NotFound if the image is gone by then.
+  absl::Status Lock();
 
   // The memory that loading or deleting it would give back.
   uint64_t size_bytes() const;
   // When it was finished, since 1970.
   std::chrono::nanoseconds written() const;
+  // As ImageOwner::born, of the node that wrote it. Zero if it does not say.
+  uint64_t writer_born() const;
   // Changes nothing.
   ImageVerdict Judge(const ImageOwner& owner) const;
 
@@ -81,10 +89,13 @@ class MemoryImage {
 
   struct Table;
   ImageVerdict Read(const ImageOwner& owner, Table& table) const;
+  // One for each that there could be. Those that cannot be opened are invalid.
+  std::vector<net::Fd> OpenParts() const;
   void Delete();
 
   std::filesystem::path folder_;
   net::Fd table_;
+  std::vector<net::Fd> pinned_parts_;
 };
 
 }  // namespace kvtarn::node

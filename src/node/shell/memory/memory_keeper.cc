@@ -25,8 +25,9 @@ absl::Status MemoryKeeper::Start(KeptMemory& kept) {
     waiting_.erase(waiting_.begin());
   }
   // Of a pool's images, the first that loads is kept. One that may be forged must not displace a signed one.
-  std::ranges::sort(waiting_, std::greater(),
-                    [](const Found& found) { return std::pair(!found.verdict.unproven, found.written); });
+  std::ranges::sort(waiting_, std::greater(), [](const Found& found) {
+    return std::tuple(!found.verdict.unproven, found.verdict.last_used, found.written);
+  });
 
   uint64_t largest = 0;
   for (const Found& found : waiting_) largest = std::max(largest, found.bytes);
@@ -37,6 +38,9 @@ absl::Status MemoryKeeper::Start(KeptMemory& kept) {
   if (lone) KVTARN_TRY(Take(*lone, kept));
   // Otherwise an image may be about to move in, and the machine would need the memory twice.
   if (lone || waiting_.empty()) Touch(kept);
+  if (touched_) return absl::OkStatus();
+  if (auto image = MemoryImage::Pin(waiting_.front().folder, Owner()); image.ok())
+    pinned_ = *std::move(image);
   return absl::OkStatus();
 }
 
@@ -100,6 +104,8 @@ absl::Status MemoryKeeper::PrepareFor(PoolId pool, KeptMemory& kept) {
                                       "or give it up with `kvtarn release-memory ",
                                       elsewhere, "`")};
   }
+  if (pinned_ && waiting_.front().verdict.pool == pool) TakePinned(kept);
+  pinned_.reset();
   for (const Found& found : std::exchange(waiting_, {})) {
     if (found.verdict.pool == pool) KVTARN_TRY(Take(found, kept));
   }
@@ -110,21 +116,23 @@ absl::Status MemoryKeeper::PrepareFor(PoolId pool, KeptMemory& kept) {
 
 Instant MemoryKeeper::LastMomentToLoad() const {
   constexpr Duration kMargin = 3s;
-  if (touched_ || waiting_.empty() || !waiting_.front().verdict.can_be_loaded()) return kNever;
-  return waiting_.front().verdict.expires - kMargin;
+  return pinned_ ? waiting_.front().verdict.expires - kMargin : kNever;
 }
 
 absl::Status MemoryKeeper::LoadBeforeExpiry(KeptMemory& kept) {
   const std::lock_guard lock(mutex_);
   if (stopping_) return absl::CancelledError("the node is stopping");
-  const Found found = waiting_.front();
-  // A namesake may have loaded it, and left a later one.
-  const absl::StatusOr<MemoryImage> image = MemoryImage::OpenUnlocked(found.folder);
-  if (!image.ok() || image->written() != found.written) return absl::OkStatus();
-  waiting_.erase(waiting_.begin());
-  KVTARN_TRY(Take(found, kept));
-  if (loaded_) Touch(kept);
+  if (TakePinned(kept) && loaded_) Touch(kept);
   return absl::OkStatus();
+}
+
+// A namesake may have loaded it, and left a later one. That goes on waiting.
+bool MemoryKeeper::TakePinned(KeptMemory& kept) {
+  std::optional<MemoryImage> image = std::exchange(pinned_, std::nullopt);
+  if (!image->Lock().ok()) return false;
+  Load(*std::move(image), waiting_.front().verdict, kept);
+  waiting_.erase(waiting_.begin());
+  return true;
 }
 
 absl::Status MemoryKeeper::Take(const Found& found, KeptMemory& kept) {
@@ -134,11 +142,15 @@ absl::Status MemoryKeeper::Take(const Found& found, KeptMemory& kept) {
     std::move(*image).Discard("the node has loaded another image of that pool");
     return absl::OkStatus();
   }
-  loaded_by_ = Owner();
-  kept = std::move(*image).Load(loaded_by_, arena_->bytes(),
-                                LimitsFor(options_.memory_bytes, drives_).granule_bytes);
-  if (!kept.replicas.empty()) loaded_ = found.verdict;
+  Load(*std::move(image), found.verdict, kept);
   return absl::OkStatus();
+}
+
+void MemoryKeeper::Load(MemoryImage image, const ImageVerdict& verdict, KeptMemory& kept) {
+  loaded_by_ = Owner();
+  kept = std::move(image).Load(loaded_by_, arena_->bytes(),
+                               LimitsFor(options_.memory_bytes, drives_).granule_bytes);
+  if (!kept.replicas.empty()) loaded_ = verdict;
 }
 
 // It expires when it would have, so that a node which keeps starting does not keep it for ever.
@@ -185,7 +197,7 @@ bool MemoryKeeper::BeginKeeping() {
 void MemoryKeeper::Keep(KeptMemory kept) {
   if (!next_) return;
   if (!kept.replicas.empty()) on_keeping_();
-  std::move(*next_).Save({options_.name, signers_.Note()}, std::move(kept), arena_->bytes(),
+  std::move(*next_).Save({options_.name, signers_.Note(), options_.born}, std::move(kept), arena_->bytes(),
                          options_.keep_memory);
   next_.reset();
 }

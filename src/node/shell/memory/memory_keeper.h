@@ -5,8 +5,9 @@
 //
 // A node learns its pool only from a metadata server, and that may start later. So a lone image is loaded at
 // once if the node could write it again, and is put back if the pool turns out to be another. Any other image
-// waits until the pool is known, or until it is about to expire, when no namesake can want it any more. Of
-// several images of that pool, the newest is loaded.
+// waits until the pool is known, or until it is about to expire, when no namesake can want it any more. It
+// is pinned meanwhile, in case the node is paused just then. Of several images of that pool, the one that
+// was used last is loaded.
 #pragma once
 
 #include <mutex>
@@ -52,10 +53,13 @@ class MemoryKeeper {
   };
 
   // With the tokens as they are now.
-  ImageOwner Owner() const { return {options_.name, options_.identity.Tokens()}; }
+  ImageOwner Owner() const { return {options_.name, options_.identity.Tokens(), options_.born}; }
   absl::Status FindInOwnFolders();
   void FindUnderOtherAddresses();
   absl::Status Take(const Found& found, KeptMemory& kept);
+  // Returns whether the image was still there.
+  bool TakePinned(KeptMemory& kept);
+  void Load(MemoryImage image, const ImageVerdict& verdict, KeptMemory& kept);
   absl::Status PutBack(KeptMemory& kept);
   void Touch(const KeptMemory& kept);
 
@@ -66,6 +70,7 @@ class MemoryKeeper {
   std::unique_ptr<Arena> arena_;
   bool touched_ = false;
   std::vector<Found> waiting_;
+  std::optional<MemoryImage> pinned_;  // The first of those.
   std::optional<ImageVerdict> loaded_;
   ImageOwner loaded_by_;
 
