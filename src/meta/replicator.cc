@@ -139,12 +139,13 @@ Instant Replicator::Flush(Instant now) {
   review_due_ |= heartbeat;
   if (!record_store_.reachable()) membership_.EtcdFailed();
   bool more = copies_ && copies_->Flush(now, heartbeat);
+  swap_turns_.set_has_clear(clears_.WantsSwap());
   if (!record_store_.busy()) more |= TalkToEtcd(now);
-  const bool starved = record_store_.overtaken() >= SwapTurns::kStarved;
+  const uint32_t plea = swap_turns_.PleaFor(record_store_.overtaken());
+  const bool starved = plea >= SwapTurns::kStarved;
   if (std::exchange(starved_, starved) != starved) peers_.GreetAll();
   if (copies_ || starved) {
-    peers_.Send({record(), record_store_.bytes(), !record_store_.can_swap(), stop_by_ != kNever,
-                 record_store_.overtaken()});
+    peers_.Send({record(), record_store_.bytes(), !record_store_.can_swap(), stop_by_ != kNever, plea});
   }
   if (stop_by_ != kNever) stopped_ = now >= stop_by_ || HasHandedOver();
   return more ? now : peers_.next_beat();

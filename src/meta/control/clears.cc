@@ -98,12 +98,20 @@ bool Clears::HasPlaceFor(const Request& request) const {
   return request.narrow ? IsFairShare(own, free) : free > 0;
 }
 
+// If the record lacks its cutoff, this server is behind, or etcd has lost that, or the client has made it up.
+bool Clears::IsToPlan(const Request& request) const {
+  return request.recorded_by == 0 && !request.refused && !IsPaused(request) &&
+         record_.Contains(Raw(request.cutoff));
+}
+
+bool Clears::WantsSwap() const {
+  return std::ranges::any_of(waiting_, [&](const Request& request) { return IsToPlan(request); });
+}
+
 void Clears::Plan(PoolRecord& next) {
   bool for_a_tenant = false;
   for (Request& request : waiting_) {
-    if (request.recorded_by != 0 || request.refused || IsPaused(request)) continue;
-    // Either this server is behind, or etcd has lost the cutoff, or the client has made it up.
-    if (!record_.Contains(Raw(request.cutoff))) continue;
+    if (!IsToPlan(request)) continue;
     request.refused = !Apply(request, next);
     for_a_tenant |= request.narrow && !request.refused;
   }

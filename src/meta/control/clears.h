@@ -43,6 +43,7 @@ class Clears {
   // Returns whether there is now something to plan. What is held back by a pause waits for the next plan, of
   // which there is one at every heartbeat.
   bool Receive(const Address& from, const wire::ClearNamespace& request);
+  bool WantsSwap() const;
   // Edits the record that is about to be proposed.
   void Plan(PoolRecord& next);
   // Answers each request that every shard's leader has heard of.
@@ -68,6 +69,7 @@ class Clears {
   static const Generations* EntryOf(const Request& request, const PoolRecord& record);
   static bool HasRoomFor(const Request& request, const PoolRecord& record);
   bool IsPaused(const Request& request) const;
+  bool IsToPlan(const Request& request) const;
   bool HasPlaceFor(const Request& request) const;
   // Returns false if the record has no room for it.
   bool Apply(Request& request, PoolRecord& next);

@@ -93,6 +93,21 @@ TEST_F(Clear, AStreamOfThemLetsAFarServerDropADeadBackup) {
   for (const meta::ShardRecord& each : world().etcd.record().shards) EXPECT_EQ(each.backups.size(), 1);
 }
 
+TEST_F(Clear, IsConfirmedBesideRemovesOnASlowEtcd) {
+  Boot({.shards = 6});
+  RunFor(5s);
+  for (Process* server : Metas()) world().etcd.distance[server->index()] = 300ms;
+  for (int i = 0; i < 7500; ++i) {
+    world().scheduler.After(
+        i * 20ms, [this] { client(1).Remove(world().NewItem(NamespaceId{2}).key.key, 5s, [](bool) {}); });
+  }
+  const Time end = world().scheduler.now() + 150s;
+  for (const Item item = NewItem(); world().scheduler.now() < end; RunFor(1s)) {
+    for (int clears = 0; clears < 3; ++clears) ASSERT_TRUE(Cleared(item));
+  }
+  world().etcd.distance.clear();
+}
+
 TEST_F(Clear, IsConfirmedAcrossABrokenLinkBetweenTwoLeaders) {
   Boot({.shards = 6});
   RunFor(5s);
