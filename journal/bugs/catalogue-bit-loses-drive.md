@@ -15,3 +15,8 @@ header, pointers and gaps. None revives an erased row, and one in a leaf costs a
 
 **Limit.** The guess that no bit outside a leaf need cost a row was wrong, for four bits of the test's file. They turn a leaf's number into that of a freed page with ids of the same range,
 or the reverse. Nothing then says which is the freed one, so only the rows that both have are kept. Taking all would revive erased rows.
+
+**That limit is within promise 2,** and cannot be lifted in this format. Take a sound file whose tree names leaf A and whose list names the freed page B, where the numbers differ in one bit.
+Take another with A and B the other way round. Flip that bit in the first one's tree, and in the second one's list: both now name B twice, and can be equal byte for byte. A row that is only in A is
+live in one, and erased in the other. So it must be dropped in both, or an erased row returns. That costs one leaf's replicas on one node, which are repaired from the others,
+and the promise allows for the loss of that whole node. `CatalogueBitTest.RowsInDoubt` allows exactly those bits. A bit in a row costs that row, as a bit in its payload would.

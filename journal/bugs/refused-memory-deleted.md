@@ -16,3 +16,7 @@ An image of 7bf192d is also tried with the mark before each token. A comment is 
 
 **Cost.** A node that moves to another pool or name on purpose leaves its image for up to `--keep-memory`. If the machine cannot hold both, the node exits until that is released.
 Memory is still lost if the metadata servers get the new token too, with no overlap: the node then joins, and cannot tell its image from a forgery.
+
+**That last case is a true limit.** In one history the node wrote its image and signed it with the old token. In another, somebody who stole the old token wrote the same files with bytes of their own,
+and the token was replaced for that reason. The node that starts has only the new token, and nothing else of its predecessor's that the thief could not have written. So it loads both images or neither,
+and to load the second is a wrong answer. `docs/security.md` replaces a token with an overlap, which keeps the memory, and `docs/restarts.md` says what happens without one. SSDs are not affected.

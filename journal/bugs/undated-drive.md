@@ -30,7 +30,7 @@ another drive no longer counts as a sign, and a memory that began empty is dated
 | Trust only what the index lists | After a rollback, an upgrade of the whole pool at once would lose everything. |
 | Date a drive by its youngest object, or by its files' times | A drive that was in use all along may have had no write for as long as any other. |
 
-**What is left, and open.** A node of 0.2.0 notes nothing of a Remove on a drive that lacks the key, and tells nobody which drives it has. So take two nodes of 0.2.0 that have both answered every Remove,
+**What was left.** A node of 0.2.0 notes nothing of a Remove on a drive that lacks the key, and tells nobody which drives it has. So take two nodes of 0.2.0 that have both answered every Remove,
 and let one have had its drive out meanwhile. If both are upgraded while the index is lost, their drives, etcd and all that they say can be alike, but for keys that nobody remembers. Either
 one loses what it holds, or the other brings objects back. The pool keeps the objects. It does so for any node, until the horizon moves with no server of 0.2.0 about, unless one of the signs above speaks against it.
 A node that still runs 0.2.0 marks nothing, and is trusted as before.
@@ -45,17 +45,21 @@ it then, and any later one still has its bar. A drive of the new release is kept
 - To count such a drive's node as still undated would also survive a change of leader. But it would trust a drive that had already failed under 0.2.0, and missed Removes that are forgotten.
   Only the index tells the two apart, so after a rebuild nothing does. For a failover the notes could go in the log. That has not been tried.
 
-*A node that is down while a pool's only metadata server is upgraded* is unknown to the new server. So that forgets Removes after 4,096 and not 16,384, and the node lost all that it held. This is open.
+*A node that is down while a pool's only metadata server is upgraded* is unknown to the new server. So that forgets Removes after 4,096 and not 16,384, and the node lost all that it held.
 So is the same loss [with three servers](upgrade-forgets-down-node.md), if the node had been given up before the upgrade.
 
 - To keep 16,384 for an hour would save its objects. But 0.2.0 may have confirmed a Remove of them while the node was down, and kept that in the server's memory alone. The drives and etcd are then the same as
   if it had not, so whatever keeps the objects in one case brings them back in the other. The test has both cases. Before the 4,096th Remove the pool does keep them in both, as 0.2.0 would.
 
-*A node that is rolled back, and upgraded again in a power cut, all within one failure of etcd,* loses its older objects. This is open.
+*A node that is rolled back, and upgraded again in a power cut, all within one failure of etcd,* loses its older objects.
 
 - The servers hear the node run 0.2.0, and have nowhere lasting to write that. Afterwards etcd and the drive are as if an old drive had been put back in the power cut, and that must be refused.
   The servers could only keep a node of 0.2.0 from joining while etcd is down, since it erases its horizons as it joins. That would make a rollback fail when the pool is already in trouble.
 
-**Tests.** `tests/upgrade/test_horizons.py`, where the open cases are expected to fail, and the scenarios `Remove.*Undated*`. The deliberate bugs are `undated_drive_trusted` and `dated_before_refusals`.
+**None of this is open any more.** The mechanism above was [replaced](../keeping-every-bar.md): no Remove is forgotten now, so no horizon moves, and a replica in doubt is withheld and never freed for that.
+A node that was down or given up during the upgrade keeps all that it held, and `kvtarn release NODE` serves it. `test_it_waits_for_release` in `tests/formats/test_absent_drives.py` shows that on a pool that 0.2.0 wrote.
+The loss after a rollback needed a node of 0.2.0 in an upgraded pool, which refuses its protocol. The drive that missed a Remove is [a proved limit](../limits-on-removed-objects.md#a-drive-of-020-that-missed-a-remove).
+
+**Tests, at the time.** `tests/upgrade/test_horizons.py`, where the open cases are expected to fail, and the scenarios `Remove.*Undated*`. The deliberate bugs are `undated_drive_trusted` and `dated_before_refusals`.
 
 **Cost.** Three fields of protocol 5, and two in etcd. The open case lasts for as long as a node is undated.

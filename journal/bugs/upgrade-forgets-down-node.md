@@ -1,4 +1,4 @@
-# An upgrade from 0.2.0 forgets a node that was given up (the loss is open)
+# An upgrade from 0.2.0 forgets a node that was given up
 
 **How it showed.** A node was given up under 0.2.0, and the three metadata servers were then upgraded one by one.
 
@@ -12,7 +12,7 @@
 **Fix, of the first.** The first swap after one by 0.2.0 sets a flag in the pool's record, and while that is set, no Remove is confirmed without etcd. A server clears it once it has seen it for an hour,
 which is how long a node that is gone is remembered. Restarts can lengthen that time, and never shorten it. A first form kept the time of day there, and a tester ended the hour with a clock that was two hours fast.
 
-**The second is open,** for [the same reason as with one server](undated-drive.md). Release 0.2.0 may have confirmed a Remove of the node's objects after giving it up, which leaves nothing in
+**The second stayed open until [no Remove was forgotten any more](undated-drive.md),** for [the same reason as with one server](undated-drive.md). Release 0.2.0 may have confirmed a Remove of the node's objects after giving it up, which leaves nothing in
 the log either. Only the horizon then keeps those objects away, so to hold it back would turn a miss into a wrong answer. With the horizon left where it was, 33 of 100 removed objects came back.
 Learning the node's name from a server of 0.2.0 would do the same.
 
