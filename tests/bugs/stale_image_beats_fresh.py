@@ -18,7 +18,7 @@ from verdict import verdict
 def stop(node: subprocess.Popen[str]) -> None:
     node.terminate()
     node.send_signal(signal.SIGCONT)
-    assert node.wait() == 0
+    assert node.wait() == 0, (node.returncode, pool.logs())
 
 
 pool, listen = new_pool(nodes=0, replicas=1, token=TOKEN), free_address()
