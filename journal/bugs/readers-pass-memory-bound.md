@@ -46,6 +46,8 @@ In the runs above, every restore that was not shed still ended whole.
 | Take a buffer back, and read it again later | Its frame's header has left, so the whole connection would wait for the drive, in the carrier's threads. |
 | Pay for buffers out of `--memory` | Sixty-four drives wanted twice this node's memory. |
 
-**Cost.** Beside eight tokens of its own tenant that hoard buffers, a restore took 57 ms, against 19 alone. Shorter stretches and the hang-ups were not timed.
+**Cost.** None was found beside eight tokens that hoard buffers: on two cores, a restore took 0.8 to 5.9 times its usual wait in 12 runs, and 2.2 to 5.9 in 6 runs before. Shorter stretches and the hang-ups were not timed.
+
+With four cases at once on two cores, 32 runs took 82 to 91 MiB.
 
 **Tests.** `small_sockets_pass_memory_bound.py`, `SsdReadsTest.WithNoBufferFree*` and `OneJobOrToken*`, `VisitTest.AVisitorIsCutOff*`, and `BufferPlan.*`.

@@ -16,3 +16,6 @@ The age is the table's modification time. Its expiry would mislead when `--keep-
 **The stale image still won** if its process saved after the newer one had: 20 of 20 objects, in the case `late`. A clock that was set back would have done the same.
 The table now says when any of its replicas was last stored or read, on the boot's monotonic clock, and the latest wins. A new field needs no new format after all. Images of earlier releases lack it,
 and come after those that have it, by modification time. The start of each process was the other candidate. It lost because an older process may serve again after a younger one has gone.
+
+**Not explained.** Once, on busy cores, the plain case's paused node did not exit with 0 when it was resumed and stopped. Its status and log were not kept, and the script now prints them.
+It did not recur in over 200 runs. Nor did any of 1,630 such stops crash in a loop, though that allowed a death by SIGTERM itself.
