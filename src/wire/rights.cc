@@ -127,6 +127,8 @@ void Rights::MarkTenant(wire::Message& batch) const {
     clear.set_narrow(!unlimited());
   }
   if (unlimited()) return;
+  if (batch.has_unreachable_nodes())
+    batch.mutable_unreachable_nodes()->set_read_only(scope_.level < Level::kWrite);
   const uint64_t token = batch.claims().empty() ? 0 : token_id();
   for (wire::Claim& claim : *batch.mutable_claims()) claim.set_token(token);
   for (wire::Lookup& lookup : *batch.mutable_lookups()) {
