@@ -38,6 +38,7 @@ void Leaves::Receive(Instant now, const wire::Leave& leave) {
 }
 
 void Leaves::Report(Instant now, wire::MetaStatus& status) const {
+  status.set_closed(closed_);
   for (const Entry& entry : entries_) {
     if (now < entry.until) *status.add_leaves() = entry.leave;
     if (!entry.leave.of_roll() || now >= entry.until + kRollsRemembered) continue;

@@ -17,6 +17,8 @@ class Leaves {
 
   // As StatusRequest::leave says. One for which there is no room is not listed, and its asker says no.
   void Receive(Instant now, const wire::Leave& leave);
+  // A closed pool gives every server leave, until this one restarts.
+  void set_closed(bool closed) { closed_ = closed; }
   void Report(Instant now, wire::MetaStatus& status) const;
 
  private:
@@ -26,6 +28,7 @@ class Leaves {
   };
 
   std::vector<Entry> entries_;
+  bool closed_ = false;
 };
 
 }  // namespace kvtarn::meta

@@ -61,6 +61,7 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
     rivals_.HearRival(now);
   }
   if (message.has_replication()) return replicator_.Receive(now, message.replication());
+  if (message.has_close_pool()) Close(now, from, message);
   if (message.has_status_request()) AnswerStatus(now, from, message.status_request());
   if (!shards_) return;
   if (message.pool() != 0 && PoolId{message.pool()} != record().id) {
@@ -117,6 +118,13 @@ void MetaServer::AnswerStatus(Instant now, const Address& from, const wire::Stat
   if (request.has_leave()) leaves_.Receive(now, request.leave());
   if (request.has_leave() && shards_) shards_->NoteLeave(request.leave(), now + Leaves::kTerm);
   if (request.probe()) replicator_.ProbeEtcd();
+  *outbox().To(from).mutable_meta_status() = Status(now);
+}
+
+// A server that has yet to read etcd cannot tell whose order it is, and obeys.
+void MetaServer::Close(Instant now, const Address& from, const wire::Message& message) {
+  if (shards_ && PoolId{message.pool()} != record().id) return;
+  leaves_.set_closed(!message.close_pool().cancel());
   *outbox().To(from).mutable_meta_status() = Status(now);
 }
 

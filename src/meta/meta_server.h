@@ -49,6 +49,7 @@ class MetaServer : public Actor {
 
  private:
   void AnswerStatus(Instant now, const Address& from, const wire::StatusRequest& request);
+  void Close(Instant now, const Address& from, const wire::Message& message);
   void Retire(const Address& from, const wire::Retire& request);
   void Order(const Address& from, const wire::NodeOrder& request);
   void AnswerMapRequest(Instant now, const Address& from, const wire::MapRequest& request);

@@ -66,6 +66,9 @@ void Shards::Receive(Instant now, const Address& from, const wire::Message& mess
       message.node().empty() ? std::nullopt : server_->fleet.Find(message.node());
   if (node && message.has_trial_request())
     OrderTrial(server_->fleet, *node, message.trial_request(), outbox_);
+  for (const wire::TrialResult& result : message.trial_results()) {
+    if (node) server_->reachability.Hear(*node, result);
+  }
   HearOfNodes(from, message);
   lanes_->Deal(from, message, node, beating);
   if (message.has_namespaces_request()) {
@@ -93,9 +96,7 @@ std::optional<NodeId> Shards::Hear(const Address& from, const wire::Message& mes
 void Shards::HearOfNodes(const Address& from, const wire::Message& message) {
   for (const auto& node : message.slow_nodes()) server_->stragglers.Hear(node, from, message.sender_host());
   counters_->slow_transfers += message.slow_nodes_size();
-  if (!message.has_unreachable_nodes()) return;
-  for (std::string& node : server_->reachability.Hear(server_->now, from, message.unreachable_nodes()))
-    outbox_.To(from).add_absent_nodes(std::move(node));
+  if (message.has_unreachable_nodes()) server_->reachability.Hear(server_->now, from, message, outbox_);
 }
 
 void Shards::Disconnected(Instant, const Address& peer) {

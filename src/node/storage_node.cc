@@ -34,7 +34,7 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       headroom_(table_.memory(), reservation_queue_, ssd_, drainer_),
       rechecker_(table_, std::bind_front(&StorageNode::Rechecked, this)),
       copier_(table_, sessions_, reservation_queue_, ssd_, verdict_poller_, mover, outbox(), config_.timing),
-      examiner_(mover) {}
+      examiner_(mover, outbox()) {}
 
 void StorageNode::Receive(Instant now, const Address& connection, const wire::Message& message) {
   const Address from = routes_.Receive(connection, message);
@@ -74,7 +74,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
       copier_.Begin(now, order);
     }
   }
-  for (const auto& order : message.trial_orders()) examiner_.Begin(now, order);
+  for (const auto& order : message.trial_orders()) examiner_.Begin(now, from, order);
   for (const auto& verdict : message.verdicts()) {
     if (sessions_.Accept(from, verdict.scope(), FromWire(verdict.key()))) OnVerdict(now, verdict);
   }

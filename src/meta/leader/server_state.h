@@ -74,7 +74,7 @@ struct ServerState {
   PagePool pages{};
   Fleet fleet{timing};
   Stragglers stragglers{fleet};
-  Reachability reachability{fleet, timing};
+  Reachability reachability{fleet, timing, random};
   Placement placement{fleet, random};
   WishedSpace wished_space{};
   Relaxed<uint64_t> last_object_id{};

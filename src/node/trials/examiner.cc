@@ -15,7 +15,7 @@ Job JobOf(Instant now, const wire::TrialOrder& order) {
 
 }  // namespace
 
-void Examiner::Begin(Instant now, const wire::TrialOrder& order) {
+void Examiner::Begin(Instant now, const Address& server, const wire::TrialOrder& order) {
   if (trials_.size() >= kMostTrials || trials_.contains(order.id()) || order.id() == 0) return;
   Trial& trial = trials_[order.id()];
   trial.bytes.resize(SampleBytes());
@@ -26,10 +26,19 @@ void Examiner::Begin(Instant now, const wire::TrialOrder& order) {
   read.request.set_trial(true);
   read.request.set_length(SampleBytes());
   read.into = {trial.bytes};
-  trial.transfer =
-      mover_.Start(std::move(transfer), [this, order](Instant then, const std::vector<PartResult>& results) {
-        results.front().status == wire::OK ? WriteBack(then, order) : void(trials_.erase(order.id()));
-      });
+  trial.transfer = mover_.Start(std::move(transfer),
+                                [this, server, order](Instant then, const std::vector<PartResult>& results) {
+                                  const bool passed = results.front().status == wire::OK;
+                                  if (order.for_report()) return Report(server, order, passed);
+                                  passed ? WriteBack(then, order) : void(trials_.erase(order.id()));
+                                });
+}
+
+void Examiner::Report(const Address& server, const wire::TrialOrder& order, bool passed) {
+  wire::TrialResult& result = *outbox_.To(server).add_trial_results();
+  result.set_node(order.node());
+  result.set_passed(passed);
+  trials_.erase(order.id());
 }
 
 void Examiner::WriteBack(Instant now, const wire::TrialOrder& order) {

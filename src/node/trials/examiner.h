@@ -1,4 +1,5 @@
 // This node's part in the trials of others (trials.h): it reads a node's sample, and writes back what it got.
+// In a trial for a client's report, it only reads, and tells the server that asked whether it could.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -6,15 +7,16 @@
 #include <vector>
 
 #include "peer/mover.h"
+#include "wire/outbox.h"
 
 namespace kvtarn::node {
 
 class Examiner {
  public:
-  explicit Examiner(Mover& mover) : mover_(mover) {}
+  Examiner(Mover& mover, Outbox& outbox) : mover_(mover), outbox_(outbox) {}
 
   // It ignores an order if it has too many. That node will ask again.
-  void Begin(Instant now, const wire::TrialOrder& order);
+  void Begin(Instant now, const Address& server, const wire::TrialOrder& order);
   // Ends the transfers that hang.
   void Tick(Instant now);
 
@@ -25,9 +27,11 @@ class Examiner {
     Instant give_up_at;
   };
 
+  void Report(const Address& server, const wire::TrialOrder& order, bool passed);
   void WriteBack(Instant now, const wire::TrialOrder& order);
 
   Mover& mover_;
+  Outbox& outbox_;
   absl::btree_map<uint64_t, Trial> trials_;  // By id. Each has a transfer under way.
 };
 
