@@ -37,6 +37,7 @@ int main(int argc, char** argv) {
   AddAdminCommands(kvtarn);
   AddReleaseHeldCommand(kvtarn);
   AddRollCommand(kvtarn);
+  AddCloseCommand(kvtarn);
   AddMetaCommand(kvtarn);
   AddNodeCommand(kvtarn);
   kvtarn.Subcommand("bench", "Measure a pool");  // These two are for the help alone.

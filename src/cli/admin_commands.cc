@@ -43,10 +43,7 @@ absl::StatusOr<Survey> Look(AdminFlags& flags) {
   // A server would only hang up on the order, which looks like a failure of the network.
   if (ScopeOf(flags.pool).level != Scope::Level::kPool)
     return absl::PermissionDeniedError("only the pool's own token may drain or retire a server");
-  absl::StatusOr<Survey> survey = launch::TakeSurvey(flags.pool.address, flags.pool.identity());
-  if (survey.ok() && survey->shards == 0)
-    return absl::UnavailableError("the pool is down; see `kvtarn status`");
-  return survey;
+  return launch::ToChange(launch::TakeSurvey(flags.pool.address, flags.pool.identity()));
 }
 
 // Waits until `left` says none, printing how it goes. Fails if that number has not fallen for `stall`.

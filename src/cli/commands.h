@@ -17,6 +17,7 @@ void AddRecoverCommand(Command& kvtarn);
 void AddAdminCommands(Command& kvtarn);
 void AddReleaseHeldCommand(Command& kvtarn);
 void AddRollCommand(Command& kvtarn);
+void AddCloseCommand(Command& kvtarn);
 
 // The servers.
 void AddMetaCommand(Command& kvtarn);

@@ -70,7 +70,8 @@ absl::Status Get(Client& client, const ObjectFlags& flags) {
 
 absl::Status Remove(Client& client, const ObjectFlags& flags) {
   if (client.Remove(flags.key.bytes)) return absl::OkStatus();
-  return absl::UnavailableError("the pool did not confirm it in time; see `kvtarn status`, and try again");
+  return absl::UnavailableError(
+      "the pool did not confirm it in time, or it was refused as above; see `kvtarn status`");
 }
 
 ObjectFlags& RunWithClient(Command& command, absl::Status (*body)(Client&, const ObjectFlags&)) {

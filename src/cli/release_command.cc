@@ -81,9 +81,9 @@ absl::Status Release(ReleaseFlags& flags) {
   KVTARN_TRY(Resolve(flags.pool));
   if (ScopeOf(flags.pool).level != Scope::Level::kPool)
     return absl::PermissionDeniedError("only the pool's own token may release objects");
-  const absl::StatusOr<Survey> survey = launch::SurveyMeta(flags.pool.address, flags.pool.identity());
+  const absl::StatusOr<Survey> survey =
+      launch::ToChange(launch::SurveyMeta(flags.pool.address, flags.pool.identity()));
   KVTARN_TRY(survey.status());
-  if (survey->shards == 0) return absl::UnavailableError("the pool is down; see `kvtarn status`");
   return flags.node.empty() ? ReleasePool(flags, *survey) : ReleaseNode(flags, *survey);
 }
 

@@ -135,7 +135,7 @@ std::string ChooseBatch(const Survey& survey, const Group& group, launch::Restar
   };
   std::string objection = ObjectionToRoll(survey);
   if (!objection.empty()) return objection;
-  const launch::Findings findings = {.on_leave = launch::OnLeave(survey), .probe_follows = true};
+  const launch::Findings findings = gate.FirstFindings(survey);
   const bool nodes_only = group.role == "node";
   batch.clear();
   for (const std::string& name : group.names) {
@@ -176,9 +176,12 @@ absl::Status Roll(RollFlags& flags) {
   net::KeptConnections kept;
   const Instant began = Now();
   const absl::StatusOr<Survey> first = Await(flags, kept, [](const Survey& survey) {
+    if (!survey.mandate.ok() || survey.closed()) return std::string();  // Waiting would not help.
     return survey.ready() ? ObjectionToRoll(survey) : "the pool is not ready; see `kvtarn status`";
   });
   KVTARN_TRY(first.status());
+  KVTARN_TRY(first->mandate);
+  if (first->closed()) return absl::AbortedError("the pool is closed; run `kvtarn close --cancel` first");
 
   if (!flags.nodes_only && first->meta.size() == 1) {
     return absl::FailedPreconditionError(

@@ -13,7 +13,6 @@
 #include "cli/server_flags.h"
 #include "cli/settings.h"
 #include "cli/table.h"
-#include "launch/halt_watch.h"
 #include "launch/problems.h"
 #include "launch/restart_gate.h"
 #include "net/clock.h"
@@ -28,8 +27,6 @@ using launch::Survey;
 // In a larger pool, the table lists only nodes that need attention, and only so many.
 constexpr size_t kMaxListedNodes = 40;
 constexpr Duration kAskAgainAfter = 500ms;
-// For the gate to say yes once etcd is back.
-constexpr Duration kWaitAfterEtcd = 10s;
 
 struct StatusFlags {
   PoolFlags pool;
@@ -41,7 +38,7 @@ struct StatusFlags {
   std::string may_restart;
   bool of_node = false;  // It is known to be a node's name, whoever else has it.
   Duration wait{};
-  Duration wait_for_etcd{};
+  Duration wait_if_refused{};
 };
 
 Json NodeJson(const wire::NodeStatus& node) {
@@ -69,6 +66,7 @@ Json NodeJson(const wire::NodeStatus& node) {
 
 std::string ToJson(const Survey& survey) {
   Json json = {{"ready", survey.ready()},
+               {"closed", survey.closed()},
                {"objects", survey.objects},
                {"hold", survey.hold != 0},
                {"all_given_back", survey.all_given_back},
@@ -168,19 +166,18 @@ std::string NodeTable(const Survey& survey, bool all) {
 absl::Status AnswerMayRestart(const StatusFlags& flags) {
   const std::set<std::string> names = absl::StrSplit(flags.may_restart, ',');
   Instant give_up_at = Now() + flags.wait;
-  const Instant at_the_latest = Now() + flags.wait_for_etcd;
+  const Instant at_the_latest = Now() + flags.wait_if_refused;
   absl::StatusOr<std::string> objection;
   using Asker = launch::RestartGate::Asker;
   launch::RestartGate gate(flags.pool.address, flags.pool.identity(),
                            flags.no_reserve ? Asker::kOnlooker : Asker::kRestarter, flags.patience);
-  launch::HaltWatch watch(names, flags.pool.address, flags.pool.identity(), flags.patience);
   for (;; std::this_thread::sleep_for(kAskAgainAfter)) {
     objection = gate.Ask(names, flags.of_node);
     KVTARN_TRY(objection.status());
     if (objection->empty() || *objection == launch::kOnlyMetaServer) break;
-    if (give_up_at < at_the_latest && !flags.of_node && watch.StopWouldHalt())
-      give_up_at = std::clamp(Now() + kWaitAfterEtcd, give_up_at, at_the_latest);
-    if (Now() >= give_up_at) break;
+    const Instant now = Now();
+    if (gate.at_stake()) give_up_at = std::max(give_up_at, std::min(now + flags.wait, at_the_latest));
+    if (now >= give_up_at && (!gate.at_stake() || now >= at_the_latest)) break;
   }
   if (flags.json) {
     const Json json = {{"may_restart", objection->empty()}, {"objection", *objection}};
@@ -222,7 +219,8 @@ absl::Status ShowStatus(StatusFlags& flags) {
   KVTARN_TRY(Resolve(flags.pool));
   if (!flags.may_restart.empty()) return AnswerMayRestart(flags);
   if (flags.wait > 0s) return absl::InvalidArgumentError("--wait goes with --may-restart");
-  if (flags.wait_for_etcd > 0s) return absl::InvalidArgumentError("--wait-for-etcd goes with --may-restart");
+  if (flags.wait_if_refused > 0s)
+    return absl::InvalidArgumentError("--wait-if-refused goes with --may-restart");
   if (flags.no_reserve) return absl::InvalidArgumentError("--no-reserve goes with --may-restart");
   const absl::StatusOr<Survey> survey =
       launch::TakeSurvey(flags.pool.address, flags.pool.identity(), flags.patience);
@@ -267,14 +265,11 @@ void AddStatusCommand(Command& kvtarn) {
                       return file.empty() ? absl::InvalidArgumentError("expected a file") : absl::OkStatus();
                     }});
   status.Add("--wait", flags.wait, "With --may-restart, wait this long for the answer to be yes", 0s);
-  // Keeps a stop hook from giving up while etcd is down, when stopping one metadata server would stop the
-  // pool; that gain was not measured. Off, since it can hold up a stop for all of this time. Turn it on in a
-  // metadata server's stop hook, as the chart and the systemd unit do. See
-  // journal/bugs/stop-hook-gives-up.md.
-  status.Add("--wait-for-etcd", flags.wait_for_etcd,
-             "With --may-restart, wait this long if the pool is serving, and would stop since etcd cannot "
-             "record a failover",
-             0s);
+  // Keeps a stop hook from stopping a server that the pool cannot spare; that gain was not measured. Off,
+  // since it holds up every stop of a pool that is taken down without `kvtarn close`. Turn it on in a stop
+  // hook, as the chart and the systemd units do. See journal/closing-a-pool.md.
+  status.Add("--wait-if-refused", flags.wait_if_refused,
+             "With --may-restart, wait this long while the pool says no; --wait is then for its silence", 0s);
   // Spares other restarts the 10 s for which a yes holds them up; no other gain was measured. Off, since two
   // askers could both be told yes, and together lose objects. Turn it on only in a script that restarts
   // nothing. See journal/bugs/gate-two-askers.md.

@@ -36,7 +36,9 @@ class ClientActor final : public Actor {
   // Cancels all calls, and ends the work in the background for good. It may be destroyed once it is idle.
   void Close();
   Whereabouts whereabouts() const { return context_.pending_requests.whereabouts(); }
-  bool has_used_pool() const { return context_.pending_requests.used(); }
+  bool HasMovedOnFrom(const Whereabouts& earlier) const {
+    return context_.pending_requests.HasMovedOnFrom(earlier);
+  }
   void SeekMap() { context_.pending_requests.SeekMap(); }
   sharing::Rank& rank() { return rank_; }
   bool idle() const { return calls_.empty() && !prober_.stopping(); }
@@ -87,7 +89,8 @@ class ClientActor final : public Actor {
 
   Context context_;
   LookupLine lookup_line_{context_.settings.timing.resend};
-  Prober prober_{context_.nodes, context_.mover, context_.pending_requests, context_.settings.timing};
+  Prober prober_{context_.nodes, context_.mover, context_.pending_requests, context_.settings.timing,
+                 context_.settings.machine};
   PromptMemory prompts_;
   sharing::Rank rank_;
   absl::btree_map<CallId, OpenCall> calls_;

@@ -74,8 +74,11 @@ void ClientThread::Cancel(CallId call) {
 void ClientThread::Receive(Instant now, const Address& from, const wire::Message& message) {
   failed_.clear();
   logic_.Receive(now, from, message);
-  const bool may_differ = message.has_map() || logic_.has_used_pool() != whereabouts_.back().used;
-  if (may_differ && logic_.whereabouts() != whereabouts_.back())
+  if (message.has_map()) NoteWhereabouts();
+}
+
+void ClientThread::NoteWhereabouts() {
+  if (logic_.whereabouts() != whereabouts_.back())
     latest_whereabouts_ = &whereabouts_.emplace_back(logic_.whereabouts());
 }
 
@@ -110,7 +113,9 @@ Instant ClientThread::Poll(Instant now) {
     FillMemoryReserve();
   }
   if (closing_) logic_.Close();
+  if (logic_.HasMovedOnFrom(whereabouts_.back())) NoteWhereabouts();  // Before any call can report.
   const Instant wake = logic_.Poll(now);
+  if (logic_.HasMovedOnFrom(whereabouts_.back())) NoteWhereabouts();
   mover_.EndTurn();
   outbox() = std::exchange(logic_.outbox(), {});
   if (closing_ && logic_.idle()) {

@@ -39,6 +39,7 @@ class ClientThread : private Actor {
   void Dialled(Instant now, const Address& peer, const std::vector<Address>& pinned) override;
   void Disconnected(Instant now, const Address& peer) override;
   Instant Poll(Instant now) override;
+  void NoteWhereabouts();
   void EndCallsAfterShortage(Instant now);
 
   std::atomic<uint64_t> last_call_ = 0;

@@ -68,7 +68,7 @@ Instant Prober::Report(Instant now) {
     if (node->failed_probe) addresses.push_back(node->address);
   }
   if (addresses == reported_ && now < report_due_) return report_due_;
-  pending_requests_.ReportUnreachable(addresses);
+  pending_requests_.ReportUnreachable(addresses, machine_);
   if (std::exchange(reported_, addresses) != addresses) return report_due_ = now + timing_.resend;
   return report_due_ = reported_.empty() ? kNever : now + timing_.node_absent / 2;
 }

@@ -8,7 +8,7 @@
 // out.
 // - A metadata server says that it does not hear the node either, and so will send nobody there.
 //
-// A node that fails a probe as well is reported to every metadata server, for `kvtarn status`.
+// A node that fails a probe as well is reported to every metadata server, for `kvtarn status` and the gate.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -21,8 +21,13 @@ namespace kvtarn::client {
 
 class Prober {
  public:
-  Prober(KnownNodes& nodes, Mover& mover, PendingRequests& pending_requests, const Timing& timing)
-      : nodes_(nodes), mover_(mover), pending_requests_(pending_requests), timing_(timing) {}
+  Prober(KnownNodes& nodes, Mover& mover, PendingRequests& pending_requests, const Timing& timing,
+         uint64_t machine)
+      : nodes_(nodes),
+        mover_(mover),
+        pending_requests_(pending_requests),
+        timing_(timing),
+        machine_(machine) {}
 
   void Receive(const wire::Message& message);
   Instant Poll(Instant now);
@@ -45,6 +50,7 @@ class Prober {
   Mover& mover_;
   PendingRequests& pending_requests_;
   const Timing timing_;
+  const uint64_t machine_;
   absl::btree_map<Address, Probe> probes_;
   std::vector<Address> reported_;  // In the latest report.
   Instant report_due_ = kNever;

@@ -117,6 +117,11 @@ std::vector<std::string> Problems(const Survey& survey) {
   const auto name = [&](const std::string& names, const char* trouble) {
     if (!names.empty()) problems.push_back(absl::StrCat(names, ": ", trouble));
   };
+  if (survey.closed()) {
+    problems.emplace_back(
+        "The pool is closed, so any server may stop at once. If it is to go on, run `kvtarn close "
+        "--cancel`.");
+  }
   if (survey.shards == 0) problems.emplace_back("No metadata server has read the shard map from etcd yet.");
   note(survey.leaderless_shards, "shard", "without a leader: reads there miss, and Puts are refused.");
   note(survey.stalled_shards, "shard",
@@ -238,6 +243,8 @@ std::vector<std::string> Problems(const Survey& survey) {
 
 std::vector<std::string> Remarks(const Survey& survey) {
   std::vector<std::string> remarks;
+  if (!survey.mandate.ok())
+    remarks.push_back(absl::StrCat("Removes, Clears and orders are ", survey.mandate.message(), "."));
   const std::string debtors =
       Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_loan_bytes() > 0; });
   if (!debtors.empty()) {

@@ -26,7 +26,9 @@ std::string DoubtAbout(const Survey& survey, const Findings& findings, const wir
   if (survey.unanswering.contains(name) && !KVTARN_MUTANT("gate_trusts_unanswering_node"))
     return "does not answer";
   if (IsStuck(node)) return "cannot move payload";
-  if (node.unreachable_by() > 0) return "is out of some clients' reach";
+  if (node.cut() == wire::NodeStatus::CONFIRMED) return "is out of reach of some clients' machines";
+  if (node.cut() == wire::NodeStatus::CLAIMED && !findings.claims_expired)
+    return "is out of some clients' reach";
   if (survey.just_returned.contains(name) || (node.up() && node.unattached_shards() > 0))
     return "has yet to tell every shard what it holds";
   if (node.up() && node.stats().ssd_drives_in_doubt() > 0) return "has an SSD that lags or gives errors";
@@ -114,6 +116,12 @@ std::string ObjectionForMemory(const Survey& survey, const Findings& findings, c
       return absl::StrCat(node->name(),
                           " would lose what is on its SSD, whose files have been deleted or moved, or are "
                           "read-only. Drain the node first.");
+    }
+    // Its write may yet fail. A drive that only hangs is soon given up, and then stands in nobody's way.
+    if (!findings.probe_follows && node->drives_probing() > 0 && node->stats().ssd_used_bytes() > 0) {
+      return absl::StrCat(node->name(),
+                          " might lose what is on its SSD, which has yet to finish the gate's write. Drain "
+                          "the node first, or give a longer --timeout.");
     }
     if (const uint64_t lacking = node->stats().memory_dir_lacks_bytes(); lacking > 0) {
       return absl::StrCat(node->name(), " could not keep its memory: its --memory-dir lacks ",

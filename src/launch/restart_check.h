@@ -17,6 +17,8 @@ struct Findings {
   std::set<std::string> unproven;  // Metadata servers that have not gone through etcd's log since then.
   // What the last probe found of a drive's files may have been mended since, so it is left to the next.
   bool probe_follows = false;
+  // The asker has waited out the clients whose word no node bears out (RestartGate::kTermOfClaims).
+  bool claims_expired = false;
 };
 
 // Why not, as a sentence; or empty if they may. Each name is a node's, a metadata server's or a rack's, and

@@ -1,6 +1,7 @@
 #include "launch/restart_gate.h"
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
 
 #include <thread>
 
@@ -55,6 +56,15 @@ bool IsGrantedToRoll(const wire::Leave& wanted, const std::vector<wire::Leave>& 
   });
 }
 
+bool MayCountOn(const Survey& survey, Names names, bool nodes_only) {
+  for (const wire::NodeStatus& node : survey.nodes) {
+    const bool is_meta_too =
+        !nodes_only && std::ranges::count(survey.meta, node.name(), &Survey::Meta::name) > 0;
+    if (!node.up() && !is_meta_too) names.erase(node.name());
+  }
+  return !names.empty() && std::ranges::any_of(survey.meta, &Survey::Meta::up);
+}
+
 // What has not moved on between two surveys.
 Findings FindStale(const Survey& before, const Survey& after, bool needs_etcd) {
   Findings findings;
@@ -77,12 +87,12 @@ Findings FindStale(const Survey& before, const Survey& after, bool needs_etcd) {
   return findings;
 }
 
+}  // namespace
+
 Address WayTo(const Survey::Meta& server, const Survey& survey) {
   const auto relay = std::ranges::find_if(survey.meta, [](const auto& m) { return m.up && !m.indirect; });
   return server.indirect && relay != survey.meta.end() ? Via(relay->address, server.address) : server.address;
 }
-
-}  // namespace
 
 Names OnLeave(const Survey& survey) {
   Names names;
@@ -90,11 +100,28 @@ Names OnLeave(const Survey& survey) {
   return names;
 }
 
-absl::StatusOr<std::string> RestartGate::Ask(const Names& names, bool nodes_only) {
+Findings RestartGate::FirstFindings(const Survey& survey) const {
+  return {.on_leave = OnLeave(survey), .probe_follows = true, .claims_expired = Now() >= claims_expire_at_};
+}
+
+absl::StatusOr<Survey> RestartGate::Look() {
   absl::StatusOr<Survey> survey = SurveyMeta(addresses_, identity_, patience_);
+  if (survey.ok() && !pool_.servers().empty() && survey->map.pool() != pool_.pool()) {
+    const auto address = [](std::string* text, const auto& server) { text->append(server.address()); };
+    survey = SurveyMeta(absl::StrJoin(pool_.servers(), ",", address), identity_, patience_);
+  }
+  if (survey.ok() && survey->shards > 0 && survey->mandate.ok()) pool_ = survey->map;
+  return survey;
+}
+
+absl::StatusOr<std::string> RestartGate::Ask(const Names& names, bool nodes_only) {
+  absl::StatusOr<Survey> survey = Look();
   KVTARN_TRY(survey.status());
+  at_stake_ = MayCountOn(*survey, names, nodes_only);
+  if (!survey->mandate.ok()) return absl::StrCat("The question is ", survey->mandate.message(), ".");
+  if (survey->closed() && asker_ != Asker::kRoll) return "";
   absl::StatusOr<std::string> objection =
-      ObjectionToRestart(*survey, names, {.on_leave = OnLeave(*survey), .probe_follows = true}, nodes_only);
+      ObjectionToRestart(*survey, names, FirstFindings(*survey), nodes_only);
   if (!objection.ok() || !objection->empty()) return objection;
 
   Question question{names, nodes_only};
@@ -147,7 +174,7 @@ absl::StatusOr<std::string> RestartGate::Confirm(Question& question, Survey& sur
   Findings findings;
   for (const Instant give_up_at = Now() + Timing().node_absent;;) {
     std::this_thread::sleep_for(kSurveyPause);
-    absl::StatusOr<Survey> latest = SurveyMeta(addresses_, identity_, patience_);
+    absl::StatusOr<Survey> latest = Look();
     KVTARN_TRY(latest.status());
     survey = *std::move(latest);
     findings = FindStale(before, survey, question.of_meta);
@@ -160,6 +187,7 @@ absl::StatusOr<std::string> RestartGate::Confirm(Question& question, Survey& sur
     if (!waits || Now() >= give_up_at) break;
   }
   AddOnLeave(survey, earlier, findings.on_leave);
+  findings.claims_expired = Now() >= claims_expire_at_;
   findings.probe_follows = asker_ != Asker::kRestarter || !IsGrantedToRoll(leave_, earlier);
   absl::StatusOr<std::string> objection =
       ObjectionToRestart(survey, question.names, findings, question.nodes_only);
@@ -200,7 +228,7 @@ absl::StatusOr<std::string> RestartGate::Announce(Question& question, const Surv
 
     // The loser of a race must stop here. At the next server it might be ahead, and make the winner give way
     // too.
-    Findings findings{.probe_follows = true};
+    Findings findings{.probe_follows = true, .claims_expired = Now() >= claims_expire_at_};
     AddOnLeave(survey, earlier, findings.on_leave);
     absl::StatusOr<std::string> objection =
         ObjectionToRestart(survey, question.names, findings, question.nodes_only);

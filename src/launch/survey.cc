@@ -102,20 +102,31 @@ uint64_t ChoosePool(const std::vector<std::string>& seeds, const net::Identity& 
                     Survey& survey) {
   PoolChoice choice(seeds);
   for (const Survey::Meta& server : survey.meta) choice.Dialled(Now(), server.address, server.pinned);
+  const Canvass& canvass = choice.canvass();
   const auto weigh_answers = [&] {
     bool settled = false;
     for (const Survey::Meta& server : survey.meta) {
-      if (server.status.map().shards_size() > 0)
-        settled |= choice.Takes(Now(), server.address, server.status.map());
+      const wire::ShardMap& map = server.status.map();
+      if (map.shards_size() > 0)
+        settled |= choice.Takes(Now(), server.address, map) && canvass.AllowsChange(map);
     }
     return settled;
   };
   if (!weigh_answers()) {
-    const std::vector<std::string> all = choice.Addresses();
+    const std::vector<std::string> all = canvass.Addresses();
     AskServers({all.begin() + std::ssize(seeds), all.end()}, identity, patience, survey).IgnoreError();
     weigh_answers();
   }
-  return choice.Best();
+  const uint64_t best = choice.Best();
+  for (const auto& [address, map] : canvass.answers()) {
+    if (!canvass.AllowsChange(map, /*waited=*/true)) {
+      if (map.pool() == best) survey.mandate = canvass.Refusal(map);
+      continue;
+    }
+    survey.mandate = absl::OkStatus();
+    return map.pool();
+  }
+  return best;
 }
 
 void DisregardOtherPools(uint64_t pool, Survey& survey) {
@@ -205,6 +216,13 @@ absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Ident
     }
     std::this_thread::sleep_for(kRetakePause);
   }
+}
+
+absl::StatusOr<Survey> ToChange(absl::StatusOr<Survey> survey) {
+  if (!survey.ok()) return survey;
+  if (survey->shards == 0) return absl::UnavailableError("the pool is down; see `kvtarn status`");
+  if (!survey->mandate.ok()) return survey->mandate;
+  return survey;
 }
 
 void AskNodes(const net::Identity& identity, Duration patience, Survey& survey, bool probe,

@@ -34,6 +34,8 @@ struct Survey {
       just_returned;  // And of those whose restart or return some metadata server has yet to notice.
 
   wire::ShardMap map;  // The newest that any server has.
+  // Unless it is OK, this may not be the pool that the addresses mean, and must not be changed.
+  absl::Status mandate;
   uint32_t shards = 0;
   uint32_t leaderless_shards = 0;
   uint32_t stalled_shards = 0;     // Led, but answering nothing.
@@ -59,6 +61,8 @@ struct Survey {
 
   uint64_t unchecked_replicas() const;
   bool has_labels() const;
+  // Every metadata server that answers has been told so, by `kvtarn close`.
+  bool closed() const;
   uint32_t unserved_shards() const { return leaderless_shards + stalled_shards; }
   // Every shard has a leader that takes Puts and knows every node's replicas, and all its copies in sync.
   bool ready() const {
@@ -75,6 +79,9 @@ absl::StatusOr<Survey> TakeSurvey(const std::string& addresses, const net::Ident
 // The same without asking the nodes, which are as the metadata servers last heard them.
 absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Identity& identity,
                                   Duration patience = 1s);
+// For a command that changes the pool: passes a survey on only if its pool is up, and is the one that was
+// meant.
+absl::StatusOr<Survey> ToChange(absl::StatusOr<Survey> survey);
 // What TakeSurvey adds to that. With `probe`, a drive that does not answer a read in time is in doubt, and a
 // node that does not pass a new trial in time has `payload_stuck`.
 void AskNodes(const net::Identity& identity, Duration patience, Survey& survey, bool probe = false,

@@ -84,7 +84,9 @@ void ListNodes(Survey& survey) {
       wire::NodeStatus& best = by_name[node.name()];
       CompareLives(best, node, survey);
       const uint32_t unreachable_by = std::max(best.unreachable_by(), node.unreachable_by());
+      const wire::NodeStatus::Cut cut = std::max(best.cut(), node.cut());
       if (worth(node) > worth(best)) best = node;
+      best.set_cut(cut);
       best.set_unreachable_by(unreachable_by);
       NoteUnchecked(node, survey);
     }
@@ -121,6 +123,11 @@ uint64_t Survey::unchecked_replicas() const {
 
 bool Survey::has_labels() const {
   return std::ranges::any_of(nodes, [](const wire::NodeStatus& node) { return !node.rack().empty(); });
+}
+
+bool Survey::closed() const {
+  return std::ranges::any_of(meta, &Meta::up) &&
+         std::ranges::all_of(meta, [](const Meta& server) { return !server.up || server.status.closed(); });
 }
 
 wire::ShardMap NewestMap(const Survey& survey) {
@@ -172,6 +179,7 @@ void TallyNode(wire::NodeStatus answer, wire::NodeStatus& node, Survey& survey) 
   answer.set_slow(node.slow());
   answer.set_namesake(node.namesake());
   answer.set_unreachable_by(node.unreachable_by());
+  answer.set_cut(node.cut());
   node = std::move(answer);
   survey.awaiting_repair += node.stats().unconfirmed_repairs();
   survey.under_replicated =

@@ -103,17 +103,19 @@ Listing AddUp(const std::vector<absl::StatusOr<wire::Message>>& answers, uint32_
 }  // namespace
 
 absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net::Identity& identity,
-                                         Duration patience) {
+                                         Duration patience, Purpose purpose) {
   const absl::StatusOr<std::vector<std::string>> seeds = net::ParseAddressList(addresses);
   if (!seeds.ok()) return absl::InvalidArgumentError(seeds.status().message());
   wire::Message question;
   question.mutable_map_request();
   absl::Status failure = absl::UnavailableError("the pool is down; see `kvtarn status`");
   PoolChoice choice(*seeds);
+  const Canvass& canvass = choice.canvass();
+  std::optional<wire::ShardMap> taken;
   std::vector<std::string> to_ask = *seeds;
   std::set<std::string> given_up;
   const Instant until = Now() + 2 * PoolChoice::kPatience;
-  for (; !to_ask.empty() && Now() < until + 2 * patience * std::ssize(choice.Addresses());
+  for (; !to_ask.empty() && Now() < until + 2 * patience * std::ssize(canvass.Addresses());
        std::this_thread::sleep_for(kRetakePause)) {
     for (const std::string& address : to_ask) {
       std::vector<Address> pinned;
@@ -124,7 +126,10 @@ absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net
       if (net::IsRefusal(answer.status())) failure = answer.status();
       wire::ShardMap map = answer.ok() ? answer->map() : wire::ShardMap();
       if (map.shards_size() > 0 && !choice.HasOffer()) given_up.clear();
-      if (map.shards_size() > 0 && choice.Takes(Now(), address, map)) return map;
+      if (map.shards_size() > 0 && choice.Takes(Now(), address, map)) {
+        if (purpose == Purpose::kRead || canvass.AllowsChange(map)) return map;
+        taken = map;
+      }
       if (map.rival() == wire::ShardMap::HAS_RIVAL)
         failure = absl::UnavailableError("two pools list the server at " + PinnedEnd(address) +
                                          "; check its --etcd");
@@ -136,7 +141,10 @@ absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net
       choice.Failed(address);
       given_up.insert(address);
     }
-    to_ask = choice.Addresses();
+    const auto may_change = [&](const auto& answer) { return canvass.AllowsChange(answer.second); };
+    if (taken && canvass.complete() && std::ranges::none_of(canvass.answers(), may_change))
+      return canvass.Refusal(*taken);
+    to_ask = canvass.Addresses();
     std::erase_if(to_ask, [&](const std::string& address) { return given_up.contains(address); });
   }
   return failure;

@@ -2,19 +2,11 @@
 
 #include <algorithm>
 
-#include "wire/pinned.h"
-
 namespace kvtarn {
 namespace {
 
 constexpr Duration kShortestPause = 100ms;
 constexpr Duration kLongestPause = 1s;
-
-bool Lists(const wire::ShardMap& map, const std::string& address) {
-  return std::ranges::any_of(map.servers(), [&](const wire::ShardMap::Server& server) {
-    return server.address() == Unpinned(address) || server.address() == PinnedEnd(address);
-  });
-}
 
 bool IsMeant(const wire::ShardMap& map, bool lists_all) {
   if (map.rival() == wire::ShardMap::NO_RIVAL) return true;
@@ -28,9 +20,7 @@ bool IsMeantBy(const std::vector<std::string>& addresses, const wire::ShardMap& 
 }
 
 void PoolChoice::Dialled(Instant now, const std::string& peer, const std::vector<std::string>& pinned) {
-  if (pinned.empty() || std::ranges::count(seeds_, peer) == 0) return;
-  pinned_[peer] = pinned;
-  if (pinned.size() > 1) ask_at_ = std::min(ask_at_, now + kShortestPause);
+  if (canvass_.Dialled(peer, pinned) && pinned.size() > 1) ask_at_ = std::min(ask_at_, now + kShortestPause);
 }
 
 void PoolChoice::Asked(Instant now, const std::string& address) {
@@ -40,8 +30,8 @@ void PoolChoice::Asked(Instant now, const std::string& address) {
 void PoolChoice::Failed(const std::string& address) {
   const auto asked = asked_at_.find(address);
   if (asked == asked_at_.end()) {
-    answers_.erase(address);
-  } else if (answers_.insert_or_assign(address, wire::ShardMap()).second) {
+    canvass_.answers().erase(address);
+  } else if (canvass_.answers().insert_or_assign(address, wire::ShardMap()).second) {
     ask_at_ = asked->second;  // An offer may now be good enough.
   }
 }
@@ -51,11 +41,11 @@ bool PoolChoice::Takes(Instant now, const std::string& from, const wire::ShardMa
   if (map.pool() == 0 && map.rival() == wire::ShardMap::NO_RIVAL) return true;
   if (!map.shards().empty() && !HasOffer()) {
     // An outage may just have ended, so every address gets a new chance.
-    answers_.clear();
+    canvass_.answers().clear();
     asked_at_.clear();
     asking_since_ = kNever;
   }
-  answers_[from] = map;
+  canvass_.answers()[from] = map;
   if (!map.shards().empty()) {
     if (std::exchange(last_pool_, map.pool()) != map.pool()) alone_since_ = now;
     if (WillDo(now, map)) return true;
@@ -65,11 +55,11 @@ bool PoolChoice::Takes(Instant now, const std::string& from, const wire::ShardMa
 }
 
 bool PoolChoice::WillDo(Instant now, const wire::ShardMap& map) const {
-  const std::vector<std::string> addresses = Addresses();
+  const std::vector<std::string> addresses = canvass_.Addresses();
   const Claim claim = ClaimOf(map);
   if (map.rival() != wire::ShardMap::NO_RIVAL) {
     const bool lists_all =
-        std::ranges::all_of(addresses, [&](const auto& each) { return IsListed(each, map); });
+        std::ranges::all_of(addresses, [&](const auto& each) { return canvass_.IsListed(each, map); });
     if (IsMeant(map, lists_all) || (claim.has_nodes && claim.own == addresses.size())) return true;
     return (claim.has_nodes || lists_all) && now >= alone_since_ + kPatience &&
            AllHaveHad(kBriefPatience, now);
@@ -82,25 +72,16 @@ bool PoolChoice::WillDo(Instant now, const wire::ShardMap& map) const {
 }
 
 bool PoolChoice::HasOffer() const {
-  return std::ranges::any_of(answers_, [](const auto& answer) { return !answer.second.shards().empty(); });
+  return std::ranges::any_of(canvass_.answers(),
+                             [](const auto& answer) { return !answer.second.shards().empty(); });
 }
 
 bool PoolChoice::AllHaveHad(Duration patience, Instant now) const {
-  return std::ranges::all_of(Addresses(), [&](const std::string& address) {
+  return std::ranges::all_of(canvass_.Addresses(), [&](const std::string& address) {
     const auto asked = asked_at_.find(address);
-    return answers_.contains(address) || (asked != asked_at_.end() && now >= asked->second + patience);
+    return canvass_.answers().contains(address) ||
+           (asked != asked_at_.end() && now >= asked->second + patience);
   });
-}
-
-bool PoolChoice::IsListed(const std::string& address, const wire::ShardMap& map) const {
-  const auto name = pinned_.find(address);
-  return Lists(map, name == pinned_.end() ? address : name->second.front());
-}
-
-std::vector<std::string> PoolChoice::Addresses() const {
-  std::vector<std::string> addresses = seeds_;
-  for (const auto& [seed, all] : pinned_) addresses.insert(addresses.end(), all.begin() + 1, all.end());
-  return addresses;
 }
 
 uint64_t PoolChoice::Best() const { return BestClaim().second; }
@@ -109,19 +90,19 @@ std::vector<std::string> PoolChoice::TakeDue(Instant now) {
   if (now < ask_at_) return {};
   asking_since_ = std::min(asking_since_, now);
   ask_at_ = now + std::clamp((now - asking_since_) / 8, kShortestPause, kLongestPause);
-  std::vector<std::string> addresses = Addresses();
+  std::vector<std::string> addresses = canvass_.Addresses();
   for (const std::string& address : addresses) Asked(now, address);
   return addresses;
 }
 
 PoolChoice::Claim PoolChoice::ClaimOf(const wire::ShardMap& map) const {
   Claim claim{.has_nodes = map.has_nodes()};
-  const std::vector<std::string> addresses = Addresses();
+  const std::vector<std::string> addresses = canvass_.Addresses();
   bool lists_all = true;
   for (size_t i = 0; i < addresses.size(); ++i) {
-    const bool listed = IsListed(addresses[i], map);
-    const auto answer = answers_.find(addresses[i]);
-    const bool answered = answer != answers_.end() && answer->second.pool() == map.pool();
+    const bool listed = canvass_.IsListed(addresses[i], map);
+    const auto answer = canvass_.answers().find(addresses[i]);
+    const bool answered = answer != canvass_.answers().end() && answer->second.pool() == map.pool();
     lists_all &= listed;
     if (listed && !map.has_nodes()) ++claim.listed_without_nodes;
     if (answered || (listed && map.has_nodes())) {
@@ -135,9 +116,9 @@ PoolChoice::Claim PoolChoice::ClaimOf(const wire::ShardMap& map) const {
 
 std::pair<PoolChoice::Claim, uint64_t> PoolChoice::BestClaim() const {
   std::pair<Claim, uint64_t> best;
-  for (const std::string& address : Addresses()) {
-    const auto answer = answers_.find(address);
-    if (answer == answers_.end() || answer->second.pool() == 0) continue;
+  for (const std::string& address : canvass_.Addresses()) {
+    const auto answer = canvass_.answers().find(address);
+    if (answer == canvass_.answers().end() || answer->second.pool() == 0) continue;
     if (const Claim claim = ClaimOf(answer->second); claim > best.first)
       best = {claim, answer->second.pool()};
   }

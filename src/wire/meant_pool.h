@@ -1,4 +1,5 @@
-// Which of the pools that answer at its addresses a caller means, if it belongs to none yet.
+// Which of the pools that answer at its addresses a caller means, if it belongs to none yet. A wrong
+// guess costs misses. To change the pool takes more: see canvass.h.
 #pragma once
 
 #include <map>
@@ -7,7 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "wire/common.pb.h"
+#include "wire/canvass.h"
 
 namespace kvtarn {
 
@@ -34,7 +35,7 @@ class PoolChoice {
   enum class Caller { kClient, kNode };
 
   explicit PoolChoice(std::vector<std::string> seeds, Caller caller = Caller::kClient)
-      : seeds_(std::move(seeds)), caller_(caller) {}
+      : canvass_(std::move(seeds)), caller_(caller) {}
 
   // As Actor::Dialled.
   void Dialled(Instant now, const std::string& peer, const std::vector<std::string>& pinned);
@@ -43,8 +44,7 @@ class PoolChoice {
   void Failed(const std::string& address);
   bool Takes(Instant now, const std::string& from, const wire::ShardMap& map);
 
-  // The seeds, and then the pinned ones. A name itself stands for the address to which its connection leads.
-  std::vector<std::string> Addresses() const;
+  const Canvass& canvass() const { return canvass_; }
   bool HasOffer() const;
   // The pool with the best claim so far, or zero.
   uint64_t Best() const;
@@ -67,15 +67,12 @@ class PoolChoice {
 
   bool WillDo(Instant now, const wire::ShardMap& map) const;
   bool AllHaveHad(Duration patience, Instant now) const;
-  bool IsListed(const std::string& address, const wire::ShardMap& map) const;
   Claim ClaimOf(const wire::ShardMap& map) const;
   std::pair<Claim, uint64_t> BestClaim() const;
 
-  std::vector<std::string> seeds_;
+  Canvass canvass_;
   Caller caller_;
-  std::map<std::string, std::vector<std::string>> pinned_;  // By seed.
-  std::map<std::string, wire::ShardMap> answers_;           // Empty for an address that offers no pool.
-  std::map<std::string, Instant> asked_at_;                 // For the first time since the first offer.
+  std::map<std::string, Instant> asked_at_;  // For the first time since the first offer.
   uint64_t last_pool_ = 0;
   Instant alone_since_;
   Instant asking_since_ = kNever;

@@ -2,7 +2,7 @@
 
 A preloaded library stands in for the drive, whose writes give EIO after 3 s, as on a disk that retries. It
 has single copies, and no other node has room for them. Passes if the gate says no, or the restart loses
-nothing. With `control`, the writes fail at once.
+nothing. With `control`, the writes fail at once. With `early`, the gate is asked before any write has failed.
 """
 
 import os
@@ -59,10 +59,11 @@ client = pool.client()
 doomed, objects = save(client, "doomed", 1, MIB), save(client, "k", 40, MIB)
 pool.run("status", "--may-restart=n", "--wait=60s")
 (folder / "bad").touch()
-assert all(client.remove(key) for key in doomed)  # Its erasure fails again and again.
-log = pool.dir / "n/log"
-wait_until(lambda: "SSD takes no writes" in log.read_text(), "the eighth error", 200)
-time.sleep(2)
+if "early" not in sys.argv:
+    assert all(client.remove(key) for key in doomed)  # Its erasure fails again and again.
+    log = pool.dir / "n/log"
+    wait_until(lambda: "SSD takes no writes" in log.read_text(), "the eighth error", 200)
+    time.sleep(2)
 print(pool.status()["problems"])
 assert not missing(client, objects)
 

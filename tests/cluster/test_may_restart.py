@@ -2,12 +2,11 @@
 
 import json
 import signal
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import KIB, free_address, missing, save, start, wait_until
+from harness import KIB, free_address, missing, save, wait_until
 
 LEAVE_S = 10
 
@@ -157,44 +156,3 @@ def test_nodes_without_labels_and_metadata_servers_go_one_at_a_time(pool):
 def test_a_name_that_the_pool_does_not_know_is_an_error(pool, name):
     pool.wait_healthy()
     pool.run("status", "--may-restart", name, code=2)
-
-
-@pytest.mark.parametrize("ending", ["etcd returns", "the nodes stop", "another server stops"])
-def test_the_wait_for_etcd_lasts_only_while_a_serving_pool_is_at_stake(make_pool, ending):
-    pool = make_pool(meta=3, nodes=2)
-    pool.pause(*pool.names("etcd"))
-    wait_until(lambda: not any(meta["etcd_reachable"] for meta in pool.status()["meta"]), "it to be noticed")
-    hook = pool.start("status", "--may-restart=meta-a", "--wait=1s", "--wait-for-etcd=1h")
-    try:
-        with pytest.raises(subprocess.TimeoutExpired):
-            hook.wait(timeout=5)
-        if ending == "etcd returns":
-            pool.resume(*pool.names("etcd"))
-        else:
-            pool.kill(*(pool.names("node") if ending == "the nodes stop" else ["meta-b"]))
-        assert hook.wait(timeout=90) in ([0, 3] if ending == "etcd returns" else [3])
-    finally:
-        hook.kill()
-        pool.resume(*pool.names("etcd"))
-
-
-@pytest.mark.parametrize("silent", [["meta-b"], ["meta-a"], ["store-a", "store-b"]], ids="+".join)
-def test_the_wait_for_etcd_outlasts_a_silence_but_not_the_nodes(make_pool, silent):
-    """The hook has only its own server's address, as under systemd."""
-    pool = make_pool(meta=3, nodes=2)
-    pool.wait_healthy()
-    with pool.paused(*pool.names("etcd")):
-        wait_until(lambda: not any(meta["etcd_reachable"] for meta in pool.status()["meta"]), "it to show")
-        flags = "--may-restart=meta-a", "--wait=1s", "--wait-for-etcd=1h"
-        hook = start("status", f"--address={pool['meta-a'].listen}", *flags)
-        try:
-            with pytest.raises(subprocess.TimeoutExpired):
-                hook.wait(timeout=5)
-            pool.pause(*silent)
-            with pytest.raises(subprocess.TimeoutExpired):
-                hook.wait(timeout=18)
-            pool.kill(*pool.names("node"))
-            assert hook.wait(timeout=90) == 3
-        finally:
-            hook.kill()
-            pool.resume(*pool.names("meta"))
