@@ -9,7 +9,6 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -117,28 +116,6 @@ uint16_t LocalPort(const Fd& socket) { return EndOf(socket, getsockname).port; }
 std::string PeerHost(const Fd& socket) { return EndOf(socket, getpeername).host; }
 std::string OwnEnd(const Fd& socket) { return ToText(EndOf(socket, getsockname)); }
 std::string PeerEnd(const Fd& socket) { return ToText(EndOf(socket, getpeername)); }
-
-bool Refuses(std::string_view address, Duration patience) {
-  const absl::StatusOr<HostPort> parsed = ParseAddress(address);
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (!parsed.ok() ||
-      getaddrinfo(parsed->host.c_str(), std::to_string(parsed->port).c_str(), &hints, &found) != 0)
-    return false;
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(found, freeaddrinfo);
-  bool refused = false;
-  for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next) {
-    const Fd attempt(socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-    int error = connect(attempt.get(), entry->ai_addr, entry->ai_addrlen) == 0 ? 0 : errno;
-    pollfd state{.fd = attempt.get(), .events = POLLOUT};
-    socklen_t size = sizeof error;
-    if (error == EINPROGRESS && poll(&state, 1, static_cast<int>(patience / 1ms)) > 0)
-      getsockopt(attempt.get(), SOL_SOCKET, SO_ERROR, &error, &size);
-    if (error == 0 || error == EINPROGRESS) return false;
-    refused |= error == ECONNREFUSED;
-  }
-  return refused;
-}
 
 bool IsOwnAddress(const std::string& host) {
   const std::string wanted = ToText({host, 0});

@@ -55,8 +55,6 @@ std::string PeerHost(const Fd& socket);
 // family.
 std::string OwnEnd(const Fd& socket);
 std::string PeerEnd(const Fd& socket);
-// Whether the machine says that nothing listens at this address. Silence and an unknown name do not say so.
-bool Refuses(std::string_view address, Duration patience);
 // Whether this machine has that IP address, on any interface. It takes a while, and says yes if it cannot
 // tell.
 bool IsOwnAddress(const std::string& host);

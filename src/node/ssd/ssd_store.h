@@ -81,8 +81,7 @@ class SsdStore {
   void Probe(Replica* replica);
   // Whether the last probe is under way, or could not write.
   bool probing() const { return usable() && (probes_ > 0 || probe_failed_); }
-  // A write may take longer to fail than the gate waits. So a drive that is being emptied must pass one.
-  bool unwritable() const { return usable() && (probe_failed_ || (evacuating() && probes_ > 0)); }
+  bool unwritable() const { return usable() && probe_failed_; }
   // Nothing if its replicas come from a version that noted none.
   const std::optional<Horizons>& horizons() const { return horizons_; }
   // Takes effect at once. The catalogue gets them as soon as it takes the write.
