@@ -99,6 +99,7 @@ def test_values_reach_the_servers_as_they_were_written():
         ({"image": {}}, "image.repository"),
         ({"node": {"memroy": "1GB"}}, "memroy"),
         ({"node": {"memory": "96Gi"}}, "memory"),
+        ({"node": {"settings": {"keep-memory": "1h", "keep_memory": "2h"}}}, "given twice"),
         ({"engine": {"enabled": True, "model": "m"}}, "engine.revision"),
     ],
 )
@@ -107,7 +108,10 @@ def test_a_bad_value_is_named(values, complaint):
         render(values)
 
 
-@pytest.mark.parametrize(("settings", "wait"), [({}, "1h"), ({"keep-memory": "6h"}, "6h")])
+@pytest.mark.parametrize(
+    ("settings", "wait"),
+    [({}, "1h"), *(({name: "6h"}, "6h") for name in ("keep-memory", "keep_memory", "KEEP_MEMORY"))],
+)
 def test_the_janitor_keeps_memory_for_as_long_as_the_node_would(settings: dict, wait: str) -> None:
     janitor = pod_of(render({"node": {"settings": settings}}), "DaemonSet", "pool-janitor")
     assert variables_of(janitor)["KEEP"] == wait
@@ -120,7 +124,21 @@ def test_the_janitor_watches_the_folder_that_the_nodes_are_given() -> None:
 
     moved = janitor({"memory-dir": "/dev/shm/kept"})
     assert moved["FOLDER"] == "/dev/shm/kept"
+    assert janitor({"memory_dir": "/dev/shm/kept"}) == moved
     assert moved["LOCK"] != janitor({})["LOCK"] == janitor({"keep-memory": "2h"})["LOCK"]
+
+
+def test_no_template_reads_a_setting_by_one_spelling() -> None:
+    for template in (CHART / "templates").iterdir():
+        readers = re.findall(r"(\S+) \.Values\.\w+\.settings", template.read_text())
+        assert set(readers) <= {'"kvtarn.settings"', '"kvtarn.variables"'}, template.name
+
+
+@pytest.mark.parametrize(("kind", "role"), [("StatefulSet", "meta"), ("DaemonSet", "node")])
+def test_a_pod_has_time_to_stop_after_its_hook(kind: str, role: str) -> None:
+    pod = pod_of(render({}), kind, f"pool-{role}")["spec"]
+    assert "--wait-if-refused 1h" in pod["containers"][0]["lifecycle"]["preStop"]["exec"]["command"][-1]
+    assert pod["terminationGracePeriodSeconds"] >= 3600 + 90
 
 
 def test_only_a_change_to_the_nodes_restarts_them():

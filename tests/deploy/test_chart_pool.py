@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+from pathlib import Path
 
 import kvtarn
 import pytest
@@ -87,3 +88,16 @@ def test_a_pool_that_is_stopped_and_started_keeps_what_is_only_in_memory(tmp_pat
             )
             assert not missing(client, objects)
             assert sorted(cluster.deletions) == sorted(RACKS)
+
+
+def test_the_pods_of_a_chart_that_is_deleted_do_not_wait_for_each_other(tmp_path: Path) -> None:
+    def servers() -> list[str]:
+        return [name for name in list(cluster.pods) if name.startswith(("pool-meta", "pool-node"))]
+
+    with new_cluster(tmp_path, Processes()) as cluster:
+        objects = json.dumps(render({"node": NODE}, cluster.namespace))
+        cluster.apply(json.loads(objects.replace("--wait 60s", "--wait 1s")))
+        wait_until(lambda: healthy_status(cluster), "a healthy pool", 120)
+        cluster.uninstall()
+        assert "The pool is closed" in cluster.log("pool-close")
+        wait_until(lambda: not servers(), "every server to stop", 120)

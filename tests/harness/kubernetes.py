@@ -83,6 +83,7 @@ class Cluster:
         self.folder, self.racks, self.secret, self.runtime = folder, racks, secret, runtime
         self.namespace = f"test-{random.getrandbits(32):x}"
         self.objects: list[dict] = []
+        self.hooks: list[dict] = []
         self.pods: dict[str, Pod] = {}
         self.terminated: list[Pod] = []
         self.hosts: dict[str, str] = {}
@@ -102,13 +103,10 @@ class Cluster:
 
         Unless this is the installation, Helm's hooks run first.
         """
-        hooks = [each for each in objects if "helm.sh/hook" in each["metadata"].get("annotations", {})]
-        for hook in hooks if self.objects else []:
-            (pod,) = self._pods_of(hook["kind"], hook["metadata"]["name"], hook["spec"])
-            self.start(pod)
-            if self.pods.pop(pod.name).process.wait() != 0:
-                raise HookFailed(self.log(pod.name))
-        self.objects = objects = [each for each in objects if each not in hooks]
+        self.hooks = [each for each in objects if "helm.sh/hook" in each["metadata"].get("annotations", {})]
+        if self.objects:
+            self._run_hooks("pre-upgrade")
+        self.objects = objects = [each for each in objects if each not in self.hooks]
         wanted, outgoing = [], []
         for owner in objects:
             name, spec = owner["metadata"]["name"], owner.get("spec", {})
@@ -130,6 +128,22 @@ class Cluster:
             self.start(pod)
         for pod in outgoing:
             self.terminate(pod)
+
+    def _run_hooks(self, event: str) -> None:
+        for hook in self.hooks:
+            if event in hook["metadata"]["annotations"]["helm.sh/hook"].split(","):
+                (pod,) = self._pods_of(hook["kind"], hook["metadata"]["name"], hook["spec"])
+                self.start(pod)
+                if self.pods.pop(pod.name).process.wait() != 0:
+                    raise HookFailed(self.log(pod.name))
+
+    def uninstall(self) -> None:
+        """Runs Helm's hooks, and then deletes the pods that have a stop hook, in the background."""
+        self._run_hooks("pre-delete")
+        for pod in list(self.pods.values()):
+            if "lifecycle" in pod.template["spec"]["containers"][0]:
+                self._replacers.append(threading.Thread(target=self._delete, args=[pod]))
+                self._replacers[-1].start()
 
     def terminate(self, pod: Pod) -> None:
         """Ends a pod that has no hook, in the background."""

@@ -93,11 +93,25 @@ securityContext:
   hostPath: {path: /run/kvtarn-links, type: DirectoryOrCreate}
 {{- end }}
 
-{{/* Variables for a map of settings. Helm would print a large whole number as 1e+06, and JSON does not. */}}
-{{- define "kvtarn.settings" -}}
+{{/*
+A map of settings, as YAML, by the names of their variables. Whatever reads a setting goes through this, and so takes
+every spelling that the server does. Helm would print a large whole number as 1e+06, and JSON does not.
+*/}}
+{{- define "kvtarn.variables" -}}
+{{- $variables := dict }}
 {{- range $name, $value := . }}
-- name: KVTARN_{{ $name | upper | replace "-" "_" }}
-  value: {{ kindIs "string" $value | ternary $value (toJson $value) | quote }}
+  {{- $variable := printf "KVTARN_%s" ($name | upper | replace "-" "_") }}
+  {{- if hasKey $variables $variable }}{{ fail (printf "the setting %s is given twice, in two spellings" $name) }}{{ end }}
+  {{- with kindIs "string" $value | ternary $value (toJson $value) }}{{ $_ := set $variables $variable . }}{{ end }}
+{{- end }}
+{{- toYaml $variables }}
+{{- end }}
+
+{{/* The same, as a container's env. */}}
+{{- define "kvtarn.settings" -}}
+{{- range $variable, $value := include "kvtarn.variables" . | fromYaml }}
+- name: {{ $variable }}
+  value: {{ quote $value }}
 {{- end }}
 {{- end }}
 
@@ -111,10 +125,10 @@ livenessProbe:
   httpGet: {path: /healthz, port: http}
   timeoutSeconds: 5
   terminationGracePeriodSeconds: 180
-# Whoever deletes or evicts the pod, it first waits up to a minute until the pool can spare it. A metadata
-# server waits up to an hour while its stop would halt the pool for want of etcd.
+# Whoever deletes or evicts the pod, it first waits until the pool can spare it: up to an hour while the pool
+# says no, and a minute if no metadata server answers. `kvtarn close` ends the wait.
 lifecycle:
   preStop:
     exec:
-      command: [sh, -c, 'kvtarn status --may-restart "$KVTARN_NAME" --wait 60s --wait-for-etcd 1h || true']
+      command: [sh, -c, 'kvtarn status --may-restart "$KVTARN_NAME" --wait 60s --wait-if-refused 1h || true']
 {{- end }}

@@ -9,8 +9,8 @@ tolerations: {{ toJson .Values.node.tolerations }}
 # Payload should not pay for an overlay network.
 hostNetwork: true
 dnsPolicy: ClusterFirstWithHostNet
-# A minute to wait for the pool, and two to move its memory to where the next pod will find it.
-terminationGracePeriodSeconds: 180
+# An hour to wait for the pool, and two minutes to move its memory to where the next pod will find it.
+terminationGracePeriodSeconds: 3750
 initContainers:
   # A pod cannot see its machine's labels without asking. And the kubelet makes a missing folder root's own.
   - name: prepare

@@ -1,5 +1,6 @@
 {{- $janitor := list . "janitor" }}
-{{- $folder := get .Values.node.settings "memory-dir" | default (include "kvtarn.memoryFolder" .) }}
+{{- $settings := include "kvtarn.variables" .Values.node.settings | fromYaml }}
+{{- $folder := get $settings "KVTARN_MEMORY_DIR" | default (include "kvtarn.memoryFolder" .) }}
 # An idle pod beside each node, which does what the node's own cannot.
 # - It is replaced before the roll, so every machine has the new image by the time that its node stops.
 # - A node that stops leaves its memory in /dev/shm, for its next pod. If none comes, this gives the memory back:
@@ -23,7 +24,8 @@ spec:
       nodeSelector: {{ toJson .Values.node.nodeSelector }}
       tolerations: {{ toJson .Values.node.tolerations }}
       automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 240
+      # It may have to outlast its node.
+      terminationGracePeriodSeconds: 3990
       containers:
         - name: janitor
           {{- include "kvtarn.container" . | nindent 10 }}
@@ -36,9 +38,16 @@ spec:
               flock --shared 9
               last_act() {
                 flock --unlock 9
-                # A node that was told to stop at the same moment has begun to within 70 s.
                 sleep 70
-                if flock --nonblock 9; then kvtarn release-memory --after 30s "$FOLDER"; fi
+                # A node that was told to stop at the same moment has begun to by now, unless the pool says no.
+                while flock --nonblock 9; do
+                  flock --unlock 9
+                  if ! curl --silent --max-time 5 --output /dev/null "$NODE/healthz"; then
+                    flock --nonblock 9 && kvtarn release-memory --after 30s "$FOLDER"
+                    return
+                  fi
+                  sleep 10
+                done
               }
               trap 'last_act; exit' TERM
               while true; do
@@ -46,9 +55,12 @@ spec:
                 wait
               done
           env:
+            - name: HOST_IP
+              valueFrom: {fieldRef: {fieldPath: status.hostIP}}
+            - {name: NODE, value: "http://$(HOST_IP):{{ add1 .Values.node.port }}"}
             - {name: FOLDER, value: {{ quote $folder }}}
             - {name: LOCK, value: /dev/shm/kvtarn-janitors-{{ clean $folder | sha256sum | trunc 16 }}}
-            - {name: KEEP, value: {{ get .Values.node.settings "keep-memory" | default "1h" | quote }}}
+            - {name: KEEP, value: {{ get $settings "KVTARN_KEEP_MEMORY" | default "1h" | quote }}}
           resources:
             requests: {cpu: 1m, memory: 16Mi}
           volumeMounts:
