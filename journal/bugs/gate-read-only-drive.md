@@ -22,3 +22,13 @@ A first fix went by the node's having begun to empty the drive. That said yes un
 The next tester found that the gate said yes if each write took 3 s to fail. So a drive that is being emptied must pass the probe. Before its eighth error, such a drive still looks like a hung one.
 
 **Tests.** `tests/bugs/gate_failing_writes.py`, `gate_slow_write_errors.py` and `mended_drive_holds_gate.py`.
+
+## Before the eighth error
+
+`gate_slow_write_errors early` asks the gate before any write has failed. The gate's own write took 3 s to fail, so it was still under way when the gate stopped waiting, and
+that passed for a hang. The next probe then forgot the last one's failure.
+
+No count of errors can mend that, since the first question comes before the first error. So the gate now says no for a node that has replicas on SSD while its probe is unfinished, and the special
+case for a drive that is being emptied is gone. A drive that really hangs is given up after 30 s, and its node may then restart.
+
+**Cost.** Those 30 s. And a sound drive that always takes over 3 s for one sector needs a longer `--timeout`, as it did already before any other node could restart.

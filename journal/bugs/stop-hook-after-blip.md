@@ -21,3 +21,5 @@ for an hour, since the second to stop always gets a no.
 **Test.** `tests/bugs/stop_hook_after_blip.py`, `test_the_wait_for_etcd_outlasts_a_silence_but_not_the_nodes` and `tests/upgrade/test_stop_hook.py`.
 
 **Cost.** With etcd down, a machine that loses power is as silent as a pause. A stop hook then waits until etcd is back, or for its hour, though the pool has halted already.
+
+**Later.** [`kvtarn close`](../closing-a-pool.md) replaced the watch, and `--wait-for-etcd` with it.

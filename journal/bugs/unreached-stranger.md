@@ -16,8 +16,10 @@ To wait for every address lost, since one hung server would delay every new clie
 for each such address as long as for any server. A pool without nodes serves no client or `clear` whose addresses are mostly stale.
 As before, a node sends heartbeats to its seeds before it has chosen, so a stranger lists it as up for a moment.
 
-**Still open.** If a node starts while it can reach none of the real servers, it joins the stranger. Clients then take that pool too, as they would a neighbour's
+**What this left open.** If a node starts while it can reach none of the real servers, it joins the stranger. Clients then take that pool too, as they would a neighbour's
 that has nodes. They see one server with nodes and two dead addresses. So do the callers of a pool that has retired two servers, or whose first server has only just started.
 To refuse it would shut them out, as `neighbour_shuts_pool stale` showed of an earlier fix. Only a pool's name among the caller's settings could tell these apart.
 
-**Tests.** `tests/bugs/unreached_stranger.py`, of which `down node` is open, and `tests/unit/wire/meant_pool_test.cc`.
+**Later.** Such callers still read from the stranger, but [can no longer change it](../changing-a-pool.md).
+
+**Tests.** `tests/bugs/unreached_stranger.py` and `tests/unit/wire/meant_pool_test.cc`.
