@@ -91,6 +91,7 @@ class ActorLoop::Impl {
     }
   }
 
+  asio::io_context& io() { return io_; }
   void Stop() { io_.stop(); }
 
   void Post(std::function<void(Instant)> event) {
@@ -350,6 +351,7 @@ void ActorLoop::Serve(Fd listener, int threads) { impl_->Serve(std::move(listene
 Workers ActorLoop::StartWorkers(size_t stints) { return impl_->StartWorkers(stints); }
 void ActorLoop::TuneDialled(Tune tune) { impl_->TuneDialled(tune); }
 void ActorLoop::Run(Actor& actor) { impl_->Run(actor); }
+asio::io_context& ActorLoop::io() { return impl_->io(); }
 void ActorLoop::Stop() { impl_->Stop(); }
 void ActorLoop::Post(std::function<void(Instant)> event) { impl_->Post(std::move(event)); }
 void ActorLoop::CheckTokens() { impl_->CheckTokens(); }

@@ -13,6 +13,10 @@
 #include "wire/actor.h"
 #include "wire/stint.h"
 
+namespace asio {
+class io_context;
+}
+
 namespace kvtarn::net {
 
 // A connection is opened when the actor first sends to an address, and again after it fails. What cannot be
@@ -36,6 +40,9 @@ class ActorLoop {
 
   // Drives the actor on the calling thread until Stop.
   void Run(Actor& actor);
+
+  // For coroutines that are to run on the actor's thread.
+  asio::io_context& io();
 
   // The rest may be called from any thread.
   void Stop();
