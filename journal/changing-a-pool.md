@@ -34,6 +34,6 @@ a stranger has all of one address. So `meta/rivals.h` stays, though we had hoped
 - A new client asks each of its addresses for the map once. If it knows the servers by other names than they advertise, that is one more connection to each.
 - If most addresses hang, a client's first Remove waits 0.5 s, and `clear` or `quota` waits 2 s for each that it asks.
 - One live address beside one that has been retired no longer does. It looks just like a neighbour beside a dead pool.
-- **A dead server counts only under the address that it advertises.** So a new caller that knows three servers by other names is refused while two are dead. The message lists the addresses that would do.
-  To match them, both lists would have to be resolved, and the client learns a name's addresses only from a connection that opens. That was not built.
+- The first version compared addresses as text, and so refused a caller that knew three servers by other names while two were dead. Before a no, both lists are now resolved.
+  A dead server whose name no longer resolves counts only under the address that it advertises.
 - A neighbour that has most of the addresses, by answering or by listing silent ones, looks exactly like the pool that was meant.

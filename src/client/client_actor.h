@@ -39,6 +39,7 @@ class ClientActor final : public Actor {
   bool HasMovedOnFrom(const Whereabouts& earlier) const {
     return context_.pending_requests.HasMovedOnFrom(earlier);
   }
+  Mandate& mandate() { return context_.pending_requests.mandate(); }
   void SeekMap() { context_.pending_requests.SeekMap(); }
   sharing::Rank& rank() { return rank_; }
   bool idle() const { return calls_.empty() && !prober_.stopping(); }

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "base/log.h"
+#include "net/aliases.h"
 #include "net/clock.h"
 #include "net/thread.h"
 
@@ -116,6 +117,11 @@ Instant ClientThread::Poll(Instant now) {
   if (logic_.HasMovedOnFrom(whereabouts_.back())) NoteWhereabouts();  // Before any call can report.
   const Instant wake = logic_.Poll(now);
   if (logic_.HasMovedOnFrom(whereabouts_.back())) NoteWhereabouts();
+  if (const std::set<Address> names = logic_.mandate().TakeToResolve(); !names.empty()) {
+    net::FindAliases(loop_.io(), names, [this](Aliases aliases) {
+      loop_.Post([this, aliases = std::move(aliases)](Instant) { logic_.mandate().Resolved(aliases); });
+    });
+  }
   mover_.EndTurn();
   outbox() = std::exchange(logic_.outbox(), {});
   if (closing_ && logic_.idle()) {

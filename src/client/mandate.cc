@@ -29,19 +29,30 @@ void Mandate::Failed(const Address& peer) {
   if (state_ == State::kAsking) canvass_.answers().try_emplace(peer);
 }
 
+void Mandate::Resolved(Aliases aliases) {
+  canvass_.Resolved(std::move(aliases));
+  names_ = Names::kResolved;
+}
+
 Instant Mandate::Poll(Instant now) {
   if (granted() || refused() || leaders_.shard_count() == 0) return kNever;
   const wire::ShardMap& pool = leaders_.map();
   if (std::exchange(state_, State::kAsking) == State::kUnasked) {
     std::erase_if(canvass_.answers(), [&](const auto& each) { return each.second.pool() != pool.pool(); });
     began_at_ = ask_at_ = now;
+    if (names_ == Names::kResolved) names_ = Names::kUnresolved;
   }
-  if (canvass_.AllowsChange(pool, now >= began_at_ + kChance)) {
+  const bool waited = now >= began_at_ + kChance;
+  if (canvass_.AllowsChange(pool, waited)) {
     state_ = State::kGranted;
     canvass_.answers().clear();
     return kNever;
   }
-  if (canvass_.complete() || now >= began_at_ + PoolChoice::kPatience) {
+  if ((waited || canvass_.complete()) && names_ == Names::kUnresolved) {
+    names_ = Names::kResolving;
+    to_resolve_ = canvass_.ToResolve();
+  }
+  if ((canvass_.complete() && names_ == Names::kResolved) || now >= began_at_ + PoolChoice::kPatience) {
     state_ = State::kRefused;
     return kNever;
   }

@@ -31,14 +31,20 @@ class Mandate {
   void Hear(const Address& from, const wire::ShardMap& map);
   void Failed(const Address& peer);
   Instant Poll(Instant now);
+  // The names that the shell is to resolve now, if any.
+  std::set<Address> TakeToResolve() { return std::exchange(to_resolve_, {}); }
+  void Resolved(Aliases aliases);
 
  private:
   enum class State { kUnasked, kAsking, kGranted, kRefused };
+  enum class Names { kUnresolved, kResolving, kResolved };
 
   const Leaders& leaders_;
   Outbox& outbox_;
   Canvass canvass_;
   State state_ = State::kUnasked;
+  Names names_ = Names::kUnresolved;
+  std::set<Address> to_resolve_;
   Instant began_at_;
   Instant ask_at_;
 };

@@ -70,6 +70,7 @@ class PendingRequests {
   bool HasMovedOnFrom(const Whereabouts& earlier) const {
     return used_ != earlier.used || mandate_.granted() != earlier.mandate;
   }
+  Mandate& mandate() { return mandate_; }
   // Before it has heard of any.
   void BelongTo(const Whereabouts& known);
   // Before the first Poll: has it ask for the map though no request waits, so that it can follow the servers.

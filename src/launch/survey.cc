@@ -9,6 +9,7 @@
 
 #include "base/parallel.h"
 #include "launch/tally.h"
+#include "net/aliases.h"
 #include "net/ask.h"
 #include "net/clock.h"
 #include "net/socket.h"
@@ -102,7 +103,7 @@ uint64_t ChoosePool(const std::vector<std::string>& seeds, const net::Identity& 
                     Survey& survey) {
   PoolChoice choice(seeds);
   for (const Survey::Meta& server : survey.meta) choice.Dialled(Now(), server.address, server.pinned);
-  const Canvass& canvass = choice.canvass();
+  Canvass& canvass = choice.canvass();
   const auto weigh_answers = [&] {
     bool settled = false;
     for (const Survey::Meta& server : survey.meta) {
@@ -117,14 +118,17 @@ uint64_t ChoosePool(const std::vector<std::string>& seeds, const net::Identity& 
     AskServers({all.begin() + std::ssize(seeds), all.end()}, identity, patience, survey).IgnoreError();
     weigh_answers();
   }
+  const Canvass::Answers& answers = canvass.answers();
+  const auto may_change = [&](const auto& answer) {
+    return canvass.AllowsChange(answer.second, /*waited=*/true);
+  };
+  if (!answers.empty() && std::ranges::none_of(answers, may_change))
+    canvass.Resolved(net::FindAliases(canvass.ToResolve(), patience));
+  if (const auto meant = std::ranges::find_if(answers, may_change); meant != answers.end())
+    return meant->second.pool();
   const uint64_t best = choice.Best();
-  for (const auto& [address, map] : canvass.answers()) {
-    if (!canvass.AllowsChange(map, /*waited=*/true)) {
-      if (map.pool() == best) survey.mandate = canvass.Refusal(map);
-      continue;
-    }
-    survey.mandate = absl::OkStatus();
-    return map.pool();
+  for (const auto& [address, map] : answers) {
+    if (map.pool() == best) survey.mandate = canvass.Refusal(map);
   }
   return best;
 }

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "launch/problems.h"
+#include "net/aliases.h"
 #include "net/ask.h"
 #include "net/clock.h"
 #include "net/socket.h"
@@ -110,7 +111,7 @@ absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net
   question.mutable_map_request();
   absl::Status failure = absl::UnavailableError("the pool is down; see `kvtarn status`");
   PoolChoice choice(*seeds);
-  const Canvass& canvass = choice.canvass();
+  Canvass& canvass = choice.canvass();
   std::optional<wire::ShardMap> taken;
   std::vector<std::string> to_ask = *seeds;
   std::set<std::string> given_up;
@@ -142,8 +143,10 @@ absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net
       given_up.insert(address);
     }
     const auto may_change = [&](const auto& answer) { return canvass.AllowsChange(answer.second); };
-    if (taken && canvass.complete() && std::ranges::none_of(canvass.answers(), may_change))
-      return canvass.Refusal(*taken);
+    if (taken && canvass.complete() && std::ranges::none_of(canvass.answers(), may_change)) {
+      canvass.Resolved(net::FindAliases(canvass.ToResolve(), patience));
+      if (std::ranges::none_of(canvass.answers(), may_change)) return canvass.Refusal(*taken);
+    }
     to_ask = canvass.Addresses();
     std::erase_if(to_ask, [&](const std::string& address) { return given_up.contains(address); });
   }

@@ -5,7 +5,6 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
-#include <set>
 
 #include "wire/pinned.h"
 
@@ -47,6 +46,14 @@ bool Canvass::complete() const {
   return std::ranges::all_of(Addresses(), [&](const std::string& each) { return answers_.contains(each); });
 }
 
+std::set<std::string> Canvass::ToResolve() const {
+  std::set<std::string> names(seeds_.begin(), seeds_.end());
+  for (const auto& [address, map] : answers_) {
+    for (const wire::ShardMap::Server& server : map.servers()) names.insert(server.address());
+  }
+  return names;
+}
+
 bool Canvass::AllowsChange(const wire::ShardMap& pool, bool waited) const {
   const bool silence_counts = waited || complete();
   // An address that is given twice, or also through a name, counts once.
@@ -86,9 +93,23 @@ const wire::ShardMap* Canvass::PoolAt(const std::string& address) const {
   return answer == answers_.end() || answer->second.pool() == 0 ? nullptr : &answer->second;
 }
 
+std::set<std::string> Canvass::EndsOf(const std::string& address) const {
+  const auto found = aliases_.find(address);
+  return found == aliases_.end() ? std::set{PinnedEnd(address)} : found->second;
+}
+
+bool Canvass::IsListedByAnyName(const std::string& address, const wire::ShardMap& map) const {
+  const std::set<std::string> ends = EndsOf(Leading(address));
+  return IsListed(address, map) ||
+         std::ranges::any_of(map.servers(), [&](const wire::ShardMap::Server& server) {
+           return std::ranges::any_of(EndsOf(server.address()),
+                                      [&](const std::string& end) { return ends.contains(end); });
+         });
+}
+
 bool Canvass::IsListedOnlyBy(const wire::ShardMap& pool, const std::string& address) const {
-  return IsListed(address, pool) && std::ranges::none_of(answers_, [&](const auto& answer) {
-           return answer.second.pool() != pool.pool() && IsListed(address, answer.second);
+  return IsListedByAnyName(address, pool) && std::ranges::none_of(answers_, [&](const auto& answer) {
+           return answer.second.pool() != pool.pool() && IsListedByAnyName(address, answer.second);
          });
 }
 

@@ -4,7 +4,8 @@
 //
 //   - An address at which it answers. But not if it has no nodes, and another pool lists that server's
 //     address: that is how a wrong --etcd looks (meta/rivals.h).
-//   - A silent address that its record lists, unless another pool that has answered lists it too.
+//   - A silent address that its record lists, under any name, unless another pool that has answered lists it
+//   too.
 //
 // The second kind counts only once every address has had its chance, since any answer may take it away.
 #pragma once
@@ -12,6 +13,7 @@
 #include <absl/status/status.h>
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +23,9 @@ namespace kvtarn {
 
 // Whether one of the map's servers has this address, which may be pinned (pinned.h).
 bool Lists(const wire::ShardMap& map, const std::string& address);
+
+// For each of some addresses, every IP:PORT that it stands for.
+using Aliases = std::map<std::string, std::set<std::string>>;
 
 class Canvass {
  public:
@@ -40,6 +45,10 @@ class Canvass {
   const Answers& answers() const { return answers_; }
   bool complete() const;
 
+  // A pool may list a dead server under another name than the caller has. So before a no, resolve these.
+  std::set<std::string> ToResolve() const;
+  void Resolved(Aliases aliases) { aliases_ = std::move(aliases); }
+
   // With `waited`, an address that has neither answered nor failed has had its chance.
   bool AllowsChange(const wire::ShardMap& pool, bool waited = false) const;
   // For a pool that may not be changed. It names each pool that has answered.
@@ -49,11 +58,14 @@ class Canvass {
   const std::string& Leading(const std::string& address) const;
   // Null if no pool has answered there.
   const wire::ShardMap* PoolAt(const std::string& address) const;
+  std::set<std::string> EndsOf(const std::string& address) const;
+  bool IsListedByAnyName(const std::string& address, const wire::ShardMap& map) const;
   bool IsListedOnlyBy(const wire::ShardMap& pool, const std::string& address) const;
 
   std::vector<std::string> seeds_;
   std::map<std::string, std::vector<std::string>> pinned_;  // By seed.
   Answers answers_;
+  Aliases aliases_;
 };
 
 }  // namespace kvtarn

@@ -44,7 +44,7 @@ class PoolChoice {
   void Failed(const std::string& address);
   bool Takes(Instant now, const std::string& from, const wire::ShardMap& map);
 
-  const Canvass& canvass() const { return canvass_; }
+  Canvass& canvass() { return canvass_; }
   bool HasOffer() const;
   // The pool with the best claim so far, or zero.
   uint64_t Best() const;

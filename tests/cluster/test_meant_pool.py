@@ -4,6 +4,7 @@ import re
 from collections.abc import Callable
 
 import kvtarn
+import pytest
 from harness import KIB, Pool, free_address, missing, run, save, wait_until
 
 CHANGES = [
@@ -51,14 +52,18 @@ def test_one_stale_address_of_three_stops_nothing(make_pool: Callable[..., Pool]
     assert len(missing(pool.client(), ours)) == len(ours) and not missing(neighbour.client(), theirs)
 
 
-def test_a_pool_that_has_lost_two_of_three_servers_takes_changes(make_pool: Callable[..., Pool]) -> None:
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_a_pool_that_has_lost_two_of_three_servers_takes_changes(
+    make_pool: Callable[..., Pool], host: str
+) -> None:
     pool = make_pool(meta=3, nodes=2)
     objects = save(pool.client(), "key", 5, KIB)
     pool.wait_healthy()
     pool.kill("meta-a", "meta-b")
     wait_until(lambda: not missing(pool.client(), objects), "the last server to take over")
-    for change in (["remove", "key-0"], ["quota", "default", "1GiB"], ["clear", "default"]):
-        run(*change, f"--address={pool.address}", "--timeout=60s")
+    where = f"--address={pool.address.replace('127.0.0.1', host)}"
+    for change in (["remove", "key-0"], ["quota", "default", "1GiB"], ["release"], ["clear", "default"]):
+        run(*change, where, "--timeout=60s")
     assert len(missing(pool.client(), objects)) == len(objects)
 
 

@@ -101,6 +101,16 @@ TEST(Canvass, HungServersCountOnceTheyHaveHadTheirChance) {
   EXPECT_TRUE(canvass.AllowsChange(pool));
 }
 
+TEST(Canvass, ADeadServerCountsUnderAnyOfItsNames) {
+  const wire::ShardMap pool = MapOf(1, {"a:1", "b:1", "10.0.0.3:1"});
+  Canvass canvass({"a:1", "10.0.0.2:1", "c:1", "stale:1", "10.0.0.9:1"});
+  canvass.answers()["a:1"] = pool;
+  EXPECT_FALSE(canvass.AllowsChange(pool, /*waited=*/true));
+  EXPECT_TRUE(canvass.ToResolve().contains("b:1") && canvass.ToResolve().contains("c:1"));
+  canvass.Resolved({{"b:1", {"10.0.0.2:1"}}, {"c:1", {"10.0.0.3:1"}}, {"stale:1", {"10.0.0.4:1"}}});
+  EXPECT_TRUE(canvass.AllowsChange(pool, /*waited=*/true));
+}
+
 TEST(Canvass, AServerWithTheWrongEtcdHasNoAddress) {
   wire::ShardMap stranger = MapOf(2, {"a:1"});
   stranger.set_has_nodes(false);
