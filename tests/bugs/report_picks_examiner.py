@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import repeatedly, run, wait_until
+from harness.wire import Line
 from hosts import Site, sh
 from lib import Message, Raw, framed
 from verdict import verdict
@@ -22,7 +23,7 @@ site.wait_healthy(3)
 token = run("token", "--token-file", site.token_file, f"--read={READER}").stdout.strip()
 
 
-def connect() -> Raw:
+def connect() -> Line:
     site.move_to("n0")
     return Raw(site.address.split(",")[0], token, READER)
 
