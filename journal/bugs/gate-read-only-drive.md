@@ -25,7 +25,7 @@ The next tester found that the gate said yes if each write took 3 s to fail. So 
 
 ## Before the eighth error
 
-`gate_slow_write_errors early` asks the gate before any write has failed. The gate's own write took 3 s to fail, so it was still under way when the gate stopped waiting, and
+`gate_slow_write_errors early` asks the gate before any write has failed. The gate's own write took 5 s to fail, so it was still under way when the gate stopped waiting, and
 that passed for a hang. The next probe then forgot the last one's failure.
 
 No count of errors can mend that, since the first question comes before the first error. So the gate now says no for a node that has replicas on SSD while its probe is unfinished, and the special

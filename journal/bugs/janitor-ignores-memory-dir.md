@@ -10,5 +10,8 @@ A tester of that fix found `janitor_forgets_old_folder`: after a change of `memo
 
 **Test.** `test_the_janitor_watches_the_folder_that_the_nodes_are_given`.
 
-**Still open.** The next tester found that the old janitor tidies its folder only once, 70 s after it is replaced. Nodes that the roll reaches later leave their images there for good, as `tests/bugs/late_roll_leaks_old_folder.py` shows.
+**What that left.** The next tester found that the old janitor tidies its folder only once, 70 s after it is replaced. Nodes that the roll reaches later leave their images there for good, as `tests/bugs/late_roll_leaks_old_folder.py` shows.
 Janitors could note their folders in one place, and watch them all. That was not built.
+
+**Later.** A janitor that ends with no successor now goes on tidying while its machine's node answers, for two hours at most. That was for [stop hooks that wait](../closing-a-pool.md), and it mends this too.
+So after a change of `memory-dir` the old janitors linger, and the roll begins only when its ten minutes' wait for them is over. A node that it reaches after about an hour still leaves its image.

@@ -2,7 +2,8 @@
 
 A preloaded library stands in for the drive, whose writes give EIO after 3 s, as on a disk that retries. It
 has single copies, and no other node has room for them. Passes if the gate says no, or the restart loses
-nothing. With `control`, the writes fail at once. With `early`, the gate is asked before any write has failed.
+nothing. With `control`, the writes fail at once. With `early`, they take 5 s, and the gate is asked
+before any has failed.
 """
 
 import os
@@ -40,7 +41,7 @@ ssize_t write(int fd, const void* from, size_t n) { return fails(fd) ? -1 : sysc
 int fdatasync(int fd) { return fails(fd) ? -1 : syscall(SYS_fdatasync, fd); }
 int fsync(int fd) { return fails(fd) ? -1 : syscall(SYS_fsync, fd); }
 """
-DELAY = 0 if "control" in sys.argv else int(os.environ.get("D", 3))
+DELAY = 0 if "control" in sys.argv else int(os.environ.get("D", 5 if "early" in sys.argv else 3))
 folder = Path(tempfile.mkdtemp())
 (folder / "drive").mkdir()
 flags = f'-DBAD="{folder}/bad"', f"-DDELAY={DELAY}", f"-o{folder}/drive.so"

@@ -24,8 +24,8 @@ spec:
       nodeSelector: {{ toJson .Values.node.nodeSelector }}
       tolerations: {{ toJson .Values.node.tolerations }}
       automountServiceAccountToken: false
-      # It may have to outlast its node.
-      terminationGracePeriodSeconds: 3990
+      # It may have to outlast its node's stop hook, and then the default keep-memory.
+      terminationGracePeriodSeconds: 7500
       containers:
         - name: janitor
           {{- include "kvtarn.container" . | nindent 10 }}
@@ -39,13 +39,17 @@ spec:
               last_act() {
                 flock --unlock 9
                 sleep 70
-                # A node that was told to stop at the same moment has begun to by now, unless the pool says no.
+                # A node that still runs may be waiting for the pool's consent, or for the roll. It may also stay,
+                # if only this pod was deleted, so its memory is then kept for the usual time.
+                after=30s
                 while flock --nonblock 9; do
                   flock --unlock 9
                   if ! curl --silent --max-time 5 --output /dev/null "$NODE/healthz"; then
-                    flock --nonblock 9 && kvtarn release-memory --after 30s "$FOLDER"
+                    kvtarn release-memory --after "$after" "$FOLDER"
                     return
                   fi
+                  after=$KEEP
+                  kvtarn release-memory --after "$after" "$FOLDER"
                   sleep 10
                 done
               }
