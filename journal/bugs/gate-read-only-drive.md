@@ -26,7 +26,7 @@ The next tester found that the gate said yes if each write took 3 s to fail. So 
 ## Before the eighth error
 
 `gate_slow_write_errors early` asks the gate before any write has failed. The gate's own write took 5 s to fail, so it was still under way when the gate stopped waiting, and
-that passed for a hang. The next probe then forgot the last one's failure.
+that passed for a hang. The next probe then forgot the last one's failure. In three such runs, 0.5.0 said yes, though the restart happened to lose nothing.
 
 No count of errors can mend that, since the first question comes before the first error. So the gate now says no for a node that has replicas on SSD while its probe is unfinished, and the special
 case for a drive that is being emptied is gone. A drive that really hangs is given up after 30 s, and its node may then restart.

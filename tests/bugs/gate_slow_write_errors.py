@@ -3,7 +3,7 @@
 A preloaded library stands in for the drive, whose writes give EIO after 3 s, as on a disk that retries. It
 has single copies, and no other node has room for them. Passes if the gate says no, or the restart loses
 nothing. With `control`, the writes fail at once. With `early`, they take 5 s, and the gate is asked
-before any has failed.
+before any has failed. It must then say no.
 """
 
 import os
@@ -60,8 +60,8 @@ client = pool.client()
 doomed, objects = save(client, "doomed", 1, MIB), save(client, "k", 40, MIB)
 pool.run("status", "--may-restart=n", "--wait=60s")
 (folder / "bad").touch()
+assert all(client.remove(key) for key in doomed)  # Its erasure fails again and again.
 if "early" not in sys.argv:
-    assert all(client.remove(key) for key in doomed)  # Its erasure fails again and again.
     log = pool.dir / "n/log"
     wait_until(lambda: "SSD takes no writes" in log.read_text(), "the eighth error", 200)
     time.sleep(2)
@@ -77,4 +77,7 @@ start_node()
 time.sleep(20)
 print(pool.status()["problems"])
 lost = missing(client, objects)
-verdict(lost, f"the gate says: {gate.stdout.strip()}; the restart lost {len(lost)} of 40 objects")
+verdict(
+    lost or "early" in sys.argv,
+    f"the gate says: {gate.stdout.strip()}; the restart lost {len(lost)} of 40 objects",
+)
