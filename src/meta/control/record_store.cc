@@ -99,6 +99,8 @@ Etcd::Done RecordStore::BeginCall(bool logged, std::function<void(const std::str
 void RecordStore::Overhear(Instant now, const std::string& bytes) {
   const auto heard = ParseRecord(bytes);
   if (!heard || heard->version <= record_.version || !CanFollow(*heard, record_)) return;
+  // A record that has forgotten this era would seem to follow any. It may be from a history that etcd lost.
+  if (heard->eras.IsForgotten(record_.version)) return;
   overheard_ = true;
   Learn(now, bytes, 0);
 }

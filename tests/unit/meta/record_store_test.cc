@@ -52,5 +52,25 @@ TEST(RecordStore, APeerIsNotBelievedThatAnEpochHasASecondLeader) {
   EXPECT_EQ(record_store.record().version, 2);
 }
 
+TEST(RecordStore, APeersLostHistoryIsNotBelievedForHavingForgottenThisEra) {
+  const PoolRecord backup = ParseRecord(Version(1)).value();
+  const auto after_eras = [&](size_t count, uint64_t tag) {
+    PoolRecord record = backup;
+    for (size_t i = 0; i < count; ++i) {
+      record.BeginEra(tag);
+      ++record.version;
+    }
+    return record;
+  };
+  const PoolRecord own = after_eras(1, /*tag=*/1);
+  TwoFacedEtcd etcd;
+  RecordStore record_store(etcd, kTiming, {[](Instant, const PoolRecord&) {}, [](Instant) {}});
+  record_store.Overhear(Instant(), Serialize(own));
+  const PoolRecord lost = after_eras(Eras::kMostKept + 2, /*tag=*/2);
+  ASSERT_TRUE(ParseRecord(Serialize(lost)).value().Contains(own.version));
+  record_store.Overhear(Instant(), Serialize(lost));
+  EXPECT_EQ(record_store.record().version, own.version);
+}
+
 }  // namespace
 }  // namespace kvtarn::meta
