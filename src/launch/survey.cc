@@ -9,6 +9,7 @@
 
 #include "base/parallel.h"
 #include "launch/tally.h"
+#include "net/aliases.h"
 #include "net/ask.h"
 #include "net/clock.h"
 #include "net/socket.h"
@@ -102,20 +103,34 @@ uint64_t ChoosePool(const std::vector<std::string>& seeds, const net::Identity& 
                     Survey& survey) {
   PoolChoice choice(seeds);
   for (const Survey::Meta& server : survey.meta) choice.Dialled(Now(), server.address, server.pinned);
+  Canvass& canvass = choice.canvass();
   const auto weigh_answers = [&] {
     bool settled = false;
     for (const Survey::Meta& server : survey.meta) {
-      if (server.status.map().shards_size() > 0)
-        settled |= choice.Takes(Now(), server.address, server.status.map());
+      const wire::ShardMap& map = server.status.map();
+      if (map.shards_size() > 0)
+        settled |= choice.Takes(Now(), server.address, map) && canvass.AllowsChange(map);
     }
     return settled;
   };
   if (!weigh_answers()) {
-    const std::vector<std::string> all = choice.Addresses();
+    const std::vector<std::string> all = canvass.Addresses();
     AskServers({all.begin() + std::ssize(seeds), all.end()}, identity, patience, survey).IgnoreError();
     weigh_answers();
   }
-  return choice.Best();
+  const Canvass::Answers& answers = canvass.answers();
+  const auto may_change = [&](const auto& answer) {
+    return canvass.AllowsChange(answer.second, /*waited=*/true);
+  };
+  if (!answers.empty() && std::ranges::none_of(answers, may_change))
+    canvass.Resolved(net::FindAliases(canvass.ToResolve(), patience));
+  if (const auto meant = std::ranges::find_if(answers, may_change); meant != answers.end())
+    return meant->second.pool();
+  const uint64_t best = choice.Best();
+  for (const auto& [address, map] : answers) {
+    if (map.pool() == best) survey.mandate = canvass.Refusal(map);
+  }
+  return best;
 }
 
 void DisregardOtherPools(uint64_t pool, Survey& survey) {
@@ -205,6 +220,13 @@ absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Ident
     }
     std::this_thread::sleep_for(kRetakePause);
   }
+}
+
+absl::StatusOr<Survey> ToChange(absl::StatusOr<Survey> survey) {
+  if (!survey.ok()) return survey;
+  if (survey->shards == 0) return absl::UnavailableError("the pool is down; see `kvtarn status`");
+  if (!survey->mandate.ok()) return survey->mandate;
+  return survey;
 }
 
 void AskNodes(const net::Identity& identity, Duration patience, Survey& survey, bool probe,

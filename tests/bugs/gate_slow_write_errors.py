@@ -2,7 +2,8 @@
 
 A preloaded library stands in for the drive, whose writes give EIO after 3 s, as on a disk that retries. It
 has single copies, and no other node has room for them. Passes if the gate says no, or the restart loses
-nothing. With `control`, the writes fail at once.
+nothing. With `control`, the writes fail at once. With `early`, they take 5 s, and the gate is asked
+before any has failed. It must then say no.
 """
 
 import os
@@ -40,7 +41,7 @@ ssize_t write(int fd, const void* from, size_t n) { return fails(fd) ? -1 : sysc
 int fdatasync(int fd) { return fails(fd) ? -1 : syscall(SYS_fdatasync, fd); }
 int fsync(int fd) { return fails(fd) ? -1 : syscall(SYS_fsync, fd); }
 """
-DELAY = 0 if "control" in sys.argv else int(os.environ.get("D", 3))
+DELAY = 0 if "control" in sys.argv else int(os.environ.get("D", 5 if "early" in sys.argv else 3))
 folder = Path(tempfile.mkdtemp())
 (folder / "drive").mkdir()
 flags = f'-DBAD="{folder}/bad"', f"-DDELAY={DELAY}", f"-o{folder}/drive.so"
@@ -60,9 +61,10 @@ doomed, objects = save(client, "doomed", 1, MIB), save(client, "k", 40, MIB)
 pool.run("status", "--may-restart=n", "--wait=60s")
 (folder / "bad").touch()
 assert all(client.remove(key) for key in doomed)  # Its erasure fails again and again.
-log = pool.dir / "n/log"
-wait_until(lambda: "SSD takes no writes" in log.read_text(), "the eighth error", 200)
-time.sleep(2)
+if "early" not in sys.argv:
+    log = pool.dir / "n/log"
+    wait_until(lambda: "SSD takes no writes" in log.read_text(), "the eighth error", 200)
+    time.sleep(2)
 print(pool.status()["problems"])
 assert not missing(client, objects)
 
@@ -75,4 +77,7 @@ start_node()
 time.sleep(20)
 print(pool.status()["problems"])
 lost = missing(client, objects)
-verdict(lost, f"the gate says: {gate.stdout.strip()}; the restart lost {len(lost)} of 40 objects")
+verdict(
+    lost or "early" in sys.argv,
+    f"the gate says: {gate.stdout.strip()}; the restart lost {len(lost)} of 40 objects",
+)
