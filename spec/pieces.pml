@@ -5,10 +5,11 @@
  * messages. A piece is a replica, so that is taken as given here, and a session opens in one step. What is
  * new is what the pieces mean together. There are four nodes, each with room for one piece, and two Puts: the
  * first goes to nodes 0-2 and the second to nodes 1-3, so that a node may hold one piece of each in turn.
+ * Or the second, as the *heir*, goes to other nodes, which never fail. So it can replace an object whose nodes have all their pieces.
  *
  *   Right.    A read returns the bytes of one Put, and a rebuilt piece is the one that its Put wrote.
  *   Saved.    After STORED, an object of which at most one piece has been lost, and not repaired, is never a
- *             miss, and its key is not given to another writer. That lasts until it is evicted.
+ *             miss. No Put replaces it, unless two of its pieces are lost or away. That lasts until it is evicted.
  *   Returns.  Even if its nodes come back one by one after the grace period, it is readable when they have.
  *   Honest.   "Exists" is said only of an object that could be read.
  *   Leased.   No piece is freed under a lease on its object.
@@ -19,8 +20,11 @@ mtype = {
   STORED_NEEDS_ALL,    /* safeguard: STORED waits for every piece, parity too */
   EXISTS_NEEDS_ENOUGH, /* safeguard: "exists" needs two different pieces on nodes that are present */
   COUNT_DISTINCT,      /* safeguard: two replicas of one piece count once */
-  ABSENT_IS_NOT_LOST,  /* safeguard: a Put displaces a record only if it lists too few pieces, hidden ones included */
+  PUBLISH_DECIDES,     /* safeguard: a Put replaces a record only if too few pieces can be seen at the publish, not only at the claim */
+  ONE_MAY_BE_AWAY,     /* safeguard: and two are not too few */
   NO_CLAIM_IN_GRACE,   /* safeguard: and not during a rebuild's grace period */
+  ITS_LEASES_STAND,    /* safeguard: an object that is replaced keeps its deadline */
+  HEIR_STAYS,          /* safeguard: and its pieces are refused when they return */
   FRAGMENTS_STAY,      /* safeguard: a record with too few pieces is kept for the inventories still to come */
   FRAGMENTS_YIELD,     /* safeguard: but makes way for a younger object, even after the grace period */
   ADOPT_SAME_OBJECT,   /* safeguard: an inventory adds a piece only to the record of its own Put */
@@ -45,6 +49,7 @@ mtype = {
 #endif
 
 #define PARITY 2
+#define HEIR 3
 
 typedef Node {
   unsigned object : 2; /* Whose piece it holds. Zero if none. */
@@ -62,6 +67,7 @@ Node nodes[4];
 byte record;     /* Its object, or zero. */
 byte claim;      /* The Put whose claim is live, or zero. */
 byte puts;
+bool heir;       /* It has the key. */
 bool deadline;   /* Of the lease. */
 bool grace, rebuilt;
 byte copy_object, copy_piece, copy_target; /* The live copy ticket, if it has an object. */
@@ -81,6 +87,9 @@ bool bad_parity; /* Its writer sent parity that does not fit its data. */
 #define COUNT(TEST) (ON(COUNT_DISTINCT) -> DISTINCT(TEST) : EACH(TEST, 0) + EACH(TEST, 1) + EACH(TEST, 2))
 #define ALL_ATTACHED (nodes[0].attached && nodes[1].attached && nodes[2].attached && nodes[3].attached)
 #define OWED (saved && (harm & (harm - 1)) == 0 && !given_up && !bad_parity)
+#define HOLDS_AWAY(n, p) (nodes[n].object == saved && nodes[n].piece == p && !nodes[n].present)
+#define OUT(p) ((harm >> p & 1) || ANY(HOLDS_AWAY, p))
+#define UNREADABLE (COUNT(SHOWS) < (ON(ONE_MAY_BE_AWAY) -> 2 : 3))
 
 #define node nodes[_pid]
 #define SEALED(n) (nodes[n].object == claim && nodes[n].attached && !nodes[n].told && nodes[n].piece == n + 1 - claim)
@@ -99,7 +108,13 @@ inline Harm() {
   if :: saved && node.object == saved && (record != saved || EACH(HAS, node.piece) == node.listed) -> harm = harm | 1 << node.piece :: else fi
 }
 
+inline Replace() {
+  assert(!OWED || OUT(0) + OUT(1) + OUT(2) >= 2); /* Saved */
+  Evict(); deadline = deadline && ON(ITS_LEASES_STAND)
+}
+
 inline Check() {
+  assert(!(heir && record));                                                                      /* Right */
   assert(!(OWED && !grace && (record != saved || DISTINCT(HAS) < 2)));                            /* Saved */
   assert(!(saved && (harm & (harm - 1)) == 0 && ALL_ATTACHED && (record != saved || DISTINCT(HAS) < 2))) /* Returns */
 }
@@ -120,7 +135,7 @@ active [4] proctype Holder() {
   d_step { node.present = 1; node.attached = 1 }
   do
   /* ---- Put ---- */
-  :: d_step { claim && _pid + 1 >= claim && _pid + 1 - claim <= PARITY && !node.object && node.attached ->
+  :: d_step { claim && claim != HEIR && _pid + 1 >= claim && _pid + 1 - claim <= PARITY && !node.object && node.attached ->
               node.object = claim; node.piece = _pid + 1 - claim }
   :: d_step { claim == 1 && node.object == 1 && node.piece == PARITY && !bad_parity -> node.wrong = 1; bad_parity = 1 }
   :: d_step { node.listed && node.object && node.present && !node.told -> node.told = 1 }
@@ -149,10 +164,10 @@ active [4] proctype Holder() {
   :: d_step { node.present && !node.attached ->
               node.attached = 1;
               if
-              :: node.told && DISPLACES -> Erase(); record = node.object; node.listed = 1; claim = 0
-              :: node.told && !DISPLACES && (!record || record == node.object || !ON(ADOPT_SAME_OBJECT)) ->
+              :: node.told && DISPLACES -> Erase(); record = node.object; node.listed = 1
+              :: node.told && !DISPLACES && (!heir || !ON(HEIR_STAYS)) && (!record || record == node.object || !ON(ADOPT_SAME_OBJECT)) ->
                  assert(!record || record == node.object); /* Right */
-                 record = node.object; node.listed = 1; claim = 0
+                 record = node.object; node.listed = 1
               :: else -> /* An older object that can be read has come back first, which only lateness allows. */
                  if :: node.told && node.object == saved && DISTINCT(HAS) >= 2 -> assert(!OWED); saved = 0 :: else fi
               fi;
@@ -168,20 +183,21 @@ active [4] proctype Holder() {
 
 #define LEASE(n) nodes[n].leased = nodes[n].leased || (nodes[n].listed && nodes[n].object)
 #define LATE(n) (!nodes[n].attached && saved && nodes[n].object == saved)
+#define MAY_CLAIM (!claim && !heir && UNREADABLE && (!grace || !ON(NO_CLAIM_IN_GRACE)))
+#define MAY_PUBLISH (claim && (UNREADABLE || !ON(PUBLISH_DECIDES)))
 
 active proctype Shard() {
   ALL_ATTACHED;
   do
-  /* ---- A claim: "exists", refused, or granted if little is left, which goes at the publish. ---- */
+  /* ---- A claim: "exists", refused, or granted if little can be seen, which goes at the publish. ---- */
   :: d_step { COUNT(SHOWS) >= (ON(EXISTS_NEEDS_ENOUGH) -> 2 : 1) -> assert(DISTINCT(SHOWS) >= 2) } /* Honest */
-  :: d_step { !claim && puts < 2 && (!grace || !ON(NO_CLAIM_IN_GRACE)) &&
-              (ON(ABSENT_IS_NOT_LOST) -> COUNT(HAS) : COUNT(SHOWS)) < 2 ->
-              assert(!OWED); /* Saved */
-              puts++; claim = puts }
+  :: d_step { MAY_CLAIM && puts < 2 -> puts++; claim = puts }
+  :: d_step { MAY_CLAIM && record && puts == 1 -> puts++; claim = HEIR }
   :: d_step { claim -> claim = 0 }
-  :: d_step { claim && SEALED(claim - 1) && SEALED(claim) && SEALED(claim + 1) ->
-              assert(!OWED); /* Saved */
-              Evict(); record = claim; nodes[claim - 1].listed = 1; nodes[claim].listed = 1; nodes[claim + 1].listed = 1; claim = 0 }
+  :: d_step { MAY_PUBLISH && claim != HEIR && SEALED(claim - 1) && SEALED(claim) && SEALED(claim + 1) ->
+              Replace(); record = claim; nodes[claim - 1].listed = 1; nodes[claim].listed = 1; nodes[claim + 1].listed = 1; claim = 0 }
+  :: d_step { MAY_PUBLISH && claim == HEIR -> Replace(); heir = 1; claim = 0 }
+  :: d_step { heir && !grace -> heir = 0 } /* It is evicted. */
   :: d_step { record && record == puts && !saved && DISTINCT(UNTOLD) == 0 && DISTINCT(HAS) >= (ON(STORED_NEEDS_ALL) -> 3 : 2) ->
               saved = record; harm = 0; given_up = 0; Check() }
 

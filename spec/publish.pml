@@ -11,14 +11,20 @@
  *   Leased.   A node never frees a replica under an unexpired lease.
  *   Backed.   A node holds what the index shows under the node's current session.
  *   Saved.    After STORED, the node holds the replica as published, and the index has it whenever the node is
- *             attached, until it is evicted, lost, or absent for a whole grace period.
- *   Single.   No Put is published while another object is saved in that sense.
- *   Refused.  The bytes of a Put that was told "refused" are never shown.
+ *             attached, until it is evicted, lost, absent for a whole grace period, or replaced while hidden.
+ *   Single.   No Put is published while another object is saved in that sense, or can be read.
+ *   Refused.  The bytes of a Put that was told "refused" or "exists" are never shown.
+ *
+ * A claim is granted whatever the key holds. The real leader looks first, but only to spare the writer a copy.
  */
 
 mtype = {
   NONE,
-  CLAIM_CHECKS_INDEX,   /* safeguard: no ticket for a key that holds an object, even a hidden one */
+  CLAIM_TAKES_NOTHING,  /* safeguard: a hidden object keeps its key until a publish takes it */
+  PUBLISH_CHECKS_INDEX, /* safeguard: a publish is rejected if the key can be read by then */
+  EXISTS_ENDS_CLAIM,    /* safeguard: and that is the end of its ticket */
+  PUBLISH_DISPLACES,    /* safeguard: otherwise the hidden object leaves the index */
+  ITS_LEASES_STAND,     /* safeguard: but keeps its deadline */
   PUBLISH_NEEDS_CLAIM,  /* safeguard: only a live claim is published */
   PUBLISH_NAMES_SEAL,   /* safeguard: a publish fails if its seal's session has ended */
   STORED_AFTER_NODES,   /* safeguard: STORED waits until the node knows */
@@ -35,7 +41,6 @@ mtype = {
   VERDICTS_ARE_SCOPED,  /* safeguard: a new session voids earlier verdicts */
   INVENTORY_ONCE,       /* safeguard: a repeated page is ignored */
   NO_PUT_IN_GRACE,      /* safeguard: a rebuilt shard refuses Puts */
-  ADOPTION_ENDS_CLAIM,  /* safeguard: an adopted object ends the claim on its key */
   YOUNGER_WINS,         /* safeguard: a younger object displaces an older, whenever it is offered */
   LATE_NODES_ADOPTED    /* safeguard: an inventory is adopted whenever it comes */
 };
@@ -99,6 +104,7 @@ Record records[2];
 Sent sent[2];
 Truth truth[2];
 bool grace;
+bool absent; /* Node 0. Only its object can be the older of two. */
 byte reattachments;
 
 #define node nodes[_pid]
@@ -109,6 +115,8 @@ byte reattachments;
 
 #define IS_PUT (record.object == _pid)
 #define SAVED(r) (truth[r].owed && nodes[r].holds == PUBLISHED)
+#define TAKEN (other.indexed && other.object != _pid)
+#define READABLE (TAKEN && other.open && !(_pid == 1 && absent))
 #define TAKES_INVENTORY (record.begun && (!record.open || !ON(INVENTORY_ONCE)))
 #define IN_STEP (record.open && node.session == record.session)
 
@@ -125,14 +133,19 @@ inline Free() {
   node.holds = EMPTY
 }
 
-inline Lapse(which) { if :: which.ticket == LIVE -> which.ticket = LAPSED :: else fi }
-
 inline Forget() {
   record.indexed = 0;
   record.deadline = record.deadline && ON(DEADLINE_OUTLIVES)
 }
 
 inline Publish() {
+  assert(!(IS_PUT && READABLE)); /* Single */
+  if
+  :: IS_PUT && TAKEN ->
+     other.indexed = !ON(PUBLISH_DISPLACES); other.deadline = other.deadline && ON(ITS_LEASES_STAND);
+     truth[1 - _pid].owed = 0
+  :: else
+  fi;
   assert(!(IS_PUT && SAVED(1 - _pid) && other.object != _pid)); /* Single */
   record.ticket = ENDED; record.indexed = 1;
   fact.owed = node.holds != EMPTY
@@ -142,12 +155,7 @@ inline Publish() {
 #define RIVAL (other.indexed && other.object != record.object)
 inline Adopt() {
   if :: RIVAL && _pid == 1 && ON(YOUNGER_WINS) -> other.indexed = 0 :: else fi;
-  if
-  :: RIVAL
-  :: else ->
-     record.indexed = record.indexed || grace || ON(LATE_NODES_ADOPTED);
-     if :: ON(ADOPTION_ENDS_CLAIM) && other.object != _pid -> Lapse(other) :: else fi
-  fi
+  if :: RIVAL :: else -> record.indexed = record.indexed || grace || ON(LATE_NODES_ADOPTED) fi
 }
 
 /* These change no behaviour: they forget messages that would be ignored, which keeps the search small. */
@@ -202,16 +210,19 @@ active [2] proctype Replica() {
   d_step { record.session = 1; record.begun = 1; record.open = 1; node.session = 1; node.attached = 1 }
   do
   /* ---- Put and copy ---- */
-  :: d_step { MAY_ISSUE && other.ticket != LIVE && (!other.indexed || !ON(CLAIM_CHECKS_INDEX)) &&
-              (!grace || !ON(NO_PUT_IN_GRACE)) -> record.ticket = LIVE; record.object = _pid }
+  :: d_step { MAY_ISSUE && other.ticket != LIVE && (!grace || !ON(NO_PUT_IN_GRACE)) ->
+              record.ticket = LIVE; record.object = _pid;
+              other.indexed = other.indexed && (READABLE || ON(CLAIM_TAKES_NOTHING)); Check() }
   :: d_step { MAY_ISSUE && other.indexed -> record.ticket = LIVE; record.object = other.object }
   :: d_step { record.ticket == LIVE -> record.ticket = LAPSED }
   :: d_step { record.ticket != UNUSED && node.holds == EMPTY && node.attached ->
               node.holds = SEALED; net.seal = net.seal | BIT(node.session) }
   :: d_step { (record.ticket == LIVE || (record.ticket == LAPSED && !ON(PUBLISH_NEEDS_CLAIM))) &&
-              (IS_PUT || (other.indexed && other.object == record.object)) &&
+              (IS_PUT -> !READABLE || !ON(PUBLISH_CHECKS_INDEX) : other.indexed && other.object == record.object) &&
               ((record.begun && HAS(net.seal, record.session)) || (net.seal && !ON(PUBLISH_NAMES_SEAL))) ->
               Publish(); Check() }
+  :: d_step { record.ticket == LIVE && IS_PUT && READABLE ->
+              record.ticket = (ON(EXISTS_ENDS_CLAIM) -> LAPSED : LIVE); fact.refused = 1 }
   :: d_step { record.indexed && record.open -> net.published = net.published | BIT(record.session) }
   :: d_step { node.holds != EMPTY && ARRIVES(net.published) ->
               node.holds = PUBLISHED; net.held = 1 }
@@ -259,6 +270,7 @@ active [2] proctype Replica() {
 active proctype Shard() {
   records[0].session && records[1].session;
   do
+  :: absent = !absent
   :: d_step { ChangeLeader(records[0]); ChangeLeader(records[1]) }
   :: d_step { LoseIndex(0); LoseIndex(1); grace = true }
   /* A node that has not attached by now has been absent for a grace period. */

@@ -3,20 +3,23 @@
  *
  * There is one index, as in publish.pml, and its bars are never lost, as remove.pml shows. Each ticket is for any set of the keys,
  * so runs overlap in every way, and a set of one is a plain object. Once an object has been published, an inventory may offer it
- * with its whole list at any time, for ever. An object may be hidden and shown again, as a fragment or a held one is.
+ * with its whole list at any time, for ever. An object may be hidden and shown again, as one is that is held, or whose holders
+ * are away or lost. A member that loses its key gets no bar here, as when a shard has no room for more.
  *
  *   Single.   A key is live in at most one object and one claim.
  *   Winner.   No publish replaces an object that readers can see.
  *   Final.    Once a key's Remove is confirmed, no Put that was published before the Remove began is seen under that key.
  *   Spared.   A key leaves an object only for its own sake: it was removed, or is in another object, or the whole was evicted.
- *   Younger.  After an offer, each of its keys that is not barred is live in that object or a younger one.
+ *   Younger.  After an offer, each of its keys that is not barred is live in that object or a younger one. No publish replaces a younger one.
  */
 
 mtype = {
   NONE,
   CLAIM_MINDS_EACH,   /* safeguard: a claim waits for a claim on any of its keys, not only the first */
-  PUBLISH_MINDS_EACH, /* safeguard: a publish is rejected if any of its keys has come to exist */
+  CLAIM_TAKES_NONE,   /* safeguard: and leaves each with the hidden object that has it */
+  PUBLISH_MINDS_EACH, /* safeguard: a publish is rejected if any of its keys can be read by then */
   PUBLISH_DISPLACES,  /* safeguard: and otherwise takes each from the hidden object that has it */
+  PUBLISH_TAKES_OWN,  /* safeguard: but leaves that its other members */
   DOUBT_OF_EACH,      /* safeguard: a writer in doubt is refused each key that has been given a cutoff */
   REMOVE_ENDS_CLAIM,  /* safeguard: a Remove ends an earlier claim that has its key in any place */
   REMOVE_TAKES_ONE,   /* safeguard: a Remove leaves the other members */
@@ -72,7 +75,12 @@ inline Check() {
   skip
 }
 
-inline EndClaimsOn(keys) { EACH_OBJECT { claimed[o] = claimed[o] && !(list[o] & (keys)) } }
+/* Object o is left with those keys. It may lose only the ones that are taken. */
+inline Leave(rest, taken) {
+  set = rest;
+  assert(!(live[o] & ~set & ~(taken))); /* Spared */
+  live[o] = set
+}
 
 inline Claim(keys, doubted) {
   Survey();
@@ -80,7 +88,8 @@ inline Claim(keys, doubted) {
   EACH_KEY { dead = dead | (doubted && doubted < given[k] -> BIT(k) : 0) }
   if
   :: !(keys & seen) && !(MINDED(keys, CLAIM_MINDS_EACH) & busy) && !(MINDED(keys, DOUBT_OF_EACH) & dead) ->
-     tickets++; list[tickets] = keys; retries[tickets] = doubted; claimed[tickets] = true
+     tickets++; list[tickets] = keys; retries[tickets] = doubted; claimed[tickets] = true;
+     EACH_OBJECT { Leave(live[o] & (ON(CLAIM_TAKES_NONE) -> 255 : ~keys), 0) }
   :: else
   fi
 }
@@ -91,7 +100,11 @@ inline Publish(object) {
   if
   :: !(MINDED(list[object], PUBLISH_MINDS_EACH) & seen) ->
      assert(!(list[object] & seen)); /* Winner */
-     EACH_OBJECT { live[o] = live[o] & (ON(PUBLISH_DISPLACES) -> ~list[object] : 255) }
+     EACH_OBJECT {
+       dead = (ON(PUBLISH_DISPLACES) -> live[o] & list[object] : 0);
+       assert(!dead || o < object); /* Younger */
+       Leave((dead && !ON(PUBLISH_TAKES_OWN) -> 0 : live[o] & ~dead), list[object])
+     }
      live[object] = list[object]; published[object] = true
   :: else
   fi
@@ -115,7 +128,6 @@ inline Offer(object) {
   set = (dead && !ON(ADOPTS_THE_REST) -> 0 : list[object] & ~dead);
   EACH_OBJECT { live[o] = live[o] & (ON(ADOPTION_DISPLACES) -> ~set : 255) }
   live[object] = set;
-  EndClaimsOn(set);
 
   seen = 0;
   EACH_OBJECT { seen = seen | (o >= object -> live[o] : 0); assert(o <= object || !(set & before[o])) } /* Younger */
