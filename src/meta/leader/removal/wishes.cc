@@ -55,6 +55,15 @@ bool Wishes::Keep(const Object& object, Duration term, uint64_t tenant) {
   return true;
 }
 
+void Wishes::PassOn(Wish wish, uint64_t replaced_bytes, const Object& heir) {
+  if (wish.until <= leadership_.now()) return;
+  KVTARN_REACHED("wish_passed_on");
+  if (heir.size_bytes > replaced_bytes) return void(Keep(heir, wish.until - leadership_.now(), wish.payer));
+  wish.bytes = heir.stored_bytes();
+  space_.Add(wish);
+  leadership_.Commit(SetWish{heir.key, wish.until, wish.payer, wish.id});
+}
+
 uint64_t Wishes::TakeBack(const Key& key, uint64_t id) {
   if (id == 0) ++takings_back_[key.low % kMostMarks];
   const Wish* wish = table_.Find(key);

@@ -20,6 +20,9 @@ class Wishes {
   // Returns false if there is no room for it. It never shortens an earlier wish.
   // `tenant` is as in wire::Lookup.
   bool Keep(const Object& object, Duration term, uint64_t tenant);
+  // Gives the wish to an object that has just replaced so many bytes of kept ones. It needs room only if it
+  // is larger than those, since a pool that has shrunk may have less than it had granted.
+  void PassOn(Wish wish, uint64_t replaced_bytes, const Object& heir);
   // Ends only the wish with this id, so a late copy of the request ends no later one. Given no id, it returns
   // the one to ask with. Zero means that nothing is left to do.
   uint64_t TakeBack(const Key& key, uint64_t id);
