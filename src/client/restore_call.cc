@@ -10,6 +10,13 @@ namespace {
 // Each costs this thread about a microsecond, in which the first ones' frames could have left.
 constexpr size_t kMostLookupsInATurn = 256;
 
+// Whether a leader has said that the key cannot be read, so that a Put of it would be stored (R3).
+bool MayBePut(const Answer& answer) {
+  const auto* found = std::get_if<const wire::LookupAnswer*>(&answer);
+  return found != nullptr && ((*found)->outcome() == wire::LookupAnswer::MISS ||
+                              (*found)->outcome() == wire::LookupAnswer::UNAVAILABLE);
+}
+
 }  // namespace
 
 RestoreCall::RestoreCall(Context& context, sharing::Rank& rank, Instant now, Instant deadline,
@@ -261,7 +268,8 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     if (hit != nullptr) {
       if (std::exchange(lookups_[chunk].awaited, false)) written_at_ = then;
       Found(chunk, *hit, now + term);
-    } else if (outcome == StopReason::kMiss && !chunks_[chunk].found && then < wait_until_) {
+    } else if (MayBePut(answer) && !chunks_[chunk].found && then < wait_until_) {
+      lookups_[chunk].missed_as = outcome;
       lookups_[chunk].awaited = true;
       lookups_[chunk].missed_at = now;
     } else {
@@ -292,9 +300,7 @@ void RestoreCall::Found(size_t chunk, const wire::LookupAnswer& hit, Instant lea
 bool RestoreCall::WaitsForWriter(Instant now, size_t chunk, const Answer& answer, bool own_put) {
   const auto* found = std::get_if<const wire::LookupAnswer*>(&answer);
   Instant& again_at = lookups_[chunk].again_at = kNever;
-  const bool being_written =
-      found != nullptr && ((*found)->being_written() ||
-                           (own_put && OutcomeOf(chunks_[chunk].key.key, answer) == StopReason::kMiss));
+  const bool being_written = MayBePut(answer) && (own_put || (*found)->being_written());
   if (!being_written || chunks_[chunk].found || now >= wait_until_) return false;
   KVTARN_REACHED("restore_waits_for_a_put");
   const Duration pause = std::clamp((now - started_at_) / 4, timing().resend / 20, timing().resend);
@@ -313,7 +319,7 @@ void RestoreCall::JudgeMisses() {
     const Instant missed_at = std::exchange(lookups_[judged_].missed_at, kNever);
     if (missed_at < written_at_) next_lookup_ = std::min(next_lookup_, judged_);
     if (missed_at < written_at_ || missed_at == kNever) return;
-    ReadOf(judged_).NotFound(chunk, StopReason::kMiss);
+    ReadOf(judged_).NotFound(chunk, lookups_[judged_].missed_as);
     agenda_.Add(judged_);
   }
 }

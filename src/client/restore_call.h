@@ -48,6 +48,7 @@ class RestoreCall final : public Call {
     bool told = false;           // Its outcome, to `on_outcomes_`.
     bool awaited = false;        // It has missed, and the restore went on.
     Instant missed_at = kNever;  // When it was asked for, if that missed and JudgeMisses has yet to see it.
+    StopReason missed_as = StopReason::kMiss;
     bool handed_back = false;    // By the shared buffers.
     Instant direct_at = kNever;  // It is read by then, even if the leader has not answered.
   };

@@ -104,7 +104,7 @@ class Answering {
     if (held || IsFragment(record)) return Miss(tag, key, held);
     const Candidates candidates = Ranked(leader_, record, readers_node_);
     if (MaySoonKnowBetter(leader_, record, candidates)) return SendAway(tag);
-    if (candidates.size() < record.object.data_pieces) return Unavailable(tag);
+    if (candidates.size() < record.object.data_pieces) return Unavailable(tag, key);
     if (leases()) return Hit(tag, *found, candidates);
     const auto needed = std::span(candidates).first(record.object.data_pieces);
     is_advice() ? PassOn(record, needed) : Present(tag, *found, needed);
@@ -141,10 +141,10 @@ class Answering {
     Defer(leadership_.shared_state().outbox, from_, tag, wire::Deferral::NOT_LEADER);
   }
 
-  void Unavailable(uint64_t tag) {
+  void Unavailable(uint64_t tag, const Key& key) {
     if (is_advice()) return;
-    Say(tag, wire::LookupAnswer::UNAVAILABLE);
-    if (!leases()) return;
+    Say(tag, wire::LookupAnswer::UNAVAILABLE).set_being_written(leader_.claims.Writing(key) != nullptr);
+    if (!leases() || request_.waiting()) return;
     KVTARN_REACHED("lookup_unavailable");
     ++(leadership_.rebuilding() ? counters_.lookup_misses_rebuilding : counters_.lookup_misses_absent);
     ++(leadership_.rebuilding() ? activity().misses_rebuilding : activity().misses_absent);
@@ -152,7 +152,7 @@ class Answering {
 
   void Miss(uint64_t tag, const Key& key, bool held) {
     if (is_advice()) return;
-    if (leadership_.rebuilding()) return Unavailable(tag);
+    if (leadership_.rebuilding()) return Unavailable(tag, key);
     const bool writing = leader_.claims.Writing(key) != nullptr;
     if (held && leases()) {
       KVTARN_REACHED("lookup_of_held_object");
