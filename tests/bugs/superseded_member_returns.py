@@ -33,7 +33,8 @@ for keys in [[key], [neighbour]] if "control" in sys.argv else [[key, neighbour]
     assert {each.value for each in client.publish(keys, [b"first"] * len(keys))} == {"stored"}
 late = pool.add_node("late")
 with pool.paused(early):
-    wait_until(lambda: client.put(key, b"later").value == "stored", "the node to be given up", 120)
+    wait_until(lambda: client.probe([key]).stopped_by == "miss", "the node to be given up", 120)
+    assert client.put(key, b"later").value == "stored"
 wait_until(lambda: read(neighbour) == b"first", "the node's return")
 wait_until(lambda: read(key) == b"later", "the later bytes")
 # It is confirmed only after what the shard had to write to etcd before.

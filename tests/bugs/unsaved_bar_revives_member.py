@@ -58,7 +58,8 @@ for keys in [[key], [neighbour]] if "control" in sys.argv else [[key, neighbour]
     assert {each.value for each in client.publish(keys, [b"first"] * len(keys))} == {"stored"}
 late = add_node(1)
 early.send_signal(signal.SIGSTOP)
-wait_until(lambda: client.put(key, b"later").value == "stored", "the node to be given up", 120)
+wait_until(lambda: client.probe([key]).stopped_by == "miss", "the node to be given up", 120)
+assert client.put(key, b"later").value == "stored"
 etcd.kill()
 etcd.wait()
 early.send_signal(signal.SIGCONT)

@@ -11,6 +11,12 @@ Absences::Absences(Scheduler& scheduler, Network& network, EtcdCluster& etcd, co
 
 void Absences::Received(const Packet& packet) {
   if (!packet.message->has_heartbeat()) return;
+  hearings_[{packet.to.index(), packet.from.index()}].incarnation = packet.message->heartbeat().incarnation();
+  for (Shard& shard : shards_) {
+    Standing& standing = shard.nodes[packet.from.index()];
+    if (shard.leader == &packet.to && LeaderHearsAnother(shard, packet.from.index(), standing))
+      standing.open_since = Time::max();
+  }
   if (packet.from_life != packet.from.life()) {
     hearings_[{packet.to.index(), packet.from.index()}].doubted_for = 2 * settings_.timing.node_absent;
     return;
@@ -34,12 +40,33 @@ bool Absences::SeemedAbsentSince(const Process& server, const Process& node, Tim
          scheduler_.now() - std::max(hearing.heard_at, server.started_at()) >= silence;
 }
 
+bool Absences::LeaderHearsAnother(const Shard& shard, size_t node, const Standing& standing) {
+  const uint64_t heard = shard.leader == nullptr ? 0 : hearings_[{shard.leader->index(), node}].incarnation;
+  return heard != 0 && heard != standing.incarnation;
+}
+
+bool Absences::HiddenSince(const Process& server, const Key& key, const Process& node, Time since) {
+  Shard& shard = shards_[IndexOf(key)];
+  const Standing& standing = shard.nodes[node.index()];
+  return SeemedAbsentSince(server, node, since) || standing.open_since >= since ||
+         standing.attached_in < shard.emptied_in;
+}
+
 void Absences::Sent(const Packet& packet) {
+  for (const auto& request : packet.message->inventory_requests()) {
+    Standing& standing = shards_[request.scope().shard()].nodes[packet.to.index()];
+    standing.session = request.scope().session();
+    standing.incarnation = request.incarnation();
+    standing.open_since = Time::max();
+  }
   for (const auto& attached : packet.message->attacheds()) {
     Shard& shard = shards_[attached.scope().shard()];
     Judge(shard, packet.to.index());
-    Epoch& attached_in = shard.nodes[packet.to.index()].attached_in;
-    attached_in = std::max(attached_in, Epoch{attached.scope().epoch()});
+    Standing& standing = shard.nodes[packet.to.index()];
+    standing.attached_in = std::max(standing.attached_in, Epoch{attached.scope().epoch()});
+    if (attached.scope().session() == standing.session &&
+        !LeaderHearsAnother(shard, packet.to.index(), standing))
+      standing.open_since = std::min(standing.open_since, scheduler_.now());
   }
   for (const auto& inventory : packet.message->inventories()) {
     shards_[inventory.scope().shard()].nodes[packet.from.index()].inventories.push_back(scheduler_.now());
@@ -54,6 +81,9 @@ void Absences::FollowEtcd() {
     const meta::ServerRecord* leader = record.Server(record.shards[i].leader);
     shard.leader = leader != nullptr ? network_.Find(leader->address) : nullptr;
     if (shard.leader != nullptr) shard.leader_started_at = shard.leader->started_at();
+    for (auto& [node, standing] : shard.nodes) {
+      if (LeaderHearsAnother(shard, node, standing)) standing.open_since = Time::max();
+    }
     if (record.shards[i].emptied_in > shard.emptied_in) {
       shard.emptied_in = record.shards[i].emptied_in;
       shard.emptied_at = scheduler_.now();

@@ -20,6 +20,9 @@ class Absences {
   bool WrittenOffSince(const Key& key, const Process& node, Time since);
   // The server has gone without a heartbeat that it could believe, for long enough to call the node absent.
   bool SeemedAbsentSince(const Process& server, const Process& node, Time since);
+  // Whether, at some moment since then, the server as leader of the key's shard may have had to hide the
+  // node's replicas: the node seemed absent, or had yet to give an inventory.
+  bool HiddenSince(const Process& server, const Key& key, const Process& node, Time since);
   bool RebuiltSince(const Key& key, Time since) const { return shards_[IndexOf(key)].emptied_at >= since; }
   // When the node first sent that shard an inventory after `since`, if it has.
   Time FirstInventorySince(const Key& key, const Process& node, Time since);
@@ -29,11 +32,16 @@ class Absences {
     Time written_off_at = kNotYet;
     Epoch attached_in{};
     std::vector<Time> inventories;
+    // Of the latest inventory that was asked for.
+    uint64_t session = 0;
+    uint64_t incarnation = 0;
+    Time open_since = Time::max();  // That session, unless the leader has since heard another incarnation.
   };
   // Of one node, at one metadata server.
   struct Hearing {
     Time heard_at{};
     Time absent_at = kNotYet;
+    uint64_t incarnation = 0;
     // After a heartbeat of an earlier life, the true ones may be disbelieved until the node has been absent.
     Duration doubted_for{};
   };
@@ -50,6 +58,7 @@ class Absences {
   void Sent(const Packet& packet);
   void FollowEtcd();
   void Judge(Shard& shard, size_t node);
+  bool LeaderHearsAnother(const Shard& shard, size_t node, const Standing& standing);
 
   Scheduler& scheduler_;
   Network& network_;

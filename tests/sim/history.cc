@@ -5,7 +5,7 @@
 namespace kvtarn::sim {
 namespace {
 
-constexpr size_t kSightingsKept = 4;
+constexpr size_t kSightingsKept = 5;
 
 size_t CountPieces(const std::vector<ReplicaFacts*>& replicas) {
   absl::flat_hash_set<uint32_t> pieces;
@@ -59,6 +59,7 @@ void History::Received(const Packet& packet) {
   for (const auto& publish : message.publishes()) {
     ObjectFacts& object = ledger_.object(publish.object().id());
     requests_.try_emplace(publish.tag(), Request{.key = object.key, .arrived_at = now, .object = &object});
+    NoteDecision(packet.to, object, /*made=*/false);
   }
   for (const auto& remove : message.removes()) {
     requests_.try_emplace(remove.tag(), Request{FromWire(remove.key()), now}).first->second.removes = true;
@@ -76,6 +77,11 @@ void History::Received(const Packet& packet) {
 
 void History::Sent(const Packet& packet) {
   const wire::Message& message = *packet.message;
+  for (const auto& verdict : message.verdicts()) {
+    const ObjectFacts* object = ledger_.replica(verdict.replica()).object;
+    if (verdict.outcome() == wire::Verdict::PUBLISHED && object != nullptr)
+      NoteDecision(packet.from, *object, /*made=*/true);
+  }
   for (const auto& joint : message.lookup_answers()) {
     ForEachAnswer(joint, [&](const wire::LookupAnswer& answer) {
       const Request& request = requests_.at(answer.tag());
@@ -87,11 +93,14 @@ void History::Sent(const Packet& packet) {
   }
   for (const auto& answer : message.claim_answers()) {
     const Request& request = requests_.at(answer.tag());
-    SawClaimAnswer(request, answer);
+    SawClaimAnswer(request, answer, packet.from);
     rounds_.CheckAnswer(packet.from, request.key, request.arrived_at);
   }
   for (const auto& answer : message.publish_answers()) {
-    if (answer.outcome() == wire::PublishAnswer::STORED) SawStored(requests_.at(answer.tag()));
+    const Request& request = requests_.at(answer.tag());
+    NoteDecision(packet.from, *request.object, /*made=*/true);
+    if (answer.never_published()) decisions_[request.object->id].rejected = true;
+    if (answer.outcome() == wire::PublishAnswer::STORED) SawStored(request);
   }
   // A Remove acts at one moment, however often and however late it arrives.
   for (const auto& remove : message.removes()) {
@@ -129,11 +138,35 @@ void History::SawHit(const Request& request, const wire::LookupAnswer& answer, c
   Saw(request, &object, std::move(replicas));
 }
 
-void History::SawClaimAnswer(const Request& request, const wire::ClaimAnswer& answer) {
+void History::AddHidden(const Process& leader, const Key& key, Time since, Nodes& hidden) {
+  for (const ObjectFacts* object : ledger_.ObjectsOf(key)) {
+    if (object->published_at == kNotYet) continue;
+    for (const ReplicaFacts* replica : object->replicas) {
+      if (absences_.HiddenSince(leader, key, *replica->node, since)) hidden.insert(replica->node);
+    }
+  }
+}
+
+void History::NoteDecision(const Process& server, const ObjectFacts& object, bool made) {
+  Decision& decision = decisions_[object.id];
+  if (decision.issuer != &server || decision.made) return;
+  if (decision.asked_at == kNotYet) decision.asked_at = scheduler_.now();
+  for (const Key& key : object.keys) AddHidden(server, key, decision.asked_at, decision.hidden);
+  decision.made = made;
+}
+
+void History::SawClaimAnswer(const Request& request, const wire::ClaimAnswer& answer, const Process& leader) {
+  // A renewal says nothing of what the key holds.
+  const bool grants = answer.outcome() == wire::ClaimAnswer::GRANTED &&
+                      std::exchange(decisions_[ObjectId{answer.object().id()}].issuer, &leader) == nullptr;
   bool first = true;
   for (size_t place = 0; place < request.claimed.size(); ++place) {
     const Request of_key{request.claimed[place], request.arrived_at};
-    if (answer.outcome() == wire::ClaimAnswer::GRANTED) Saw(of_key, nullptr);
+    if (grants) {
+      Nodes hidden;
+      AddHidden(leader, of_key.key, of_key.arrived_at, hidden);
+      Saw(of_key, nullptr, {}, std::move(hidden));
+    }
     const bool named = request.claimed.size() == 1 || (answer.of_members() & OnlyMember(place)) != 0;
     if (answer.outcome() != wire::ClaimAnswer::EXISTS || !named) continue;
     std::exchange(first, false) ? Saw(of_key, &ledger_.object(answer.object().id()))
@@ -183,20 +216,23 @@ void History::SawStored(const Request& request) {
   for (const Key& key : object.keys) Saw({key, request.arrived_at}, &object, confirmed);
 }
 
-void History::Saw(const Request& request, ObjectFacts* object, std::vector<ReplicaFacts*> replicas) {
+void History::Saw(const Request& request, ObjectFacts* object, std::vector<ReplicaFacts*> replicas,
+                  Nodes hidden) {
   KeyFacts& key = keys_[request.key];
-  (object == nullptr ? key.vacant_at : key.held_at) = scheduler_.now();
+  if (hidden.empty()) (object == nullptr ? key.vacant_at : key.held_at) = scheduler_.now();
   if (object != nullptr) CheckShown(request, *object);
 
   key.sound = object == nullptr || (replicas.size() >= object->wanted_replicas &&
                                     std::ranges::all_of(replicas, &ReplicaFacts::held));
 
-  Sighting sighting{request.arrived_at, scheduler_.now(), object, std::move(replicas)};
+  Sighting sighting{request.arrived_at, scheduler_.now(), object, std::move(replicas), std::move(hidden)};
   for (const Sighting& earlier : key.sightings) {
-    if (earlier.object != object) Compare(key, earlier, sighting);
+    if (earlier.object != object) Compare(request.key, key, earlier, sighting);
   }
   // One that names replicas says more than a later one that does not.
-  const auto same = std::ranges::find(key.sightings, object, &Sighting::object);
+  const auto same = std::ranges::find_if(key.sightings, [&](const Sighting& earlier) {
+    return earlier.object == object && earlier.hidden.empty() == sighting.hidden.empty();
+  });
   if (same != key.sightings.end()) {
     if (sighting.from < same->from || (sighting.replicas.empty() && !same->replicas.empty())) return;
     key.sightings.erase(same);
@@ -232,7 +268,7 @@ void History::CheckShown(const Request& request, const ObjectFacts& object) {
   }
 }
 
-void History::Compare(const KeyFacts& key, const Sighting& before, const Sighting& after) {
+void History::Compare(const Key& of, const KeyFacts& key, const Sighting& before, const Sighting& after) {
   const auto name = [](const Sighting& sighting) {
     return absl::StrCat(sighting.object ? absl::StrCat("object ", Raw(sighting.object->id)) : "nothing",
                         " (asked at ", ToSeconds(sighting.from), ", answered at ", ToSeconds(sighting.until),
@@ -246,16 +282,21 @@ void History::Compare(const KeyFacts& key, const Sighting& before, const Sightin
       if (!quotas_.MayEvict(name_of_key)) scheduler_.Fail(check, what);
     });
   };
+  const auto gone = [&](const Sighting& sighting) {
+    return MayHaveGone(key, sighting) || MayHaveBeenReplaced(of, sighting);
+  };
+  const auto was_hidden = [&](const ReplicaFacts* replica) { return before.hidden.contains(replica->node); };
   const bool in_order = before.until <= after.from;
   if (before.object != nullptr && after.object != nullptr) {
-    if (!MayHaveGone(key, before) && (in_order || !MayHaveGone(key, after))) {
+    if (!gone(before) && (in_order || !gone(after))) {
       lost("winners", absl::StrCat("a key held ", name(before), " and ", name(after)));
     }
-  } else if (in_order && before.object != nullptr && !MayHaveGone(key, before)) {
+  } else if (in_order && before.object != nullptr && !gone(before) && !MayHaveLacked(before, after.hidden)) {
     lost("saved", absl::StrCat("a key held ", name(before), ", then for no reason ", name(after)));
   }
   if (in_order && after.object != nullptr &&
-      std::max(after.object->published_at, after.object->listed_at) < before.from) {
+      std::max(after.object->published_at, after.object->listed_at) < before.from &&
+      std::ranges::none_of(after.object->replicas, was_hidden)) {
     scheduler_.Fail("revived", "a key held ", name(before), ", then for no reason ", name(after));
   }
 }
@@ -277,25 +318,40 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
   const auto successor = [&](const ObjectFacts* other) {
     return rival(other) && other->granted_at > object.granted_at;
   };
-  if (std::ranges::any_of(key.listed, successor)) return true;
+  return std::ranges::any_of(key.listed, successor) || MayHaveLacked(sighting, {});
+}
 
-  const auto lost = [&](const ReplicaFacts* replica) { return MayHaveLost(*replica, since); };
+bool History::MayHaveBeenReplaced(const Key& key, const Sighting& sighting) {
+  return std::ranges::any_of(ledger_.ObjectsOf(key), [&](const ObjectFacts* other) {
+    const Decision& decision = decisions_[other->id];
+    return other->granted_at > sighting.object->granted_at && other->published_at >= sighting.from &&
+           !decision.rejected && MayHaveLacked(sighting, decision.hidden);
+  });
+}
+
+bool History::MayHaveLacked(const Sighting& sighting, const Nodes& hidden) {
+  const ObjectFacts& object = *sighting.object;
+  const Time since = sighting.from;
+  const auto lost = [&](const ReplicaFacts* replica) {
+    return hidden.contains(replica->node) || MayHaveLost(*replica, since);
+  };
   // A replica that is moving goes once it has a successor, which may be the one that was lost.
   const auto may_have_lost_piece = [&](uint32_t piece) {
     const auto of_piece = [&](const ReplicaFacts* replica) { return replica->piece() == piece; };
     const auto lost_here = [&](const ReplicaFacts* replica) { return of_piece(replica) && lost(replica); };
     // A leader also moves a piece by itself, to a rack of its own. That explains a loss only if the successor
-    // was published before this one was freed, and its node crashed afterwards.
+    // was published before this one was freed, and its node is hidden or crashed afterwards.
     const auto succeeded = [&](const ReplicaFacts* replica) {
       return object.data_pieces > 1 && replica->freed_at != kNotYet &&
              std::ranges::any_of(object.replicas, [&](const ReplicaFacts* next) {
-               return of_piece(next) && next->lost && next->confirmed_at != kNotYet &&
-                      next->confirmed_at <= replica->freed_at && next->crashed_at > replica->freed_at;
+               const bool crashed = next->lost && next->crashed_at > replica->freed_at;
+               return of_piece(next) && (crashed || hidden.contains(next->node)) &&
+                      next->confirmed_at != kNotYet && next->confirmed_at <= replica->freed_at;
              });
     };
     const auto stays = [&](const ReplicaFacts* replica) {
       return of_piece(replica) && !replica->moving && !lost(replica) && !succeeded(replica) &&
-             !MayHaveLostStandIns({replica}, since);
+             !MayHaveLostStandIns({replica}, since, hidden);
     };
     // One that the answer did not name may have been missing already.
     return std::ranges::none_of(sighting.replicas, of_piece) ||
@@ -313,7 +369,8 @@ bool History::MayHaveGone(const KeyFacts& key, const Sighting& sighting) {
 // has been verified. That explains a loss only if there were enough of those, on other nodes, and each has
 // gone since. The replica in question is the last of `freed`, and each before it was freed for the sake of
 // the next.
-bool History::MayHaveLostStandIns(const std::vector<const ReplicaFacts*>& freed, Time since) {
+bool History::MayHaveLostStandIns(const std::vector<const ReplicaFacts*>& freed, Time since,
+                                  const Nodes& hidden) {
   const ReplicaFacts& replica = *freed.back();
   const ObjectFacts& object = *replica.object;
   absl::flat_hash_set<const Process*> holders;
@@ -325,8 +382,9 @@ bool History::MayHaveLostStandIns(const std::vector<const ReplicaFacts*>& freed,
     std::vector<const ReplicaFacts*> next = freed;
     next.push_back(other);
     // A node that was given up before it verified its replica has been taken back.
-    const bool lost = MayHaveLost(*other, std::max(since, other->verified_at));
-    if (!other->moving && !lost && !MayHaveLostStandIns(next, since)) continue;
+    const bool lost =
+        hidden.contains(other->node) || MayHaveLost(*other, std::max(since, other->verified_at));
+    if (!other->moving && !lost && !MayHaveLostStandIns(next, since, hidden)) continue;
     holders.insert(other->node);
     verified_since |= other->verified_at >= since;
   }

@@ -3,6 +3,9 @@
 // An answer says what a key held at some moment between its request's arrival and its own departure. When two
 // answers differ, something must have happened in between that is allowed to change the key. That is the
 // promise that a saved object stays readable, and that a key has one winner.
+//
+// A Put may replace an object that cannot be read (R3). That excuses the object's going only if the Put's
+// publish reached its issuer, was not rejected, and found too many of the object's holders hidden.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -41,6 +44,8 @@ class History {
   bool LastAnswerWasSound(const Key& key) { return keys_[key].sound; }
 
  private:
+  using Nodes = absl::flat_hash_set<const Process*>;
+
   struct Request {
     Key key;
     Time arrived_at{};  // The first time, at any server.
@@ -55,6 +60,17 @@ class History {
     Time until{};
     ObjectFacts* object = nullptr;        // Null if the key held nothing.
     std::vector<ReplicaFacts*> replicas;  // Some of those in its record, if the answer named any.
+    // Of a grant: the holders of the key's objects that its leader may not have counted. With any of those,
+    // the key held nothing that could be read without them.
+    Nodes hidden = {};
+  };
+  // What a ticket's issuer knew when it could have published it.
+  struct Decision {
+    const Process* issuer = nullptr;
+    Time asked_at = kNotYet;  // When the publish first arrived there.
+    bool made = false;
+    bool rejected = false;
+    Nodes hidden;
   };
   struct KeyFacts {
     std::vector<Sighting> sightings;   // The latest of each of the last few objects.
@@ -74,15 +90,23 @@ class History {
   void Received(const Packet& packet);
   void Sent(const Packet& packet);
   void SawHit(const Request& request, const wire::LookupAnswer& answer, const Process& reader);
-  void SawClaimAnswer(const Request& request, const wire::ClaimAnswer& answer);
+  void SawClaimAnswer(const Request& request, const wire::ClaimAnswer& answer, const Process& leader);
   void SawUnnamedObject(const Key& key);
   void SawRemoved(const Request& request);
   void SawStored(const Request& request);
-  void Saw(const Request& request, ObjectFacts* object, std::vector<ReplicaFacts*> replicas = {});
+  void Saw(const Request& request, ObjectFacts* object, std::vector<ReplicaFacts*> replicas = {},
+           Nodes hidden = {});
+  // Adds the holders of the key's objects that the leader may have hidden since then.
+  void AddHidden(const Process& leader, const Key& key, Time since, Nodes& hidden);
+  // The server has received the object's publish, or has acted on it.
+  void NoteDecision(const Process& server, const ObjectFacts& object, bool made);
   void CheckShown(const Request& request, const ObjectFacts& object);
-  void Compare(const KeyFacts& key, const Sighting& before, const Sighting& after);
+  void Compare(const Key& of, const KeyFacts& key, const Sighting& before, const Sighting& after);
   bool MayHaveGone(const KeyFacts& key, const Sighting& sighting);
-  bool MayHaveLostStandIns(const std::vector<const ReplicaFacts*>& freed, Time since);
+  bool MayHaveBeenReplaced(const Key& key, const Sighting& sighting);
+  // Whether too few pieces may have been left, if those on the hidden nodes do not count either.
+  bool MayHaveLacked(const Sighting& sighting, const Nodes& hidden);
+  bool MayHaveLostStandIns(const std::vector<const ReplicaFacts*>& freed, Time since, const Nodes& hidden);
   bool MayHaveLost(const ReplicaFacts& replica, Time since);
 
   Scheduler& scheduler_;
@@ -95,6 +119,7 @@ class History {
   QuotaFacts quotas_;
   absl::flat_hash_map<uint64_t, Request> requests_;  // By tag, which each client's life begins at random.
   absl::node_hash_map<Key, KeyFacts> keys_;
+  absl::node_hash_map<ObjectId, Decision> decisions_;  // For each ticket that has been sent.
   std::vector<Clear> clears_;
   absl::flat_hash_set<uint64_t> clears_with_cutoff_;  // Their tags.
   // A Clear may take the objects of Puts that had begun by then.

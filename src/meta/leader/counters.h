@@ -29,7 +29,6 @@ namespace kvtarn::meta {
   X(claims_waited_for_quota)                                                                      \
   X(claims_lapsed)                                                                                \
   X(claims_inherited)                                                                             \
-  X(claims_refused_absent)                                                                        \
   X(claims_refused_rebuilding)                                                                    \
   X(claims_refused_placement)                                                                     \
   X(claims_refused_in_doubt)                                                                      \
@@ -52,6 +51,7 @@ namespace kvtarn::meta {
   X(replicas_lost)                                                                                \
   X(replicas_damaged)                                                                             \
   X(replicas_drained)                                                                             \
+  X(replicas_replaced)                                                                            \
   X(replicas_adopted)                                                                             \
   X(replicas_not_adopted)                                                                         \
   X(complaints)                                                                                   \

@@ -23,12 +23,14 @@ std::string SummariseRecord(const Leader& leader, const Record& record) {
     if (IsFragment(record))
       return absl::StrFormat("It is lost, and may be put again. %s, and only %d %s left.", pieces,
                              CountPieces(record), CountPieces(record) == 1 ? "is" : "are");
-    return absl::StrFormat(
-        "It is published%s. %s, and %d can be reached.",
-        holders < object.data_pieces ? ", but cannot be read while its nodes are absent" : "", pieces,
-        holders);
+    return absl::StrFormat("It is published%s. %s, and %d can be reached.",
+                           holders < object.data_pieces
+                               ? ", but cannot be read while its nodes are absent, so a Put would replace it"
+                               : "",
+                           pieces, holders);
   }
-  if (holders == 0) return "It is published, but every node that holds it is absent.";
+  if (holders == 0)
+    return "It is published, but every node that holds it is absent, so a Put would replace it.";
   return absl::StrFormat("It is published, and readable on %d node%s; it wants %d.", holders,
                          holders == 1 ? "" : "s", record.object.wanted_replicas);
 }

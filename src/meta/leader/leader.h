@@ -55,7 +55,7 @@ struct Leader {
   Rechecks readers_rechecks{leadership, sessions};  // Apart, so that no reader can hold up the others.
   Surplus surplus{leadership, sessions, removals, copies, confirmations, rechecks};
   Repairs repairs{leadership, sessions, removals, copies, confirmations, rechecks, surplus};
-  Inventories inventories{leadership, sessions, removals, claims, bars, rebuild};
+  Inventories inventories{leadership, sessions, removals, bars, rebuild};
   Sweeper sweeper{leadership, sessions, removals};
   FanOut fan_out{leadership, sessions};
   absl::btree_map<ReplicaId, Instant> complaints;  // Until when further ones are ignored.

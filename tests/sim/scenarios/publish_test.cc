@@ -44,12 +44,12 @@ TEST_F(Publish, NodeSealsAndRestartsEmptyBeforeThePublishArrives) {
   EXPECT_EQ(ReplicasOf(item).size(), 2u);
 }
 
-TEST_F(Publish, SecondPutIsRefusedWhileBothHoldersAreUnheard) {
+TEST_F(Publish, SecondPutIsStoredWhileBothHoldersAreUnheard) {
   Boot({.nodes = 5});
   const Item item = Saved();
   Separate(HoldersOf(item), Metas());
   RunFor(2 * kTiming.node_absent);
-  EXPECT_EQ(Put(item), PutResult::kRefused);
+  EXPECT_EQ(Put(item), PutResult::kStored);
   world().Heal();
   ASSERT_TRUE(AwaitReady());
   EXPECT_EQ(Put(item), PutResult::kExists);
@@ -206,8 +206,9 @@ TEST_F(Publish, KeysOfDeadNodesComeBackEvenIfMostNodesAreDead) {
     if (&node != &survivor) node.CutPower();
   }
   RunFor(2 * kTiming.grace);
-  EXPECT_EQ(Put(item), PutResult::kRefused);
+  EXPECT_EQ(Get(item), StopReason::kUnavailable);
   RunFor(9 * kTiming.grace);
+  EXPECT_EQ(Get(item), StopReason::kMiss);
   EXPECT_EQ(Put(item), PutResult::kStored);
 }
 

@@ -136,7 +136,7 @@ TEST_F(PiecesTest, ALookupNamesTheDataFirstAndNeedsFourPiecesOfFive) {
   nodes_[pieces[4].node()].silent = true;
   Pass(2 * timing_.node_absent);
   EXPECT_EQ(Lookup(1).outcome(), wire::LookupAnswer::UNAVAILABLE);
-  EXPECT_EQ(Claim(1, 2).outcome(), wire::ClaimAnswer::REFUSED);
+  EXPECT_EQ(Claim(1, 2).outcome(), wire::ClaimAnswer::GRANTED);
 }
 
 TEST_F(PiecesTest, AnObjectThatHasLostTwoPiecesIsAMissAndMakesWayForANewPut) {

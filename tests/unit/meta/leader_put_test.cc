@@ -161,14 +161,16 @@ TEST_F(LeaderTest, APublishFailsIfANodeRestartedAfterSealing) {
   EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::MISS);
 }
 
-TEST_F(LeaderTest, APutIsRefusedWhileEveryHolderIsUnheard) {
+TEST_F(LeaderTest, AClaimIsGrantedWhileEveryHolderIsUnheardAndTakesNothing) {
   AddNodes({"a", "b"});
   Put(1);
   AddNodes({"c", "d"});
   nodes_["a"].silent = nodes_["b"].silent = true;
   Pass(timing_.node_absent + timing_.grace - 1s);
   EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::UNAVAILABLE);
-  EXPECT_EQ(Claim(1, 1).outcome(), ClaimAnswer::REFUSED);
+  EXPECT_EQ(Claim(1, 1).outcome(), ClaimAnswer::GRANTED);
+  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::UNAVAILABLE);
+  EXPECT_TRUE(Lookup(1).being_written());
   Pass(2s);
   EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::MISS);
   Put(1);

@@ -311,6 +311,16 @@ TEST_F(LeaderRunsTest, ARunThatIsWhollyReplacedLeavesNoBars) {
   EXPECT_EQ(Status().counters().at("bars"), 0);
 }
 
+TEST_F(LeaderRunsTest, AWriterThatNamesAnUnreadableRunDoesNotFreeIt) {
+  const uint64_t run = PutRun({1, 2}).object().id();
+  nodes_["a"].silent = nodes_["b"].silent = true;
+  AddNodes({"c", "d", "e"});
+  Pass(2 * timing_.node_absent);
+  EXPECT_EQ(Claim(last_run_, 1).outcome(), ClaimAnswer::REFUSED);
+  BringFirstNodesBack();
+  EXPECT_EQ(Objects({1, 2}), (Keys{run, run}));
+}
+
 TEST_F(LeaderRunsTest, APublishMustRepeatItsTicketsKeys) {
   wire::Publish publish = WriteRun(Ask(RunOf({1, 2})));
   publish.mutable_object()->set_members(RunOf({1, 3}).members());

@@ -300,8 +300,9 @@ TEST_F(LeaderTest, WhenMostNodesDieTheGraceIsSlowButEnds) {
   AddNodes({"b", "c"});
   nodes_["a"].silent = nodes_["b"].silent = true;
   Pass(9 * timing_.grace);
-  EXPECT_EQ(Claim(1, 1, 1).outcome(), ClaimAnswer::REFUSED);
+  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::UNAVAILABLE);
   Pass(2 * timing_.grace);
+  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::MISS);
   Put(1, 1);
 }
 
@@ -313,8 +314,9 @@ TEST_F(LeaderTest, ANodeThatDiesWhileTheServerIsCutOffGetsItsWholeGrace) {
   Pass(timing_.grace);
   nodes_["b"].silent = nodes_["c"].silent = false;
   Pass(timing_.node_absent + timing_.grace);
-  EXPECT_EQ(Claim(1, 1, 1).outcome(), ClaimAnswer::REFUSED);
+  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::UNAVAILABLE);
   Pass(1s);
+  EXPECT_EQ(Lookup(1).outcome(), LookupAnswer::MISS);
   Put(1, 1);
 }
 

@@ -13,14 +13,9 @@ constexpr int kMaxReplicasPerPage = 1'024;
 
 }  // namespace
 
-Inventories::Inventories(Leadership& leadership, Sessions& sessions, Removals& removals, Claims& claims,
-                         Bars& bars, Rebuild& rebuild)
-    : leadership_(leadership),
-      sessions_(sessions),
-      removals_(removals),
-      claims_(claims),
-      bars_(bars),
-      rebuild_(rebuild) {
+Inventories::Inventories(Leadership& leadership, Sessions& sessions, Removals& removals, Bars& bars,
+                         Rebuild& rebuild)
+    : leadership_(leadership), sessions_(sessions), removals_(removals), bars_(bars), rebuild_(rebuild) {
   for (uint32_t i = 0; i < leadership.fleet().size(); ++i) {
     if (leadership.fleet()[NodeId{i}].presence == Node::Presence::kGone) sessions.Drop(NodeId{i});
     Review(NodeId{i});
@@ -119,8 +114,8 @@ bool Inventories::Withholds(const wire::Inventory::Replica& offered) {
 //   3. The key holds another object. The younger stays, since its writer is the last that can have been told
 //      "stored".
 //   4. The record has no room for it, or its node holds another piece of the object. It is refused.
-//   5. It is adopted, with any lease that its tombstone kept. A claim on the key ends, or its publish would
-//      replace an object that readers can now see.
+//   5. It is adopted, with any lease that its tombstone kept. A claim on the key goes on, since its publish
+//      decides (writes/occupancy.h).
 // Of a run, 2 and 3 apply to each member, and it is adopted with those that are left.
 // A refused replica is condemned, so its node is told to free it once no lease can remain.
 void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
@@ -186,7 +181,6 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
     record->leased_until = std::max(record->leased_until, tombstone.leased_until);
     leadership_.Commit(SetRecord{*record});
   }
-  EndClaimsOn(object, record->live());
 }
 
 MemberSet Inventories::Barred(const Object& object) const {
@@ -222,17 +216,8 @@ std::optional<Record> Inventories::MakeWayFor(const Object& object) {
   record.dropped |= lost;
   if (record.live() == 0) return std::nullopt;
   bars_.BarMembers(object, lost);
-  bars_.Supersede(object, won);
+  bars_.Supersede(object, won, Cause::kSuperseded);
   return record;
-}
-
-void Inventories::EndClaimsOn(const Object& object, MemberSet keys) {
-  ForEachPlace(keys, [&](uint32_t place) {
-    const Ticket* ticket = claims_.Writing(object.KeyAt(place));
-    if (ticket == nullptr) return;
-    KVTARN_REACHED("adoption_ends_claim");
-    claims_.EndUnpublished(Key(ticket->object.key));
-  });
 }
 
 Instant Inventories::Poll() {

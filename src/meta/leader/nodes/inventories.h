@@ -18,14 +18,12 @@
 
 #include "meta/leader/nodes/rebuild.h"
 #include "meta/leader/removal/bars.h"
-#include "meta/leader/writes/claims.h"
 
 namespace kvtarn::meta {
 
 class Inventories {
  public:
-  Inventories(Leadership& leadership, Sessions& sessions, Removals& removals, Claims& claims, Bars& bars,
-              Rebuild& rebuild);
+  Inventories(Leadership& leadership, Sessions& sessions, Removals& removals, Bars& bars, Rebuild& rebuild);
 
   // Sees to it that a present node gets an open session.
   void Review(NodeId node);
@@ -58,12 +56,10 @@ class Inventories {
   MemberSet Barred(const Object& object) const;
   bool Supersedes(const Object& offered, const Object& listed) const;
   std::optional<Record> MakeWayFor(const Object& object);
-  void EndClaimsOn(const Object& object, MemberSet keys);
 
   Leadership& leadership_;
   Sessions& sessions_;
   Removals& removals_;
-  Claims& claims_;
   Bars& bars_;
   Rebuild& rebuild_;
   std::deque<NodeId> waiting_;

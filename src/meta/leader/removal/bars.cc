@@ -69,13 +69,14 @@ void Bars::BarMembers(const Object& run, MemberSet members) {
 }
 
 void Bars::DropForGood(Record& record, Cause cause, MemberSet keys) {
-  if (keys == record.live()) return removals_.DropAll(record, cause);
+  if (keys == record.live() || KVTARN_MUTANT("replaced_member_takes_its_run"))
+    return removals_.DropAll(record, cause);
   BarMembers(leadership_.index().WithList(record.object), keys);
   ForEachPlace(keys, [&](uint32_t place) { removals_.DropKey(record, cause, place); });
 }
 
 // Each object loses all its keys in one step, since one that is freed needs no bars.
-void Bars::Supersede(const Object& younger, MemberSet keys) {
+void Bars::Supersede(const Object& younger, MemberSet keys, Cause cause) {
   absl::btree_map<Key, MemberSet> taken;
   ForEachPlace(keys, [&](uint32_t place) {
     if (const std::optional<Removals::Found> earlier = removals_.FindKey(younger.KeyAt(place))) {
@@ -85,7 +86,7 @@ void Bars::Supersede(const Object& younger, MemberSet keys) {
   });
   for (const auto& [name, members] : taken) {
     Record earlier = removals_.Find(name).value();
-    DropForGood(earlier, Cause::kSuperseded, members);
+    DropForGood(earlier, cause, members);
   }
 }
 

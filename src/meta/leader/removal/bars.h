@@ -50,7 +50,7 @@ class Bars {
   // Takes keys from their object for good, other than for a Remove.
   void DropForGood(Record& record, Cause cause, MemberSet keys);
   // Takes those keys of `younger` from the objects that have them.
-  void Supersede(const Object& younger, MemberSet keys);
+  void Supersede(const Object& younger, MemberSet keys, Cause cause);
 
   // Whether there may be bars that a Clear covers. Each step erases some.
   bool sweeping();

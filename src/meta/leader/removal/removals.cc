@@ -32,6 +32,8 @@ uint64_t& CounterOf(Counters& counters, Cause cause) {
       return counters.replicas_not_adopted;
     case Cause::kOverQuota:
       return counters.replicas_over_quota;
+    case Cause::kReplaced:
+      return counters.replicas_replaced;
   }
   KVTARN_UNREACHABLE();
 }
@@ -39,8 +41,8 @@ uint64_t& CounterOf(Counters& counters, Cause cause) {
 }  // namespace
 
 std::string_view NameOf(Cause cause) {
-  constexpr std::string_view kNames[] = {"evicted", "removed", "cleared",    "lost",
-                                         "damaged", "drained", "superseded", "evicted"};
+  constexpr std::string_view kNames[] = {"evicted", "removed",    "cleared", "lost",    "damaged",
+                                         "drained", "superseded", "evicted", "replaced"};
   return kNames[Raw(cause)];
 }
 
@@ -160,7 +162,8 @@ void Removals::Dispose(const Record& record, const Replica& replica, Cause cause
     });
   }
 
-  const bool leased = record.leased_until > leadership_.now() && !KVTARN_MUTANT("early_free");
+  const bool leased = record.leased_until > leadership_.now() && !KVTARN_MUTANT("early_free") &&
+                      !(cause == Cause::kReplaced && KVTARN_MUTANT("replacement_ends_leases"));
   if (cause == Cause::kLost) {
     // Its node may yet come back with it, and find the lease still running.
     if (leased && !KVTARN_MUTANT("deadline_forgotten_with_record")) {

@@ -27,7 +27,17 @@
 
 namespace kvtarn::meta {
 
-enum class Cause { kEvicted, kRemoved, kCleared, kLost, kDamaged, kDrained, kSuperseded, kOverQuota };
+enum class Cause {
+  kEvicted,
+  kRemoved,
+  kCleared,
+  kLost,
+  kDamaged,
+  kDrained,
+  kSuperseded,
+  kOverQuota,
+  kReplaced
+};
 
 std::string_view NameOf(Cause cause);
 

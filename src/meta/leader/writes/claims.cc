@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/probe.h"
 #include "meta/leader/wire_records.h"
+#include "meta/leader/writes/occupancy.h"
 #include "meta/leader/writes/put_room.h"
 
 namespace kvtarn::meta {
@@ -107,18 +108,16 @@ void Claims::Decide(Writer writer, bool called_up) {
 
 Claims::Existing Claims::FindExisting(const Object& wanted) {
   leadership_.index().records().PrefetchHomes(wanted);
-  const auto reachable = [&](const Replica& replica) { return sessions_.IsReachable(replica.slot); };
   Existing existing;
   for (uint32_t place = 0; place < wanted.key_count(); ++place) {
     const std::optional<Removals::Found> found = removals_.FindKey(wanted.KeyAt(place));
     if (!found) continue;
     const Record& record = found->record;
-    if (KVTARN_MUTANT("held_object_exists") ? IsFragment(record) : leadership_.Hides(record)) continue;
-    const bool awaits_bars = leadership_.AwaitsBars(record);
-    const bool readable = !awaits_bars && CountPieces(record, reachable) >= record.object.data_pieces;
-    existing.await_bars |= awaits_bars;
-    (readable ? existing.readable : existing.absent) |= OnlyMember(place);
-    if (readable && std::ranges::count(existing.objects, record.object.key, &Object::key) == 0)
+    const Occupancy occupancy = OccupancyOf(leadership_, sessions_, record);
+    if (occupancy == Occupancy::kUnsettled) existing.unsettled |= OnlyMember(place);
+    if (occupancy != Occupancy::kReadable) continue;
+    existing.readable |= OnlyMember(place);
+    if (std::ranges::count(existing.objects, record.object.key, &Object::key) == 0)
       existing.objects.push_back(record.object);
   }
   return existing;
@@ -127,12 +126,15 @@ Claims::Existing Claims::FindExisting(const Object& wanted) {
 // A run's own key is random, so only a faulty writer gives it to another object too.
 bool Claims::HasNamesake(const Object& wanted) {
   const std::optional<Record> namesake = removals_.Find(wanted.key);
-  return namesake && !leadership_.Hides(*namesake);
+  if (!namesake) return false;
+  // Otherwise its members would go with it, and they may not be the writer's.
+  if (namesake->object.is_run() && !leadership_.Hides(*namesake)) return true;
+  return OccupancyOf(leadership_, sessions_, *namesake) != Occupancy::kUnreadable;
 }
 
-bool Claims::IsVacant(const Object& wanted) {
+bool Claims::IsWritable(const Object& wanted) {
   const Existing existing = FindExisting(wanted);
-  return (existing.readable | existing.absent) == 0 && !HasNamesake(wanted);
+  return (existing.readable | existing.unsettled) == 0 && !HasNamesake(wanted);
 }
 
 // R3.
@@ -148,14 +150,9 @@ bool Claims::AnswerFromIndex(const Writer& writer) {
     ToWire(existing.objects.front(), Answer(writer, wire::ClaimAnswer::EXISTS, keys).mutable_object());
     return true;
   }
-  if (existing.await_bars) {
-    Answer(writer, wire::ClaimAnswer::WAIT);
-    return true;
-  }
-  if (existing.absent != 0) {
-    if (PutOff(writer)) return true;
-    KVTARN_REACHED("claim_refused_while_holders_absent");
-    Refuse(writer, counters.claims_refused_absent, existing.absent);
+  if (existing.unsettled != 0) {
+    KVTARN_REACHED("claim_waits_for_news_of_holders");
+    Answer(writer, wire::ClaimAnswer::WAIT, existing.unsettled);
     return true;
   }
   if (!HasNamesake(writer.wanted)) return false;

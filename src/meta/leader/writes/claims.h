@@ -64,8 +64,8 @@ class Claims {
   //   3. Some Remove on the shard has come between, so the writer may not try again, and says "unknown".
   void Close() { closed_ = true; }
 
-  // Whether every key of the object misses (R3). A claim and its publish must both find it so.
-  bool IsVacant(const Object& wanted);
+  // Whether no key of the object has one that stands in a Put's way (occupancy.h).
+  bool IsWritable(const Object& wanted);
   // Later than every ticket so far, this leader's or another's.
   Birth NextBirth() { return {leadership_.epoch(), leadership_.shared_state().NextObjectId()}; }
 
@@ -91,12 +91,11 @@ class Claims {
     std::optional<Round> granted_in;  // The round that its latest answer waits for.
   };
 
-  // The keys that a writer wants and readers can see.
+  // The keys that a writer wants, and whose objects do not make way.
   struct Existing {
     MemberSet readable = 0;
-    MemberSet absent = 0;                    // Too many of their holders are.
+    MemberSet unsettled = 0;
     absl::InlinedVector<Object, 1> objects;  // Of the readable ones.
-    bool await_bars = false;                 // Some of the absent ones do.
   };
 
   enum class NoLayout { kRefused, kAwaitsHeartbeats, kRunTooLong, kTooFewNodes };

@@ -59,9 +59,9 @@ bool IsOfTicket(const Object& claimed, Object ticket) {
   return claimed == ticket;
 }
 
-// A claim is granted only on keys that miss, and an adoption ends it. But a release does not:
-//   1. A writer is granted a key whose object is held.
-//   2. The hold ends. That object is read, and other writers are told that it exists.
+// A claim is granted on keys that cannot be read, which may not last:
+//   1. A writer is granted a key whose object is held, or whose holders are away.
+//   2. The hold ends, or they return. That object is read, and other writers are told that it exists.
 //   3. The writer's publish arrives, and would replace it.
 bool IsTaken(Leader& leader, const Object& object) {
   // This guard also stops a second winner that a claim or a dead ticket lets through, so those bugs lift it
@@ -69,14 +69,38 @@ bool IsTaken(Leader& leader, const Object& object) {
   if (KVTARN_MUTANT("put_displaces_released_object") || KVTARN_MUTANT("two_winners") ||
       KVTARN_MUTANT("late_publish_accepted"))
     return false;
-  return !leader.claims.IsVacant(object);
+  if (leader.claims.IsWritable(object)) return false;
+  KVTARN_REACHED("key_readable_again_at_publish");
+  return true;
 }
 
-// A fragment or a held object has kept the keys until now, in case the Put failed.
-void Displace(Leader& leader, const Object& object) {
-  leader.bars.Supersede(object, FirstMembers(object.key_count()));
+// What was wished for the objects that a publish replaces.
+struct Legacy {
+  std::optional<Wish> wish;  // The one that ends last.
+  uint64_t size_bytes = 0;   // Of the keys that were under any.
+};
+
+// Objects that cannot be read have kept the keys until now, in case the Put failed. They leave as evicted
+// ones do, so their leases stand. A run loses only those keys.
+Legacy Displace(Leader& leader, const Object& object) {
+  const Index& index = leader.leadership.index();
+  Legacy legacy;
+  MemberSet taken = 0;
+  for (uint32_t place = 0; place < object.key_count(); ++place) {
+    const std::optional<Removals::Found> earlier = leader.removals.FindKey(object.KeyAt(place));
+    if (!earlier) continue;
+    if (!leader.leadership.Hides(earlier->record)) KVTARN_REACHED("object_of_absent_holders_replaced");
+    taken |= OnlyMember(place);
+    const Object& replaced = earlier->record.object;
+    const Wish* wish = index.wishes().Find(replaced.key);
+    if (wish == nullptr || KVTARN_MUTANT("wish_goes_with_replaced_object")) continue;
+    legacy.size_bytes += replaced.size_bytes / replaced.key_count();
+    if (!legacy.wish || legacy.wish->until < wish->until) legacy.wish = *wish;
+  }
+  leader.bars.Supersede(object, taken, Cause::kReplaced);
   if (std::optional<Record> namesake = leader.removals.Find(object.key))
-    leader.removals.DropAll(*namesake, Cause::kSuperseded);
+    leader.removals.DropAll(*namesake, Cause::kReplaced);
+  return legacy;
 }
 
 }  // namespace
@@ -101,12 +125,13 @@ void Publish(Leader& leader, const Address& from, const wire::Publish& request) 
     leader.claims.EndUnpublished(key);
     return Reject(leader, caller, /*never_published=*/true);
   }
-  Displace(leader, claimed);
+  const Legacy legacy = Displace(leader, claimed);
   leader.leadership.counters().publishes += claimed.key_count();
   leader.leadership.Commit(SetRecord{{.object = claimed,
                                       .replicas = *replicas,
                                       .used_at = leader.leadership.now(),
                                       .depth = static_cast<uint16_t>(std::min(request.depth(), kDeepest))}});
+  if (legacy.wish) leader.wishes.PassOn(*legacy.wish, legacy.size_bytes, claimed);
   leader.confirmations.Await(claimed, *replicas, caller);
   leader.claims.EndPublished(key);
 }

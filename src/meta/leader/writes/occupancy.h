@@ -1,0 +1,21 @@
+// What an object that has a key means for a Put of that key (R3). There is one rule: an object that readers
+// can be given stays, and any other makes way.
+//
+// The answer at the publish is the one that counts. A claim asks too, but only to spare its writer a useless
+// copy. So nothing has to end a claim when its key becomes readable again, be that by a heartbeat, an
+// inventory, a repair or a release; and a claim that fails has cost the object nothing.
+#pragma once
+
+#include "meta/leader/nodes/sessions.h"
+
+namespace kvtarn::meta {
+
+enum class Occupancy {
+  kReadable,    // The writer hears "exists".
+  kUnsettled,   // The leader will soon know. The writer waits.
+  kUnreadable,  // It is a fragment, or is held, or too many of its holders are away.
+};
+
+Occupancy OccupancyOf(const Leadership& leadership, const Sessions& sessions, const Record& record);
+
+}  // namespace kvtarn::meta
