@@ -31,7 +31,7 @@ def _losses(keys: list[Key]) -> Iterator[Violation]:
     for key in keys:
         saved = {store.object for store in key.stores} if key.copies != 1 else set()
         for drop in key.drops:
-            if not drop.node and drop.reason in ("lost", "damaged") and drop.object in saved:
+            if not drop.node and drop.reason in ("lost", "damaged", "replaced") and drop.object in saved:
                 yield "gate", f"{key.name}: {drop.reason} at {drop.time:.3f}, though every fault was allowed"
 
 

@@ -4,12 +4,13 @@ import bisect
 import math
 from collections import Counter
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import accumulate, combinations, pairwise
 
-from history import Call, rack_of
+from history import Call, Drop, rack_of
 from key import Key
 from links import Links
-from outages import GRACE_S, LOSES_MEMORY, NOTICED_S, REBUILD_S, SETTLED_S, Outages
+from outages import GRACE_S, LOSES_MEMORY, REBUILD_S, SETTLED_S, Outages
 
 LEASE_S = 2
 TICKET_S = 5  # An object was placed at most this long before it was stored.
@@ -17,7 +18,7 @@ STATUS_S = 2  # Within this, the pool's status has asked every server.
 HURRIED_S = 1  # A call with less time than this may simply run out of it.
 # How a read that could not ask may end. A get, and a restore past its first gap, give no reason.
 _NO_ANSWER = ("timeout", "unavailable", "overloaded", None)
-_NODES_FAILED = ("lost", "lost in a rebuild", "superseded", "too many holders out")
+_NODES_FAILED = ("lost", "lost in a rebuild", "superseded", "replaced", "too many holders out")
 # For how much of a hold a read of a held object may end so. No shard says "miss" while it is being rebuilt.
 _HELD_S = {"miss": math.inf, None: math.inf, "unavailable": REBUILD_S}
 _TOO_SLOW = ("timeout", "overloaded", None)
@@ -48,7 +49,6 @@ class KeyCheck:
         self._outlives_every_fault = outages.are_all_allowed and key.copies != 1
         self._key, self._outages, self._tally, self._skew, self._full = key, outages, tally, skew, full
         stored = [(call, write) for write, (call, result) in key.puts.items() if result == "stored"]
-        self._maybe_stored = [call for call, result in key.puts.values() if result in ("stored", "unknown")]
         read = [(call, write) for call, write in key.hits if write is not True and write in key.puts]
         # The calls during which the key is known to have held a certain write, and to have held any.
         self._sightings = sorted(stored + read, key=lambda sighting: sighting[0].end)
@@ -56,6 +56,7 @@ class KeyCheck:
         self._glimpses += [call for call, write in key.hits if write is True]
         self._published_by = {write: call.end for call, write in reversed(self._sightings)}
         self._put_began = {id(call): key.puts[write][0].begin for call, write in self._sightings}
+        self._put_seen = {id(call): key.puts[write] for call, write in self._sightings}
         self._present = _Latest([call for call, _ in self._sightings] + self._glimpses)
         self._stored = _Latest([call for call, _ in stored])
         self._leased = _Latest([call for call, _ in key.hits if call.kind == "lookup"])
@@ -268,8 +269,6 @@ class KeyCheck:
         out = self._outages.nodes_out_of_reach(begin, end)
         if len(set(map(rack_of, out))) > 1:
             return "racks out"
-        if out and self._may_be_blocked(call, out):
-            return "too many holders out"
         # It may wait for one writer's claim after another's, and for a silent node with each.
         rivals = {c.process.client for c, _ in self._key.puts.values() if c.begin <= end and begin <= c.end}
         if call.end - call.begin > 0.9 * call.timeout and self._outages.count_faults(begin, end, rivals) > 1:
@@ -281,21 +280,6 @@ class KeyCheck:
         if any(e.begin <= end and begin <= e.end for e in self._key.removes + self._key.clears):
             return "removed or cleared meanwhile"
         return None
-
-    def _may_be_blocked(self, call: Call, out: set[str]) -> bool:
-        """Whether the key may hold an object that can be neither read nor given up yet."""
-        begin, end = call.begin - self._skew, call.end + self._skew
-        writes = [write for write, (_, result) in self._key.puts.items() if result in ("stored", "unknown")]
-        if all(self._key.puts[write][0].begin > end or self._forbids(write, call) for write in writes):
-            return False
-        born = self._born(call.begin)
-        # A loss is repaired, unless the next fault follows soon.
-        unrepaired_since = max(born, self._outages.last_whole(end - STATUS_S), begin - 2 * NOTICED_S)
-        unheard = self._outages.unheard(unrepaired_since, math.inf, end, LOSES_MEMORY - {"stop"})
-        is_vacant = self._key.cannot_outlive(unheard, end)
-        if is_vacant or not self._outages.logged_a_rebuild(unrepaired_since, end):
-            unheard = set()
-        return self._key.cannot_outlive(out | self._gone(born, call.end) | unheard, end)
 
     def _excuse(self, call: Call, reason: str | None, witness: Call, leased: bool = False) -> str | None:
         excuse = self._explanation(call, reason, witness, leased)
@@ -359,8 +343,10 @@ class KeyCheck:
                 late = late and put_began <= over
                 if call.begin <= end and (late or begin <= over):
                     return name
-        if any(d.reason == "superseded" and self._replaced_while_held(begin, d.time) for d in drops):
-            return "replaced while held"
+        for drop in drops:
+            seen = drop.reason == "replaced" and any(self._may_have_seen(each, drop) for each in witnesses)
+            if seen and (why := self._why_replaced(begin, drop)):
+                return why
         evictions = [drop.time for drop in drops if drop.reason == "evicted"]
         if not leased and any(self._full or self._outages.ssd_behind(time) for time in evictions):
             return "evicted"
@@ -378,18 +364,49 @@ class KeyCheck:
 
     def _unheard(self, born: float, away_since: float, end: float) -> set[str]:
         """A node that is asked to stop keeps its replicas, unless it has yet to hear of their publish."""
-        in_doubt = [put for put, result in self._key.puts.values() if result == "unknown" and put.begin <= end]
+        in_doubt = [
+            put for put, result in self._key.puts.values() if result == "unknown" and put.begin <= end
+        ]
         young = [(put.begin, min(put.end, end) + SETTLED_S) for put in in_doubt]
         stopped = {node for span in young for node in self._outages.nodes_hit({"stop"}, *span)}
         return self._outages.unheard(born, away_since, end, LOSES_MEMORY - {"stop"}) | (
             self._outages.unheard(born, away_since, end, {"stop"}) & stopped
         )
 
-    def _replaced_while_held(self, seen: float, time: float) -> bool:
-        """Only a Put that lands takes the place of a held object."""
-        return self._outages.holds(seen, time, time) and any(
-            put.begin - self._skew <= time <= put.end + TICKET_S for put in self._maybe_stored
-        )
+    def _may_have_seen(self, witness: Call, drop: Drop) -> bool:
+        """Whether it can have seen the object that was dropped, and not the one that took its place."""
+        if witness.begin > drop.time + self._skew:
+            return False
+        if id(witness) not in self._put_seen:
+            return True
+        put, result = self._put_seen[id(witness)]
+        times = [store.time for store in self._key.stores if store.object == drop.object]
+        if result != "stored":
+            return all(put.begin - self._skew <= time for time in times)
+        return any(put.begin - self._skew <= time <= put.end + self._skew for time in times)
+
+    def _why_replaced(self, seen: float, drop: Drop) -> str | None:
+        """Only a Put that lands takes an object's place, and only while that cannot be read."""
+        early, late = drop.time - self._skew, drop.time + self._skew
+        if not any(
+            put.begin <= late and early <= put.end + TICKET_S * (result == "unknown")
+            for put, result in self._key.puts.values()
+            if result in ("stored", "unknown")
+        ):
+            return None
+        if self._outages.holds(seen, drop.time, drop.time):
+            return "replaced while held"
+        if self._outages.frozen(early, late):
+            return "replaced"
+        # What went with the object is no cause of its going.
+        causes = [
+            d for d in self._key.drops if (d.reason, d.object) != ("replaced", drop.object) or d.time < seen
+        ]
+        born = self._born(early)
+        failed = self._outages.nodes_hidden(early, late) | self._unheard(born, early, late)
+        failed |= self._gone(born, early, but=drop)
+        since = self._held_since(born, early, late)
+        return "replaced" if replace(self._key, drops=causes).cannot_outlive(failed, late, since) else None
 
     def _born(self, time: float) -> float:
         """A time at which the object that the key held then had not yet lost a replica."""
@@ -399,16 +416,23 @@ class KeyCheck:
 
     def _held_since(self, born: float, seen: float, end: float) -> float:
         """No object from before this can be the one that was `seen`: it needs a vacant key or a rebuild."""
-        vacated = any(not drop.node and born <= drop.time <= seen + self._skew for drop in self._key.drops)
+        vacated = any(
+            not drop.node and drop.reason != "replaced" and born <= drop.time <= seen + self._skew
+            for drop in self._key.drops
+        )
         return -math.inf if vacated or self._outages.rebuilding(born, end) else born
 
-    def _gone(self, begin: float, end: float) -> set[str]:
+    def _gone(self, begin: float, end: float, but: Drop | None = None) -> set[str]:
         """The nodes that gave up a replica in that time, whenever the leader noticed.
 
         One that is evicted or moved must leave its object as safe as before, unless the whole object goes
         with it. What is swept up after a loss did not cause that loss.
         """
         ends = [drop for drop in self._key.drops if not drop.node and drop.time <= end + self._skew]
+        ends = [drop for drop in ends if drop != but]
+        # One that a Put has replaced is out of the question for as long as its successor has the key.
+        if self._held_since(begin, end, end) == begin:
+            ends = [drop for drop in ends if drop.reason != "replaced"]
         ended = {drop.object for drop in ends if drop.reason not in ("lost", "damaged")}
         emptied = self._outages.nodes_hit(LOSES_MEMORY, begin, end)
         # An object that was still there when the pool called itself whole had been repaired.

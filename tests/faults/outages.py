@@ -105,7 +105,6 @@ class Outages:
         self._holds = [(fault.begin, fault.end) for fault in history.faults if fault.kind == "hold"]
         self._with_ssd = history.nodes_with_ssd
         self._labellings = history.labellings
-        self._rebuilds_at = history.rebuilds_at
         self._whole_at = sorted(history.whole_at)
         self._nodes = [name for name in self._faults if name.startswith("store")]
 
@@ -194,9 +193,6 @@ class Outages:
         """Whether what was `seen` then may have been held between those times, in a hold's first seconds."""
         return overlaps([(a, min(b, a + first_s)) for a, b in self._holds if seen <= a], begin, end)
 
-    def logged_a_rebuild(self, begin: float, end: float) -> bool:
-        return any(begin <= time <= end for time in self._rebuilds_at)
-
     def unheard(self, born: float, away_since: float, end: float, kinds: set[str]) -> set[str]:
         """The nodes of whose replicas, made after `born`, a rebuilt shard may not have heard. No log has that.
 
@@ -210,7 +206,8 @@ class Outages:
             for node in self._nodes
             for first, last in self._out[node]
             if first <= min(ended, end) and born <= last
-            if max(began, away_since) <= last or node in self.nodes_hit(kinds, max(first, born), min(last, end))
+            if max(began, away_since) <= last
+            or node in self.nodes_hit(kinds, max(first, born), min(last, end))
         }
 
     def last_whole(self, time: float) -> float:
@@ -232,10 +229,14 @@ class Outages:
     def nodes_out(self, begin: float, end: float) -> set[str]:
         return {node for node in self._nodes if overlaps(self._out[node], begin, end)}
 
+    def nodes_hidden(self, begin: float, end: float) -> set[str]:
+        """Those that a leader may not have heard, or that had yet to say what they hold."""
+        return self.nodes_out(begin, end) | self._still_starting(begin, end)
+
     def nodes_out_of_reach(self, begin: float, end: float) -> set[str]:
         """Of clients. Such a node need not be absent, so this explains a failed read and nothing else."""
         split = self.nodes_hit({"split"}, begin - RETURN_S, end)
-        return self.nodes_out(begin, end) | split | self._still_starting(begin, end)
+        return self.nodes_hidden(begin, end) | split
 
     def _still_starting(self, begin: float, end: float) -> set[str]:
         """A node that starts while its only drive lags cannot say what it holds until that is over."""

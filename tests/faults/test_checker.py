@@ -53,6 +53,10 @@ class Story:
     def evict(self, time: float, write: int | None = None):
         return self.drop(time, "evicted", "store-a", "store-b", None, write=write)
 
+    def replace(self, time: float, result: str = "stored"):
+        """Write 2 takes the place of write 1."""
+        return self.drop(time + 0.05, "replaced", *self._layout[1], None).put(time, 2, result)
+
     def lose(self, time: float):
         return self.drop(time, "lost", "store-a", "store-b", None)
 
@@ -194,7 +198,10 @@ ALLOWED = {
     .fault("kill", 1, 9, "etcd-a", "etcd-b")
     .fault("stall", 2, 2.3, "meta-c")
     .miss(3, "timeout"),
-    "a piece lost since the pool was whole": bereft().whole(0.5).fault("cut", 10, 15, "store-b").miss(12, "unavailable"),
+    "a piece lost since the pool was whole": bereft()
+    .whole(0.5)
+    .fault("cut", 10, 15, "store-b")
+    .miss(12, "unavailable"),
     "two pieces lost before the pool was whole": bereft()
     .fault("kill", 4, 5, "store-b")
     .drop(6, "lost", "store-b", None)
@@ -738,15 +745,15 @@ def held() -> Story:
     [
         (held().miss(40).hit(61), set()),
         (held().miss(61), {"saved"}),
-        (held().drop(40, "superseded", None).miss(61), {"saved"}),
-        (held().drop(40, "superseded", None).put(40, 2, "unknown").miss(61), set()),
+        (held().drop(40, "replaced", None).miss(61), {"saved"}),
+        (held().drop(40, "replaced", None).put(40, 2, "unknown").miss(61), set()),
         (held().miss(24, "unavailable"), set()),
         (held().miss(26, "unavailable"), {"saved"}),
         (held().miss(40, "timeout"), {"saved"}),
-        (held().drop(40, "superseded", None).put(40, 2), set()),
-        (held().drop(40, "superseded", None).put(40, 2).miss(41), {"saved"}),
-        (held().drop(40, "superseded", None).put(40, 2).hit(61, 1), {"winners"}),
-        (held().drop(61, "superseded", None).put(61, 2), {"winners"}),
+        (held().drop(40, "replaced", None).put(40, 2), set()),
+        (held().drop(40, "replaced", None).put(40, 2).miss(41), {"saved"}),
+        (held().drop(40, "replaced", None).put(40, 2).hit(61, 1), {"winners"}),
+        (held().drop(61, "replaced", None).put(61, 2), {"winners"}),
         (held().call("remove", 5, True).hit(40), {"removed"}),
         (held().call("clear", 5, True).hit(61), {"cleared"}),
     ],
@@ -793,13 +800,13 @@ def test_a_put_may_run_out_of_time_only_under_several_faults_that_can_hold_it_up
         assert refused(4.99, *unrelated) == {"refused"}
 
 
-def test_a_put_may_be_refused_while_the_only_holder_of_its_key_is_out():
+def test_a_put_may_not_be_refused_because_the_only_holder_of_its_key_is_out():
     def refused(node: str) -> set[str]:
         return (
             Story("a", namespace="single").fault("pause", 1, 9, node).put(2, 2, "refused").broken(full=False)
         )
 
-    assert (refused("store-a"), refused("store-b")) == (set(), {"refused"})
+    assert refused("store-a") == refused("store-b") == {"refused"}
 
 
 def test_a_call_that_never_ends_is_late_unless_its_process_died():
@@ -896,7 +903,7 @@ def test_a_lagging_drive_excuses_a_read_only_if_its_node_started_meanwhile(
 @pytest.mark.parametrize(
     "change", ["", "no rebuild", "kept memory", "long before", "repaired", "both up", "both emptied"]
 )
-def test_a_loss_that_a_rebuild_hid_explains_a_refusal_while_the_other_holder_is_away(change: str) -> None:
+def test_a_loss_that_a_rebuild_hid_explains_no_refusal_while_the_other_holder_is_away(change: str) -> None:
     emptied_at = 2 if change == "long before" else 20
     story = Story().fault(
         "stop" if change == "kept memory" else "kill", emptied_at - 1, emptied_at, "store-a"
@@ -906,7 +913,7 @@ def test_a_loss_that_a_rebuild_hid_explains_a_refusal_while_the_other_holder_is_
     story.fault("stop", 45, 50 if change == "both up" else 80, "store-b")
     if change == "repaired":
         story.whole(40)
-    assert story.put(70, 2, "refused").broken(full=False) == ({"refused"} if change else set())
+    assert story.put(70, 2, "refused").broken(full=False) == {"refused"}
 
 
 def hidden(story: Story, second_out: tuple[float, float] = (45, 80), kind: str = "stop") -> Story:
@@ -930,10 +937,13 @@ def starting_on_a_lagging_drive() -> Story:
 @pytest.mark.parametrize(
     ("story", "broken"),
     [
-        (hidden(in_pieces()).put(70, 2, "refused"), set()),
+        (hidden(in_pieces()).put(70, 2, "refused"), {"refused"}),
         (hidden(Story("c d")).put(70, 2, "refused"), {"refused"}),
         (hidden(never_stored()).put(70, 2, "refused"), {"refused"}),
-        (hidden(in_pieces().call("remove", 40, True).drop(40.05, "removed", None)).put(70, 2, "refused"), {"refused"}),
+        (
+            hidden(in_pieces().call("remove", 40, True).drop(40.05, "removed", None)).put(70, 2, "refused"),
+            {"refused"},
+        ),
         (hidden(in_pieces(), (600, 640)).put(630, 2, "refused"), {"refused"}),
         (hidden(in_pieces()).miss(70, "unavailable"), set()),
         (hidden(in_pieces()).miss(70), {"saved"}),
@@ -949,6 +959,52 @@ def starting_on_a_lagging_drive() -> Story:
     ],
 )
 def test_a_node_that_is_only_away_explains_no_loss(story: Story, broken: set[str]) -> None:
+    assert story.broken(full=False) == broken
+
+
+def two_away() -> Story:
+    return in_pieces().fault("stop", 1, 9, "store-a", "store-b")
+
+
+@pytest.mark.parametrize(
+    ("story", "broken"),
+    [
+        (two_away().replace(3).hit(20, 2), set()),
+        (two_away().replace(3, "unknown").hit(20, 2), set()),
+        (Story("a", namespace="single").fault("pause", 1, 9, "store-a").replace(3), set()),
+        (bereft().fault("cut", 10, 15, "store-b").replace(12), set()),
+        (hidden(in_pieces()).replace(70), set()),
+        (starting_on_a_lagging_drive().fault("pause", 48, 52, "store-b").replace(50), set()),
+        (in_pieces().replace(3), {"winners"}),
+        (in_pieces().replace(3, "unknown").miss(20), {"saved"}),
+        (two_away().replace(0.5), {"winners"}),
+        (two_away().replace(20), {"winners"}),
+        (in_pieces().fault("stop", 1, 9, "store-a").replace(3), {"winners"}),
+        (in_pieces().fault("stop", 1, 9, "store-a", "store-f").replace(3), {"winners"}),
+        (
+            in_pieces().fault("pause", 1, 2, "store-a").fault("pause", 20, 29, "store-b").replace(23),
+            {"winners"},
+        ),
+        (in_racks().fault("stop", 1, 9, "store-a1", "store-a2").replace(3), {"winners"}),
+        (in_pieces().fault("split", 1, 9, "store-a", "store-b").replace(3), {"winners"}),
+        (bereft().whole(8).fault("cut", 10, 15, "store-b").replace(12), {"winners"}),
+        (two_away().drop(3, "replaced", None).miss(20), {"saved"}),
+        (two_away().replace(3, "refused").miss(20), {"saved"}),
+        (two_away().replace(3).miss(20), {"saved"}),
+        (two_away().replace(3).hit(20, 1), {"winners"}),
+        (two_away().replace(3).put(20, 3), {"winners"}),
+        (two_away().replace(3).fault("cut", 20, 25, "store-c").miss(22, "unavailable"), {"saved"}),
+        (
+            two_away().replace(3).fault("cut", 20, 25, "store-c").drop(22.05, "replaced", None).put(22, 3),
+            {"winners"},
+        ),
+        (in_pieces().fault("kill", 1, 2, *METAS).fault("stop", 50, 59, "store-a").replace(53), {"winners"}),
+        (twice("gate").replace(3), {"gate"}),
+    ],
+)
+def test_a_put_may_replace_an_object_only_while_too_many_of_its_holders_are_out(
+    story: Story, broken: set[str]
+) -> None:
     assert story.broken(full=False) == broken
 
 
