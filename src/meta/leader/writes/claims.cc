@@ -127,7 +127,7 @@ Claims::Existing Claims::FindExisting(const Object& wanted) {
 bool Claims::HasNamesake(const Object& wanted) {
   const std::optional<Record> namesake = removals_.Find(wanted.key);
   if (!namesake) return false;
-  // Otherwise its members would go with it, and they may not be the writer's.
+  // Its members are not being put, and their holders may return.
   if (namesake->object.is_run() && !leadership_.Hides(*namesake)) return true;
   return OccupancyOf(leadership_, sessions_, *namesake) != Occupancy::kUnreadable;
 }
