@@ -328,7 +328,7 @@ class KeyCheck:
     ) -> str | None:
         """What may have ended, in that time, the object that one of the `witnesses` saw.
 
-        With `at`, it must still have been gone then: a node that had returned with its replica explains nothing.
+        With `at`, it must still have been gone then, so a node that was back by then explains nothing.
         """
         put_began = min(self._put_began.get(id(witness), -math.inf) for witness in witnesses) - self._skew
         begin, end = begin - self._skew, end + self._skew

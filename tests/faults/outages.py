@@ -194,10 +194,10 @@ class Outages:
         return overlaps([(a, min(b, a + first_s)) for a, b in self._holds if seen <= a], begin, end)
 
     def unheard(self, born: float, away_since: float, end: float, kinds: set[str]) -> set[str]:
-        """The nodes of whose replicas, made after `born`, a rebuilt shard may not have heard. No log has that.
+        """The nodes of whose replicas, made after `born`, a rebuilt shard may never have heard.
 
-        Each went out before the rebuild had ended. It then met a fault of those `kinds`, or had not returned by
-        `away_since`. Whatever a node loses later is logged.
+        Each went out before the rebuild had ended. It then met a fault of those `kinds`, or had not returned
+        by `away_since`. Whatever a node loses later is logged.
         """
         rebuilds = [(a, b + REBUILD_S) for a, b in self._rebuilds if overlaps([(a, b)], born, end)]
         return {

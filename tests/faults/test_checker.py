@@ -917,7 +917,7 @@ def test_a_loss_that_a_rebuild_hid_explains_no_refusal_while_the_other_holder_is
 
 
 def hidden(story: Story, second_out: tuple[float, float] = (45, 80), kind: str = "stop") -> Story:
-    """store-a comes back empty as all metadata servers die, so no log has its loss. store-b is out as well."""
+    """store-a comes back empty as all metadata servers die, so no log has its loss. store-b is out too."""
     story.fault("kill", 19, 20, "store-a").fault("kill", 20, 21, *METAS).fault(kind, *second_out, "store-b")
     story.history.rebuilds_at = [21.5]
     return story
