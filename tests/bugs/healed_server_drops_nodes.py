@@ -5,7 +5,7 @@ heartbeat. When the server gets its shards back, it drops the sessions of all th
 although the leader before it heard them a moment ago, or was waiting for their restart.
 Here objects have one copy, m0 is cut off for 130 s, and n0 is in a graceful restart of 8 s as the cut heals.
 With `pause`, objects have the default parity, and two nodes are paused for those 8 s.
-Passes if no saved key is put a second time, and all keep their bytes. With `control` the cut lasts 100 s.
+Passes if no saved key misses, and all keep their bytes. With `control` the cut lasts 100 s.
 """
 
 import signal
@@ -48,8 +48,9 @@ began = time.monotonic()
 sh("nft delete table ip cut")
 second: dict[str, float] = {}
 while (elapsed := time.monotonic() - began) < 8:
-    results = pool.client.publish(keys, [b"other bytes"] * len(keys), timeout=0.5)
-    second |= {key: elapsed for key, result in zip(keys, results, strict=True) if result.value == "stored"}
+    vacant = pool.vacant(keys, timeout=0.5)
+    pool.client.publish(vacant, [b"other bytes"] * len(vacant), timeout=0.5)
+    second |= dict.fromkeys(vacant, elapsed)
     time.sleep(0.1)
 if PAUSE:
     for node in ("n0", "n1"):
@@ -62,6 +63,6 @@ time.sleep(2)
 lost = [key for key in keys if pool.client.get(key) != payload(key, SIZE)]
 verdict(
     second or lost,
-    f"{len(second)} of {len(keys)} saved keys were stored a second time, from "
+    f"{len(second)} of {len(keys)} saved keys missed and were put again, from "
     f"{min(second.values(), default=0):.1f} s into the absence; {len(lost)} have lost their bytes for good",
 )
