@@ -62,9 +62,11 @@ It may now go elsewhere. Letting a third Put do that took 46 million states and 
   So at first it excused the successor's loss too, and counted the old object's nodes against the new one. Four of its new histories showed that.
 - That a node which is asked to stop would serve to test the simulator's check. Its last heartbeat arrives from an earlier life, which excuses it for 3 s, and two mutants were caught only by the scenarios' own expectations. Those scenarios now cut the nodes off.
 - Three scripts in `tests/bugs` waited for a Put to be stored as the sign that a node had been given up. They now wait for a miss.
+  Two more, `healed_server_drops_nodes` and `readers_get_node_given_up`, took such a Put for the defect, and failed. They now look for a miss too.
 
 ## What is left
 
 - A leader that hears a minority of the nodes cannot tell a scale-down from its own deafness, and lets Puts replace what the others hold. Those keys stay readable, from the nodes that it hears.
+- A sound node that congestion makes absent counts as away. With another rack dead, Puts replaced 12 of 200 objects in `readers_get_node_given_up`.
 - An object whose holders the leader hears, and clients cannot reach, still "exists".
-- The fault checker still excuses any refusal while two racks are out, and its runs make few replacements: 0 to 20 replicas in 40 s.
+- The fault checker still excuses any refusal while two racks are out, and its runs make few replacements: 0 to 95 replicas in 40 s. It does catch `one_absence_replaces`.
