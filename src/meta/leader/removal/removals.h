@@ -36,7 +36,8 @@ enum class Cause {
   kDamaged,
   kDrained,
   kSuperseded,
-  kOverQuota
+  kOverQuota,
+  kReplaced
 };
 
 std::string_view NameOf(Cause cause);
