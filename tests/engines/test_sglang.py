@@ -416,9 +416,9 @@ def test_gpus_with_different_formats_of_fp8_share_nothing(extra, monkeypatch):
 
 
 def test_a_version_that_is_not_known_is_refused():
-    code = "import sglang; sglang.__version__ = '1.1.0'; import kvtarn.engines.sglang"
+    code = "import sglang; sglang.__version__ = '1.0.3'; import kvtarn.engines.sglang"
     ended = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True)
-    assert "was tested with SGLang 1.0, and this is 1.1.0" in ended.stderr
+    assert "was tested with SGLang 1.0.1 and 1.0.2, and this is 1.0.3" in ended.stderr
 
 
 def test_servers_with_different_numbers_of_ranks_share_pages_that_are_laid_out_by_head(extra):

@@ -19,7 +19,7 @@ PAGE = 64
 
 
 class Server(contextlib.AbstractContextManager):
-    def __init__(self, model: Path, log: Path, pool, *flags: str) -> None:
+    def __init__(self, model: Path, log: Path, pool, *flags: str, patience_s: float = 4) -> None:
         host, port = free_address().split(":")
         self.url, self.log = f"http://{host}:{port}", log
         command = [sys.executable, Path(__file__).with_name("sglang_on_cpu.py"), f"--model-path={model}"]
@@ -28,7 +28,8 @@ class Server(contextlib.AbstractContextManager):
         command += ["--chunked-prefill-size=512", "--disable-overlap-schedule", "--sleep-on-idle"]
         command += ["--max-running-requests=4", *flags]
         if pool is not None:
-            ours = {"address": pool.address, "revision": "test", "timeout": 4, "lookup_timeout": 2}
+            ours = {"address": pool.address, "revision": "test"}
+            ours |= {"timeout": patience_s, "lookup_timeout": patience_s / 2}
             extra = {"backend_name": "kvtarn", "module_path": "kvtarn.engines.sglang", "kvtarn": ours}
             extra |= {
                 "class_name": "KvtarnStorage",
@@ -42,6 +43,7 @@ class Server(contextlib.AbstractContextManager):
         variables = os.environ | {
             "OMP_NUM_THREADS": "1",
             "GLOO_SOCKET_IFNAME": "lo",
+            "SGLANG_HOST_IP": "127.0.0.1",
             "TORCHDYNAMO_DISABLE": "1",
         }
         variables["SGLANG_MAMBA_CONV_DTYPE"] = "float32"  # Or it rounds that state to bfloat16 at each step.
@@ -59,14 +61,18 @@ class Server(contextlib.AbstractContextManager):
         assert self.process.poll() is None, self.log.read_text()[-6000:]
         return "ready to roll" in self.log.read_text()
 
-    def ask(self, prompt: list[int]) -> Answer:
+    def ask(self, prompt: list[int], **options) -> Answer:
         sampling = {"temperature": 0, "max_new_tokens": 6, "ignore_eos": True}
-        request = {"input_ids": prompt, "sampling_params": sampling, "return_logprob": True}
+        request = {"input_ids": prompt, "sampling_params": sampling, "return_logprob": True, **options}
         reply = requests.post(f"{self.url}/generate", json=request, timeout=300)
         assert reply.ok, self.log.read_text()[-6000:]
         facts = reply.json()["meta_info"]
         logprobs, tokens, _ = map(list, zip(*facts["output_token_logprobs"], strict=True))
         return Answer(tokens, logprobs, facts["cached_tokens"])
+
+    def forget(self) -> None:
+        """Empties its own caches, which it refuses while it saves."""
+        wait_until(lambda: requests.post(f"{self.url}/flush_cache").ok, "its caches are empty", timeout=300)
 
 
 # On a CPU, SGLang has latent attention only with this kind of RoPE.

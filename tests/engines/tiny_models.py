@@ -41,6 +41,19 @@ _MODELS = {
         "original_max_position_embeddings": 1024,
         "rope_parameters": {"rope_type": "longrope", "short_factor": [1.0] * 32, "long_factor": [4.0] * 32},
     },
+    # Transformers picks one of its two scales by the last position in a batch.
+    "phimoe": {
+        "num_hidden_layers": 2,
+        "num_local_experts": 2,
+        "rope_parameters": {
+            "rope_type": "longrope",
+            "original_max_position_embeddings": 1024,
+            "short_factor": [1.0] * 32,
+            "long_factor": [1.0] * 32,
+            "short_mscale": 1.0,
+            "long_mscale": 1.5,
+        },
+    },
     # Five layers with a sliding window to one with full attention. The window begins inside a chunk.
     "gemma3_text": {"num_hidden_layers": 6, "head_dim": 64, "sliding_window": 384},
     # A sliding window in every layer.

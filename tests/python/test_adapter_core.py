@@ -168,4 +168,4 @@ def test_a_version_of_lmcache_that_is_not_known_is_refused_before_its_modules_ar
     (package / "METADATA").write_text("Metadata-Version: 2.1\nName: lmcache\nVersion: 0.6.0\n")
     command = [sys.executable, "-c", f"import kvtarn.engines.{module}"]
     ended = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
-    assert "was tested with LMCache 0.5, and this is 0.6.0" in ended.stderr
+    assert "was tested with LMCache 0.5.7.post1, and this is 0.6.0" in ended.stderr

@@ -139,18 +139,6 @@ class Transfer:
         )
 
 
-def check_version(engine: str, version: str, tested: Sequence[str]) -> None:
-    """Engines change the meaning of their interfaces from one minor release to the next, and say nothing."""
-    # KVTARN_TRUST_VERSION lets an untested release of an engine run without waiting for a new kvtarn; there
-    # is no gain to measure. Unset, since a changed interface could give wrong answers. Set it to run `./dev
-    # test engines` with that release, and for the engine once that passes. No journal entry covers it.
-    if ".".join(version.split(".")[:2]) not in tested and os.environ.get("KVTARN_TRUST_VERSION") != version:
-        raise ValueError(
-            f"kvtarn was tested with {engine} {' and '.join(tested)}, and this is {version}. Upgrade kvtarn; "
-            f"or, once `./dev test engines` passes with this version, set KVTARN_TRUST_VERSION={version}"
-        )
-
-
 def leading(succeeded: Sequence[bool]) -> int:
     """How many succeeded before the first that did not."""
     return succeeded.index(False) if False in succeeded else len(succeeded)

@@ -23,6 +23,7 @@ from pathlib import PurePath
 from typing import Any
 
 from kvtarn._keys import readable
+from kvtarn.engines import _files
 from kvtarn.engines._cache import Settings, log
 
 Facts = dict[str, str]
@@ -41,7 +42,8 @@ def facts_of(
 ) -> Facts:
     """Flattens nested settings to dotted names, less those that match a shell-style pattern in `harmless`.
 
-    A value that is among `aliases` is replaced by its alias.
+    A value that is among `aliases` is replaced by its alias. One that is the path of a file has the file's
+    contents beside it.
     """
 
     def walk(name: str, value: Any, depth: int) -> Iterator[tuple[str, str]]:
@@ -52,6 +54,9 @@ def facts_of(
         if (text := _as_text(value)) is not None:
             hidden = len(text) > _LONGEST_SHOWN or _SECRET.search(name)
             yield name, f"sha256:{_digest(text)}" if hidden else text
+            items = value if isinstance(value, list | tuple) else [value]
+            if contents := [one for one in map(_files.of_file, items) if one]:
+                yield from walk(f"{name}.contents", " ".join(contents), depth)
         elif depth < _DEEPEST and (parts := _parts(value)) is not None:
             for part, inner in parts.items():
                 yield from walk(f"{name}.{part}", inner, depth + 1)

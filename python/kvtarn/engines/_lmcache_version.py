@@ -2,6 +2,6 @@
 
 import importlib.metadata
 
-from kvtarn.engines._cache import check_version
+from kvtarn.engines._versions import check_version
 
-check_version("LMCache", importlib.metadata.version("lmcache"), tested=("0.5",))
+check_version("LMCache", importlib.metadata.version("lmcache"))

@@ -10,7 +10,7 @@ length at which the frequencies first change. Each adapter says which kinds foll
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, Literal
 
-Kind = Literal["LongRoPE", "dynamic RoPE"]
+Kind = Literal["LongRoPE", "dynamic RoPE", "PhiMoE's scale"]
 
 
 def scalings(config: Mapping[str, Any]) -> Iterator[tuple[Kind, int]]:
@@ -19,9 +19,12 @@ def scalings(config: Mapping[str, Any]) -> Iterator[tuple[Kind, int]]:
     # A model may have parameters for each kind of layer.
     for rope in (parameters, *(inner for inner in parameters.values() if isinstance(inner, Mapping))):
         kind = rope.get("rope_type") or rope.get("type") or ""
+        limits = [place.get("original_max_position_embeddings") for place in (rope, config)]
+        original = min(filter(None, limits), default=0)
+        if rope.get("short_mscale") != rope.get("long_mscale"):  # Beside any kind of RoPE.
+            yield "PhiMoE's scale", original
         if kind in ("longrope", "su"):
-            limits = [place.get("original_max_position_embeddings") for place in (rope, config)]
-            yield "LongRoPE", min(filter(None, limits), default=0)
+            yield "LongRoPE", original
         elif "dynamic" in kind:
             yield "dynamic RoPE", config.get("max_position_embeddings", 0)
     for part in config.values():

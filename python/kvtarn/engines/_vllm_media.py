@@ -17,7 +17,8 @@ from collections.abc import Callable, Sequence
 from contextvars import ContextVar
 from typing import Any
 
-TESTED_VERSIONS = ("0.32", "0.36")
+from kvtarn.engines._versions import is_accepted
+
 _BY_CONTENTS = "contents:"
 _BY_CLIENT = "client:"
 _GIVEN = "given:"
@@ -98,7 +99,7 @@ def is_named_by_contents(feature: Any) -> bool:
 def register() -> None:
     import vllm
 
-    if ".".join(vllm.__version__.split(".")[:2]) not in TESTED_VERSIONS:
+    if not is_accepted("vLLM", vllm.__version__):
         return
     from vllm.multimodal.processing.processor import BaseMultiModalProcessor
     from vllm.renderers.base import BaseRenderer

@@ -28,7 +28,7 @@ from lmcache.v1.distributed.storage_manager import StorageManager
 from lmcache.v1.multiprocess.config import MPServerConfig
 
 from kvtarn import Call, Completions, group_keys
-from kvtarn.engines import _identity, _rope
+from kvtarn.engines import _files, _identity, _rope
 from kvtarn.engines._cache import Cache, Settings, Transfer
 from kvtarn.engines._callers import held_by_callers
 from kvtarn.engines._metrics import Exported
@@ -92,6 +92,7 @@ _NOT_CAUSAL = (
 )
 # Fewer bytes of hash than this can be made to collide, as can the eight of `--hash-algorithm builtin`.
 _SHORTEST_HASH_BYTES = 16
+_CHANGED = "changed"
 _WEAK_HASH = RuntimeError(
     "a collision of LMCache's hashes would be a wrong answer; use --hash-algorithm blake3"
 )
@@ -169,6 +170,7 @@ class KvtarnConnector:
         self._cache = Cache(settings, namespace, self._completions)
         self._lock = threading.Lock()
         self._ids = itertools.count()
+        self._first_files: dict[str, str] = {}  # For each model that has no seal.
         self._batches: dict[Call[Any], _Batch] = {}
         self._tally = Exported("lmcache_kvtarn_")
         # LMCache wraps this in an adapter of its own, once it is made.
@@ -214,7 +216,7 @@ class KvtarnConnector:
         with self._lock:
             doubt = self._doubt(keys)
             transfer = (
-                start([pool_key(key) for key in keys])
+                start([pool_key(key, self._first_files.get(key.split("@")[0], "")) for key in keys])
                 if doubt is None
                 else self._cache.refuse(len(keys), doubt)
             )
@@ -235,6 +237,11 @@ class KvtarnConnector:
                     f"the engine that runs {model} does not use GuardedLMCacheConnector, so its settings and "
                     "weights cannot be seen, and its state is not shared. See docs/lmcache.md"
                 )
+            if not seal and self._files_have_changed(model):
+                return LookupError(
+                    f"the files of {model} have changed, and it is not known which its engine has read, so "
+                    "its state is not shared. Restart the engine and LMCache's server"
+                )
             is_guarded = bool(seal) and "sglang" not in self._settings.engine.lower()
             is_vouched_for = any(fnmatchcase(f"model.{model}", one) for one in self._settings.harmless)
             if not is_vouched_for and (reason := _doubt_about(model, is_guarded=is_guarded)):
@@ -243,6 +250,15 @@ class KvtarnConnector:
                     f'before it, add "model.{model}" to "harmless"'
                 )
         return None
+
+    def _files_have_changed(self, model: str) -> bool:
+        """With no seal, the keys get the contents of the files that the model and the command line name.
+        This server may outlive an engine, and is not told. So a change ends the sharing for good."""
+        named = _files.of_words([model, *re.findall(r"""[^\s=,'"{}\[\]]+""", self._settings.engine)])
+        files = json.dumps(_identity.facts_of({"files": named}, self._settings.harmless), sort_keys=True)
+        if self._first_files.setdefault(model, files) != files:
+            self._first_files[model] = _CHANGED
+        return self._first_files[model] == _CHANGED
 
     def _count(self, batch: _Batch) -> None:
         self._tally.add("wait_seconds", batch.call, time.monotonic() - batch.began)
@@ -315,11 +331,12 @@ def _has_a_strong_hash(key: str) -> bool:
     return len(parts) >= 4 and len(parts[3]) >= 2 * _SHORTEST_HASH_BYTES
 
 
-def pool_key(key: str) -> bytes:
+def pool_key(key: str, files: str = "") -> bytes:
     """The pool's key for one of LMCache's, which holds the model's path and a salt, and so can be too long.
+    `files` names the model's files, if the key has no seal that does.
 
     A chunk's objects for all ranks and groups of layers are grouped. Neighbouring chunks cannot be, since
     LMCache does not say where in a prompt a batch begins.
     """
     chunk_hash = key.split("@")[3]
-    return group_keys([chunk_hash])[0] + hashlib.sha256(key.encode()).digest()
+    return group_keys([chunk_hash])[0] + hashlib.sha256((files + key).encode()).digest()

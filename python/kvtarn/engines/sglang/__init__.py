@@ -2,10 +2,10 @@
 
 import sglang
 
-from kvtarn.engines._cache import check_version
+from kvtarn.engines._versions import check_version
 
 # Before the imports that another version would fail, with a less helpful message.
-check_version("SGLang", sglang.__version__, tested=("1.0",))
+check_version("SGLang", sglang.__version__)
 
 from kvtarn.engines.sglang._storage import KvtarnStorage  # noqa: E402
 

@@ -20,10 +20,10 @@ from sglang.srt.mem_cache.hicache_storage import (
 )
 from sglang.srt.mem_cache.hybrid_cache.hybrid_cache_controller import HybridCacheController
 from sglang.srt.observability.metrics_collector import StorageMetrics
-from sglang.srt.runtime_context import get_context, get_model, get_serving
+from sglang.srt.runtime_context import get_context, get_model, get_serving, process_model_config
 
 from kvtarn import MAX_KEYS_PER_CALL, Buffer
-from kvtarn.engines import _identity, _weights
+from kvtarn.engines import _files, _identity, _weights
 from kvtarn.engines._cache import Cache, Settings, Transfer, leading
 from kvtarn.engines._metrics import Exported
 from kvtarn.engines.sglang._names import PageNames
@@ -210,6 +210,9 @@ class KvtarnStorage(HiCacheStorage):
         settings = {
             "version": sglang.__version__,
             "args": {name: value for name, value in server.items() if value is not None},
+            # As SGLang has read it, which may be from within the weights' file, or before an edit.
+            "hf_config": process_model_config().hf_config,
+            "files": _model_files(server),
             "env": _identity.environment("SGLANG_", "SGL_"),
             "rank": [config.pp_rank, config.attn_cp_rank, config.dcp_rank],
             "ranks": [config.pp_size, config.attn_cp_size, config.dcp_size],
@@ -227,6 +230,18 @@ class KvtarnStorage(HiCacheStorage):
             settings, _identity.harmless(__package__, self._settings.harmless), aliases
         )
         return _identity.namespace(self._settings, "sglang", config.model_name or "", facts)
+
+
+def _model_files(server: dict[str, Any]) -> dict[str, dict[str, str]]:
+    model, draft = process_model_config(), "speculative_draft_model"
+    sources = {
+        "model": _files.Source(model.model_path, model.revision),
+        "tokenizer": _files.Source(server["tokenizer_path"], server["revision"]),
+        "draft": _files.Source(server[f"{draft}_path"], server[f"{draft}_revision"]),
+        "draft_adapter": _files.Source(server["uno_lora_path"]),
+        "cpu_experts": _files.Source(server["kt_weight_path"]),
+    }
+    return _files.of_models(sources, server["download_dir"])
 
 
 def _prefix_in(extra_info: Any) -> list[str]:

@@ -2,11 +2,10 @@
 
 import vllm
 
-from kvtarn.engines._cache import check_version
-from kvtarn.engines._vllm_media import TESTED_VERSIONS
+from kvtarn.engines._versions import check_version
 
 # Before the imports that another version would fail, with a less helpful message.
-check_version("vLLM", vllm.__version__, tested=TESTED_VERSIONS)
+check_version("vLLM", vllm.__version__)
 
 from kvtarn.engines.vllm._connector import KvtarnConnector  # noqa: E402
 

@@ -86,7 +86,7 @@ def check_model(config: VllmConfig, harmless: Sequence[str]) -> None:
 
 def _check_rope(model: ModelConfig) -> None:
     """vLLM's own models fix their frequencies as they are built. After 0.32 it fixes LongRoPE's in those of
-    Transformers too, but it cannot be known to do so in a model's own code."""
+    Transformers too, but not PhiMoE's scale, and it cannot be known to do so in a model's own code."""
 
     def follows_batch(kind: _rope.Kind) -> bool:
         has_own_code = model.trust_remote_code and hasattr(model.hf_config, "auto_map")

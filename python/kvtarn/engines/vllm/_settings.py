@@ -9,7 +9,7 @@ from transformers import GenerationConfig
 from vllm import SamplingParams, envs
 from vllm.config import ModelConfig, VllmConfig
 
-from kvtarn.engines import _identity, _rope
+from kvtarn.engines import _files, _identity, _rope
 from kvtarn.engines._cache import Settings
 from kvtarn.engines._parts import Group, Keeps, Layout
 from kvtarn.engines.vllm._layout import refuse
@@ -17,8 +17,9 @@ from kvtarn.engines.vllm._plan import Share
 
 _EXECUTORS = ("uni", "mp", "ray")
 _WORKERS = ("vllm.v1.worker.gpu_worker.Worker", "vllm.v1.worker.cpu_worker.CPUWorker")
-# A worker writes to these as it builds the model. The scheduler sees that only if it shares the process.
-_BUILT = ("model_config.hf_config.", "quant_config")
+# A worker writes to the first two as it builds the model. The scheduler sees that only if it shares the
+# process, and it may be on a machine that has other files.
+_BUILT = ("model_config.hf_config.", "quant_config", "files.")
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -116,10 +117,23 @@ def settings_of(config: VllmConfig) -> dict[str, Any]:
         # The rest of its section is harmless. In 0.32 the CPU's own RoPE kernel gets latent attention wrong.
         "custom_ops": set(config.compilation_config.custom_ops),
         "generation_config": _not_for_sampling(config.model_config),
+        "files": _model_files(config),
     }
     if config.load_config.load_format == "dummy":
         everything["weights_seed"] = [config.model_config.seed, config.parallel_config.world_size]
     return everything
+
+
+def _model_files(config: VllmConfig) -> dict[str, dict[str, str]]:
+    model, speculation = config.model_config, config.speculative_config
+    sources = {
+        "model": _files.Source(model.model, model.revision),
+        "tokenizer": _files.Source(model.tokenizer, model.tokenizer_revision),
+        "hf_config_path": _files.Source(model.hf_config_path, model.revision),
+    }
+    if speculation is not None and (draft := speculation.draft_model_config) is not None:
+        sources["draft"] = _files.Source(draft.model, draft.revision)
+    return _files.of_models(sources, config.load_config.download_dir)
 
 
 def _in_order(quantization: Any) -> Any:
@@ -152,7 +166,7 @@ def _as_built(model: ModelConfig) -> ModelConfig:
 def built_facts(settings: VllmSettings, config: VllmConfig) -> _identity.Facts:
     """In a worker, once it has built the model."""
     sections = {"model_config": config.model_config, "quant_config": _in_order(config.quant_config)}
-    _, facts = _model_and_facts(settings, config, sections)
+    _, facts = _model_and_facts(settings, config, sections | {"files": _model_files(config)})
     return {name: text for name, text in facts.items() if name.startswith(_BUILT)}
 
 

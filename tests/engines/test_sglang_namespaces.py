@@ -1,0 +1,97 @@
+"""What separates SGLang's servers, and an answer from the pool. `./dev test` runs this file."""
+
+import itertools
+import shutil
+from pathlib import Path
+from typing import Any
+
+import pytest
+import test_sglang
+from edits import add_yarn, edit, new_llama, swap_two_words
+from harness import Pool, wait_until
+from test_sglang import backend, device_pool, host_pool, overriding
+from test_sglang_server import Server
+from vllm_server import agree, new_prompt
+
+extra, unchanged_weights = test_sglang.extra, test_sglang.unchanged_weights
+Extra = dict[str, Any]
+
+
+def namespace(extra: Extra, **arguments: Any) -> str:
+    storage = backend(host_pool(device_pool()), extra, {name: str(path) for name, path in arguments.items()})
+    storage.close()
+    return storage._cache.namespace
+
+
+@pytest.mark.parametrize("file", ["config.json", "hf_quant_config.json", "preprocessor_config.json"])
+def test_an_edit_in_the_models_folder_separates_servers(extra: Extra, tmp_path: Path, file: str) -> None:
+    edit((model := new_llama(tmp_path / "model")) / file, rms_norm_eps=1e-5)
+    before = namespace(extra, model_path=model)
+    (model / "README.md").write_text("This reaches no model.")
+    assert namespace(extra, model_path=model) == before
+    edit(model / file, rms_norm_eps=1e-3)
+    assert namespace(extra, model_path=model) != before
+
+
+def test_an_edit_of_a_drafts_configuration_separates_servers(extra: Extra, tmp_path: Path) -> None:
+    draft = new_llama(tmp_path / "draft")
+    before = namespace(extra, speculative_draft_model_path=draft)
+    assert namespace(extra, speculative_draft_model_path=draft) == before
+    add_yarn(draft)
+    assert namespace(extra, speculative_draft_model_path=draft) != before
+
+
+def test_an_edit_of_the_scales_for_quantization_separates_servers(extra: Extra, tmp_path: Path) -> None:
+    edit(scales := tmp_path / "scales.json", kv_cache={"scaling_factor": {"0": {"0": 1.0}}})
+    before = namespace(extra, quantization_param_path=scales)
+    assert namespace(extra, quantization_param_path=scales) == before
+    edit(scales, kv_cache={"scaling_factor": {"0": {"0": 2.0}}})
+    assert namespace(extra, quantization_param_path=scales) != before
+
+
+def test_a_tokenizer_counts_by_its_files_and_its_mode(extra: Extra, tmp_path: Path) -> None:
+    copy = shutil.copytree(words := new_llama(tmp_path / "words"), tmp_path / "copy")
+    before = namespace(extra, tokenizer_path=words)
+    assert namespace(extra, tokenizer_path=copy) == before
+    assert namespace(extra, tokenizer_path=words, tokenizer_mode="slow") != before
+    swap_two_words(words)
+    assert namespace(extra, tokenizer_path=words) != before
+
+
+@pytest.mark.parametrize(
+    ("arguments", "reason"),
+    [
+        ({}, "has no radix cache"),
+        ({"disaggregation_decode_enable_offload_kvcache": True}, "has no radix cache"),
+        ({"disaggregation_decode_enable_radix_cache": True}, "decodes with a radix cache"),
+    ],
+    ids=str,
+)
+def test_no_decoder_can_count_on_a_hit_past_an_image(extra: Extra, arguments: Extra, reason: str) -> None:
+    """A decoder asks for a hit's length by a call of its own, which is not cut short before an image."""
+    gemma = overriding(use_bidirectional_attention="vision") | {"attention_backend": "triton"}
+    with pytest.raises(ValueError, match=f"kvtarn.*{reason}"):
+        backend(host_pool(device_pool()), extra, gemma | {"disaggregation_mode": "decode"} | arguments)
+
+
+def test_a_server_restores_a_prompt_until_its_model_is_edited(tmp_path: Path, shared_pool: Pool) -> None:
+    model, seeds = new_llama(tmp_path / "model"), itertools.count()
+    with Server(model, tmp_path / "before.log", shared_pool, patience_s=60) as server:
+        wait_until(server.is_up, "SGLang is up", timeout=600)
+
+        def restored_prompt() -> list[int] | None:
+            """SGLang does not say when it has saved a prompt. Whatever hits, the answer must be right."""
+            computed = server.ask(prompt := new_prompt(1030, next(seeds)))
+            server.ask(new_prompt(9, "gives the save some time"))
+            server.forget()
+            assert computed.cached_tokens == 0 and agree(restored := server.ask(prompt), computed)
+            return prompt if restored.cached_tokens == 1024 else None
+
+        prompt = wait_until(restored_prompt, "a whole prompt is restored", timeout=600)
+        old = server.ask(prompt)
+    add_yarn(model)
+    with Server(model, tmp_path / "after.log", shared_pool, patience_s=60) as server:
+        wait_until(server.is_up, "SGLang is up", timeout=600)
+        answer = server.ask(prompt)
+        assert agree(answer, server.ask(prompt, cache_salt="computed afresh")) and not agree(answer, old)
+        assert answer.cached_tokens == 0
