@@ -1,5 +1,6 @@
 """Splits the suites into the tests of the graph. Each is a command that also works when run by hand."""
 
+import platform
 import re
 import subprocess
 from collections.abc import Iterator
@@ -73,6 +74,9 @@ def tests_of(suite: str) -> list[Test]:
             return [Test(suite, whole, ("check",), background=True)]
         case "fuzz":
             return [Test(suite, whole, ("fuzz",), background=True)]
+        case "engines":
+            # It installs the engines itself. After a build of its own, it would wait for room until the end.
+            return [Test("engines.quick", [*whole, "quick"])] if platform.machine() == "x86_64" else []
         case "mutants":
             return [*mutant_groups()]
         case "bugs":
