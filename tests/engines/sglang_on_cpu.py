@@ -146,9 +146,11 @@ def _gates(log_rates, a, b, bias):
     return (-log_rates.exp() * functional.softplus(a + bias))[None], b.sigmoid()[None]
 
 
-def _delta_rule(q, k, v, g, beta, initial_state, initial_state_indices, cu_seqlens, **_):
+def _delta_rule(q, k, v, g, beta, initial_state, initial_state_indices, cu_seqlens, **options):
+    if options.get("beta_is_raw"):  # After 1.0.1, this kernel makes the gates itself.
+        g, beta = _gates(options["A_log"], g, beta, options["dt_bias"])
     q, k = functional.normalize(q[0], dim=-1) * q.shape[-1] ** -0.5, functional.normalize(k[0], dim=-1)
-    output = torch.empty_like(v)
+    output = torch.empty_like(v) if options.get("out") is None else options["out"].view_as(v)
     for slot, span in zip(
         initial_state_indices.tolist(), itertools.pairwise(cu_seqlens.tolist()), strict=True
     ):
