@@ -175,4 +175,4 @@ def test_a_kind_of_layer_that_is_not_known_is_refused(engine):
 def test_a_version_that_is_not_known_is_refused():
     code = "import vllm; vllm.__version__ = '0.37.0'; import kvtarn.engines.vllm"
     ended = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True)
-    assert "was tested with vLLM 0.32 and 0.36, and this is 0.37.0" in ended.stderr
+    assert "was tested with vLLM 0.32.0 and 0.36.0, and this is 0.37.0" in ended.stderr
