@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable
 
 import recorder
-from traffic import REPLICAS, prompt
+from traffic import LARGEST, REPLICAS, prompt, size_of
 
 # Seconds. The documents' own bounds are in the comments; the rest is for a busy machine.
 SPACE_RETURNS_S = 10  # An abandoned write's space is free within 5 s.
@@ -68,7 +68,9 @@ class Audit:
         time.sleep(recorder.PATIENT_S)
 
         def put() -> bool:
-            return self._client.publish("usual", [secrets.token_hex(8)]) == ["stored"]
+            while size_of(key := secrets.token_hex(8)) > self._options.largest:
+                pass
+            return self._client.publish("usual", [key]) == ["stored"]
 
         began = time.time()
         stored = all(self._fairly(put) for _ in range(300))
@@ -114,6 +116,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     recorder.add_arguments(parser)
     parser.add_argument("--binary", default="kvtarn")
+    parser.add_argument("--largest", type=int, default=LARGEST, help="put no object of more bytes")
     audit = Audit(parser.parse_args())
     over = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: over.set())
