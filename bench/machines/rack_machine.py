@@ -122,16 +122,11 @@ class RackMachine:
     def _record(self, step: Step) -> list[Program]:
         args, replay = self._args, self._replay(step, {})
         sleep_until(step.start)
-        load = {
-            "threads": 2,
-            "pause": 0.3,
-            "largest": int(_LARGEST_RECORDED_BYTES_PER_GBIT * args.link),
-            "seed": f"{args.seed}/{self._rack}",
-        }
+        size: Settings = {"largest": int(_LARGEST_RECORDED_BYTES_PER_GBIT * args.link)}
+        load = size | {"threads": 2, "pause": 0.3, "seed": f"{args.seed}/{self._rack}"}
         client = self._recorder("load", f"client-{self._rack}", load)
-        auditor = (
-            self._recorder("audit", "client-audit", {"binary": args.binary}) if self._rack == 0 else None
-        )
+        audit = size | {"binary": args.binary}
+        auditor = self._recorder("audit", "client-audit", audit) if self._rack == 0 else None
         sleep_until(step.start + args.seconds)
         client.terminate()
         if not auditor:
