@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "base/log.h"
 #include "base/probe.h"
 
 namespace kvtarn::meta {
@@ -12,6 +13,7 @@ constexpr int kFailuresOfTheDead = 2;
 
 // An echo that is this many heartbeats old took more than two of them to come back.
 constexpr uint64_t kBeatsOfTheSlow = 3;
+constexpr Duration kBetweenWarnings = 1min;
 
 // On a quiet network, the latest echo is at most this many heartbeats old when the next one comes.
 constexpr int64_t kBeatsOfThePunctual = 2;
@@ -93,6 +95,15 @@ void Peers::NoteLateness(Peer& peer) {
   peer.lateness = std::clamp(beats_late * timing_.copy_heartbeat, peer.lateness, MostPatience());
 }
 
+void Peers::WarnOfSlowness(Peer& peer) {
+  if (awake_ < peer.next_warning_at) return;
+  peer.next_warning_at = awake_ + kBetweenWarnings;
+  KVTARN_LOG(kWarn,
+             "a metadata server is slow to answer, and lookups wait for it; check its link and its load",
+             {"server", peer.address},
+             {"round_trip_ms", static_cast<int64_t>(beat_ - peer.echo) * timing_.copy_heartbeat / 1ms});
+}
+
 Duration Peers::MostPatience() const { return kMostPatience * timing_.copy_silence; }
 
 // It follows the best peer, since going on without a server helps only if some other is easier to reach.
@@ -129,6 +140,7 @@ bool Peers::Beat(Instant now) {
   const bool one_is_prompt = OneIsPrompt();
   for (auto& [id, peer] : peers_) {
     if (one_is_prompt) peer.lagged_for += timing_.copy_heartbeat;
+    if (Slow(id) && !Silent(id)) WarnOfSlowness(peer);
     peer.frame_due = true;
     if (beat_ - peer.echo >= kBeatsOfTheSlow) peer.spares_until = awake_ + timing_.copy_silence;
     peer.spare_frame_due = awake_ < peer.spares_until || beat_ % kBeatsPerIdleSpare == 0;
@@ -229,18 +241,16 @@ bool Peers::Slow(Incarnation id) const {
 
 bool Peers::Lags(Incarnation id) const { return Of(id).lagged_for >= timing_.copy_silence && OneIsPrompt(); }
 
-bool Peers::Failed(Incarnation id) const { return Gone(id) || (Silent(id) && !isolated()) || Slow(id); }
+bool Peers::Failed(Incarnation id) const {
+  return Gone(id) || (Silent(id) && !isolated()) || (Slow(id) && KVTARN_MUTANT("slow_server_deposed"));
+}
 
 std::string Peers::WhyFailed(Incarnation id) const {
   const Peer& peer = Of(id);
   if (Gone(id)) return "it has restarted, or has been retired";
   if (peer.failed_connections == kFailuresOfTheDead) return "connections to it fail";
-  if (Silent(id))
-    return absl::StrCat("silent for ", (awake_ - peer.echoed_at) / 1ms, " ms, of ", patience_ / 1ms,
-                        " allowed");
-  return absl::StrCat("its round trips have taken over ",
-                      (kBeatsOfTheSlow - 1) * timing_.copy_heartbeat / 1ms, " ms for ", peer.lagged_for / 1ms,
-                      " ms, while another server's have not");
+  return absl::StrCat("silent for ", (awake_ - peer.echoed_at) / 1ms, " ms, of ", patience_ / 1ms,
+                      " allowed");
 }
 
 Duration Peers::LagAllowed(Incarnation id) const {

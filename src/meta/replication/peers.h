@@ -64,7 +64,9 @@ class Peers {
   // A peer that has only just appeared is neither of these.
   bool Responsive(Incarnation id) const;
   bool Silent(Incarnation id) const;
-  // It has been slow to answer for a long time, and since another peer is prompt, the fault is not here.
+  // It has been slow to answer for a long time, and since another peer is prompt, the fault is not here. It
+  // keeps what it has, and gets nothing new. A full queue on the way looks just the same, and moves from one
+  // link to another (journal/late-is-not-dead.md).
   bool Slow(Incarnation id) const;
   // The same for a tenth of that time.
   bool Lags(Incarnation id) const;
@@ -121,6 +123,7 @@ class Peers {
     Duration prompt_at{};
     Duration returned_at{};      // From silence.
     Duration lagged_for{};       // Since it was last prompt, but only while another peer was.
+    Duration next_warning_at{};  // That it is slow.
     Duration lateness{};         // The worst of its recent echoes.
     int failed_connections = 0;  // Since it last echoed.
     uint64_t record_version = 0;
@@ -147,6 +150,7 @@ class Peers {
   void SendThroughAnother(const Greeting& greeting, Incarnation id, const Peer& peer);
   bool OneIsPrompt() const;
   void NoteLateness(Peer& peer);
+  void WarnOfSlowness(Peer& peer);
   void ReviewPatience();
   Duration MostPatience() const;
 

@@ -136,13 +136,13 @@ TEST(Failover, TheLargerSideOfAPartitionKeepsEveryShard) {
   }
 }
 
-TEST(Failover, AServerIsLeftOutForAsLongAsItIsSlow) {
+TEST(Failover, AServerThatHasNoCopiesIsLeftOutForAsLongAsItIsSlow) {
   TestPool pool(3);
   ASSERT_TRUE(pool.Settle());
+  pool[0].paused = true;
+  pool.Run(4s);
+  pool[0].paused = false;
   pool[0].extra_delay = 120ms;
-  pool.Run(2s);
-  EXPECT_EQ(pool.Holds(0), 12);
-  pool.Run(2s);
   EXPECT_EQ(pool.RunUntil([&] { return pool.Holds(0) > 0; }), Duration::max());
   pool.Heal();
   EXPECT_TRUE(pool.Settle());
@@ -177,6 +177,56 @@ TEST(Failover, CongestionDeposesNobody) {
   pool[0].unheard_by = {};
   pool.Run(2s);
   EXPECT_EQ(pool.etcd_value, before);
+}
+
+// The queues of one rack's uplink fill, to 200 ms each way.
+void CongestOnly(TestPool& pool, int server) {
+  for (Duration delay = 20ms; delay <= 400ms; delay += 20ms) {
+    pool[server].extra_delay = delay;
+    pool.Run(30ms);
+  }
+  pool.Run(10s);
+}
+
+TEST(Failover, CongestionOfOneLinkAfterAnotherDeposesNobody) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  const std::string before = pool.etcd_value;
+  for (int server = 0; server < 3; ++server) {
+    CongestOnly(pool, server);
+    EXPECT_LT(pool.RunUntilServing(), 1s);
+    pool.Heal();
+  }
+  EXPECT_TRUE(pool.etcd_value == before);
+}
+
+TEST(Failover, AServerBehindACongestedLinkIsReplacedOnTimeWhenItFails) {
+  const std::pair<std::string_view, std::function<void(TestPool&)>> faults[] = {
+      {"killed", [](TestPool& pool) { pool.Kill(0); }},
+      {"paused", [](TestPool& pool) { pool[0].paused = true; }},
+      {"cut from its peers", [](TestPool& pool) { pool.Isolate(0); }},
+  };
+  for (const auto& [fault, inject] : faults) {
+    SCOPED_TRACE(fault);
+    TestPool pool(3);
+    ASSERT_TRUE(pool.Settle());
+    CongestOnly(pool, 0);
+    ASSERT_EQ(pool.Leads(0), 4);
+    inject(pool);
+    // What it had sent is still on its way.
+    EXPECT_LT(pool.RunUntil([&] { return pool.Holds(0) == 0; }), pool[0].extra_delay + 450ms);
+    EXPECT_LT(pool.RunUntilServing(), 100ms);
+  }
+}
+
+TEST(Failover, AServerBehindACongestedLinkTakesOverFromTheOthers) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  CongestOnly(pool, 0);
+  pool.Kill(1);
+  pool.Kill(2);
+  EXPECT_LT(pool.RunUntilServing(), 750ms);
+  EXPECT_EQ(pool.ledger.rebuilds, 0);
 }
 
 TEST(Failover, TheLastEchoThroughASuddenJamIsWaitedFor) {
