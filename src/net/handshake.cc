@@ -40,8 +40,10 @@ wire::Addressee AddresseeOf(const Stream& stream, const std::string& address) {
 
 // Whether the login was made for another connection. Whoever binds a server's port gets its callers' proofs,
 // and could otherwise pass them on: to another server, or to that one when it is back.
-// `recent` says that this server was already listening when the caller dialled.
-bool WasPassedOn(const Stream& stream, const Identity& identity, const wire::Hello& hello, bool recent) {
+// `recent` says that this server was already listening when the caller dialled. There is no answer if it
+// cannot tell just now.
+std::optional<bool> WasPassedOn(const Stream& stream, const Identity& identity, const wire::Hello& hello,
+                                bool recent) {
   if (stream.tls() != nullptr) return false;  // A proof is tied to its TLS session already.
   const wire::Addressee& meant = hello.addressee();
   const Fd& socket = stream.socket();
@@ -52,7 +54,8 @@ bool WasPassedOn(const Stream& stream, const Identity& identity, const wire::Hel
   if (recent && meant.server_end() == OwnEnd(socket)) return false;
   // Nothing else comes between two processes of one machine, unless the server advertises a proxy's port.
   const bool same_port = ParseAddress(meant.address()).value_or(HostPort{}).port == LocalPort(socket);
-  return same_port && meant.caller_end() != PeerEnd(socket) && IsOwnAddress(PeerHost(socket));
+  if (!same_port || meant.caller_end() == PeerEnd(socket)) return false;
+  return IsOwnAddress(PeerHost(socket));
 }
 
 // Any error but Unavailable is a reason to stop trying.
@@ -233,7 +236,14 @@ Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, Inst
   if (!proved) co_return std::nullopt;
   wire::Proof reply;
   std::optional<Rights> rights = Judge(stream, tokens, hello, welcome, proof, reply);
-  if (rights && WasPassedOn(stream, identity, hello, /*recent=*/proof.age_us() < listened_us / 2)) {
+  const std::optional<bool> passed_on =
+      rights ? WasPassedOn(stream, identity, hello, /*recent=*/proof.age_us() < listened_us / 2) : false;
+  if (!passed_on) {  // A caller takes a refusal for final, and dials again after this.
+    KVTARN_LOG(kWarn,
+               "hanging up on a login that cannot be checked; this server may be short of descriptors");
+    co_return std::nullopt;
+  }
+  if (*passed_on) {
     rights.reset();
     reply.clear_mac();  // With it, whoever stands in between could pose as a server.
     reply.set_rejection(absl::StrCat("this login was passed on by another program; dial this server as ",

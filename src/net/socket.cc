@@ -140,10 +140,11 @@ bool Refuses(std::string_view address, Duration patience) {
   return refused;
 }
 
-bool IsOwnAddress(const std::string& host) {
+std::optional<bool> IsOwnAddress(const std::string& host) {
   const std::string wanted = ToText({host, 0});
   ifaddrs* all = nullptr;
-  if (wanted.empty() || wanted.starts_with("127.") || getifaddrs(&all) != 0) return true;
+  if (wanted.starts_with("127.")) return true;
+  if (wanted.empty() || getifaddrs(&all) != 0) return std::nullopt;
   const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(all, freeifaddrs);
   for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
     if (each->ifa_addr == nullptr) continue;

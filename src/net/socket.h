@@ -57,9 +57,9 @@ std::string OwnEnd(const Fd& socket);
 std::string PeerEnd(const Fd& socket);
 // Whether the machine says that nothing listens at this address. Silence and an unknown name do not say so.
 bool Refuses(std::string_view address, Duration patience);
-// Whether this machine has that IP address, on any interface. It takes a while, and says yes if it cannot
-// tell.
-bool IsOwnAddress(const std::string& host);
+// Whether this machine has that IP address, on any interface. It takes a while, and needs a descriptor:
+// without one, there is no answer.
+std::optional<bool> IsOwnAddress(const std::string& host);
 // Equal for the peers that have one address, within this process. Zero for loopback.
 uint64_t DigestOfPeerHost(const Fd& socket);
 
