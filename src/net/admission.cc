@@ -17,6 +17,9 @@ namespace kvtarn::net {
 namespace {
 
 constexpr Duration kSweepInterval = 500ms;
+// On a congested network every caller tries every detour. Those of the pool's token are seated as if they had
+// a narrow one, so that they give way to the callers that are here for this server, such as its nodes.
+constexpr char kDetours[] = "detours";
 
 // It can be changed while the process runs.
 size_t MostDescriptors() {
@@ -104,10 +107,12 @@ class Admission::Impl {
       Forget(host, id);
     }
     if (!rights) co_return;
-    const size_t descriptors = hello.forward_to().empty() ? 1 : 2;
-    Seats::Seated seated = seats_->Take(std::move(stream), rights->unlimited() ? "" : rights->Token(),
-                                        descriptors, RoomForCallers(MostDescriptors()),
-                                        /*replaceable=*/!identity_.token_file.empty());
+    const bool detour = !hello.forward_to().empty();
+    const size_t descriptors = detour ? 2 : 1;
+    const std::string holder = !rights->unlimited() ? rights->Token() : detour ? kDetours : "";
+    Seats::Seated seated =
+        seats_->Take(std::move(stream), holder, descriptors, RoomForCallers(MostDescriptors()),
+                     /*replaceable=*/!identity_.token_file.empty());
     if (!seated.stream) co_return;
     seated.stream->MoveTo(destination_);
     asio::post(destination_, std::bind_front(admitted_, Caller{std::move(seated.stream), std::move(hello),

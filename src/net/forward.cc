@@ -1,14 +1,19 @@
 #include "net/forward.h"
 
+#include "net/clock.h"
+
 namespace kvtarn::net {
 namespace {
 
 constexpr size_t kStepBytes = 64 << 10;
+// A caller never hangs up on a detour that it has only tried, or no longer needs. It dials again if it must.
+constexpr Duration kLongestIdle = 10s;
 
-Task<void> Pump(std::shared_ptr<Stream> from, std::shared_ptr<Stream> to) {
+Task<void> Pump(std::shared_ptr<Stream> from, std::shared_ptr<Stream> to, std::shared_ptr<Instant> used_at) {
   for (bool open = true; open;) {
     const std::span<const std::byte> received = co_await from->ReadSome(kStepBytes);
     if (received.empty()) break;
+    *used_at = Now();
     const std::vector<std::byte> bytes(received.begin(), received.end());  // The write may suspend.
     ConstPieces pieces(1, bytes);
     open = co_await to->Write(std::move(pieces));
@@ -21,6 +26,11 @@ Task<void> Pump(std::shared_ptr<Stream> from, std::shared_ptr<Stream> to) {
 Task<void> AbortLater(std::shared_ptr<Stream> stream, std::weak_ptr<void> unless_gone) {
   co_await Sleep(kHandshakeTimeout);
   if (!unless_gone.expired()) stream->Abort();
+}
+
+Task<void> AbortOnceIdle(std::weak_ptr<Stream> watched, std::shared_ptr<const Instant> used_at) {
+  for (Duration left = kLongestIdle; left > 0s; left = *used_at + kLongestIdle - Now()) co_await Sleep(left);
+  if (const std::shared_ptr<Stream> stream = watched.lock()) stream->Abort();
 }
 
 }  // namespace
@@ -36,8 +46,10 @@ Task<void> Forward(asio::io_context& io, Caller caller, Identity own) {
   const absl::Status dialled = co_await Dial(*onward, caller.hello.forward_to(), own);
   dialling.reset();
   if (!dialled.ok()) co_return;
-  Spawn(io, Pump(onward, caller.stream));
-  co_await Pump(caller.stream, onward);
+  const auto used_at = std::make_shared<Instant>(Now());
+  Spawn(io, AbortOnceIdle(onward, used_at));
+  Spawn(io, Pump(onward, caller.stream, used_at));
+  co_await Pump(caller.stream, onward, used_at);
 }
 
 }  // namespace kvtarn::net

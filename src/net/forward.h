@@ -10,7 +10,7 @@
 
 namespace kvtarn::net {
 
-// Until either side hangs up. `io` must have one thread.
+// Until either side hangs up, or both have long been silent. `io` must have one thread.
 Task<void> Forward(asio::io_context& io, Caller caller, Identity own);
 
 }  // namespace kvtarn::net

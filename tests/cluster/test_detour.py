@@ -1,10 +1,13 @@
 """A caller reaches a metadata server through another, whichever of the two has restarted."""
 
 import contextlib
+import resource
+import select
+from collections.abc import Callable
 
 import pytest
 from harness import Pool, wait_until
-from harness.wire import ask
+from harness.wire import Line, ask
 
 
 @pytest.mark.parametrize("restarted", ["meta-a", "meta-b"], ids=["relay", "server"])
@@ -18,3 +21,41 @@ def test_a_caller_is_passed_on_after_a_restart(pool: Pool, restarted: str) -> No
         return {}
 
     assert wait_until(answer, "an answer", 20)["meta_status"][0]["name"] == "meta-b"
+
+
+def test_detours_leave_a_server_the_descriptors_for_its_own_callers(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=2, nodes=0)
+    relay, descriptors = pool["meta-a"], 256
+    resource.prlimit(relay.pid, resource.RLIMIT_NOFILE, (descriptors, descriptors))
+
+    def is_answered(lines: contextlib.ExitStack, **way: str) -> bool:
+        with contextlib.suppress(ConnectionError):
+            line = lines.enter_context(Line(relay.listen, **way))
+            line.send("status_request {}")
+            return bool(line.receive())
+        return False
+
+    with contextlib.ExitStack() as lines:
+        wait_until(lambda: is_answered(lines, forward_to=pool["meta-b"].listen), "a first detour")
+        for _ in range(descriptors):
+            if not is_answered(lines, forward_to=pool["meta-b"].listen):
+                break
+        for _ in range(descriptors // 4):
+            assert is_answered(lines)
+    assert "cannot accept" not in (pool.dir / "meta-a/log").read_text()
+
+
+def test_an_idle_detour_is_closed_and_a_busy_one_is_not(pool: Pool) -> None:
+    relay, way = pool["meta-a"].listen, {"forward_to": pool["meta-b"].listen}
+    with Line(relay, **way) as busy, Line(relay, **way) as idle:
+        idle.send("status_request {}")
+        assert idle.receive()
+
+        def only_the_idle_one_has_ended() -> bool:
+            ended = bool(select.select([idle.socket], [], [], 0)[0])
+            busy.send("status_request {}")
+            assert busy.receive()
+            return ended
+
+        wait_until(only_the_idle_one_has_ended, "the server to hang up", 30)
+        assert idle.socket.recv(1) == b""
