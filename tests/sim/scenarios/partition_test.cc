@@ -143,6 +143,51 @@ TEST_F(Partition, DetourLeavesANodeHalfItsTimeToSpare) {
   EXPECT_LE(longest, kTiming.node_absent / 2 + 10ms);
 }
 
+// Its connection to the leader stalls, and so does every detour.
+class UnheardNode : public Partition {
+ protected:
+  void BootAndStall() {
+    Boot({.nodes = 4, .racks = 0});
+    item_ = Saved();
+    node_ = HoldersOf(item_).front();
+    world().network.filter = [this, &server = leader()](const Packet& packet) {
+      return &packet.from != node_ || &packet.to != &server;
+    };
+  }
+  uint64_t GivenUp() { return leader().Status().counters().at("sessions_dropped"); }
+
+  static constexpr Duration kUntilGone = kTiming.node_absent + kTiming.grace + 1s;
+  Item item_;
+  Process* node_ = nullptr;
+};
+
+TEST_F(UnheardNode, IsRepairedOnTimeButNotGivenUpWhileAnotherServerHearsIt) {
+  BootAndStall();
+  RunFor(kUntilGone);
+  EXPECT_EQ(HoldersOf(item_).size(), 3);
+  RunFor(3 * kUntilGone);
+  EXPECT_EQ(GivenUp(), 0);
+  node_->CutPower();
+  RunFor(kUntilGone);
+  EXPECT_EQ(GivenUp(), 1);
+  StopHolding();
+}
+
+TEST_F(UnheardNode, IsGivenUpAtTheLimitOfAllWaits) {
+  BootAndStall();
+  RunFor(kTiming.longest_restart + 1s);
+  EXPECT_EQ(GivenUp(), 1);
+  StopHolding();
+}
+
+TEST_F(UnheardNode, IsGivenUpOnTimeIfItHasRestarted) {
+  BootAndStall();
+  Restart({node_});
+  RunFor(kUntilGone);
+  EXPECT_EQ(GivenUp(), 1);
+  StopHolding();
+}
+
 TEST_F(Partition, BackupThatWaitsForALostPacketKeepsItsCopies) {
   BootWithPrompt();
   const uint64_t version = world().etcd.record().version;

@@ -75,6 +75,28 @@ class Remove : public Scenario {
   std::optional<bool> confirmed_;
 };
 
+// A server sheds a frame by its first item, so Removes and Publishes can go with the lookups before them.
+TEST_F(Remove, OneThatIsShedIsNotConfirmedUntilItsRepeatHasActedAndNorIsAPublish) {
+  Boot({});
+  const Item removed = Saved(), put = NewItem();
+  world().network.filter = [](Packet& packet) {
+    packet.message->clear_removes();
+    packet.message->clear_publishes();
+    return true;
+  };
+  BeginRemove(removed);
+  const auto& result = BeginPut(put, 20s);
+  RunFor(3s);
+  EXPECT_FALSE(confirmed_);
+  EXPECT_FALSE(result);
+  StopHolding();
+  ASSERT_TRUE(AwaitConfirmation());
+  EXPECT_EQ(Lookup(removed), StopReason::kMiss);
+  ASSERT_TRUE(RunUntil([&] { return result.has_value(); }));
+  EXPECT_EQ(*result, PutResult::kStored);
+  EXPECT_EQ(Get(put), StopReason::kNone);
+}
+
 TEST_F(Remove, SpareHadLeftTheIndexUnderALease) {
   Boot(kOneNodeWithSsd);
   const Item item = Saved();

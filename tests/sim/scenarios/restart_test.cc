@@ -291,6 +291,28 @@ TEST_F(Restarts, TheGateDoesNotCountOnAnSsdThatHangs) {
   EXPECT_EQ(Get(item), StopReason::kNone);
 }
 
+TEST_F(Restarts, ARebuildWaitsForANodeWhoseLinkCarriesOneShardsPageAtATime) {
+  constexpr uint32_t kShards = 4;
+  constexpr Duration kEachPage = 10s;
+  Boot({.metas = 1, .nodes = 1, .shards = kShards, .replicas = 1, .memory_bytes = 100'000});
+  std::vector<Item> items;
+  while (items.size() < 16) items.push_back(Saved());
+  uint32_t shards_served = 0;
+  world().network.filter = [&](Packet& packet) {
+    auto& pages = *packet.message->mutable_inventories();
+    const auto waits = [&](const wire::Inventory& page) { return page.scope().shard() >= shards_served; };
+    pages.erase(std::remove_if(pages.begin(), pages.end(), waits), pages.end());
+    return true;
+  };
+  Restart(Metas());
+  for (; shards_served <= kShards; ++shards_served) {
+    RunFor(kEachPage);
+    for (const Item& item : items) EXPECT_NE(Lookup(item), StopReason::kMiss) << shards_served;
+  }
+  StopHolding();
+  for (const Item& item : items) EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
 TEST_F(Restarts, TheWaitOutlastsARollOfTheMetadataServers) {
   Boot({.nodes = 6, .racks = 0, .shards = 3, .replicas = 0});
   std::vector<Item> items;

@@ -36,6 +36,38 @@ void Tell(const Fleet& from, Fleet& to) {
   for (const wire::AwaitedNode& report : news.awaited_nodes()) to.HearOf(report);
 }
 
+TEST(Fleet, AServerThatStartsWhileANodeDiesInEachStartWaitsForAsLongAsTheOthersDo) {
+  const Timing timing;
+  Fleet witness(timing), newcomer(timing);
+  wire::Heartbeat last = HeartbeatOf(1);
+  last.set_map_version(1);
+  last.set_back_within_us(ToMicros(2min));
+  witness.Hear("node", last);
+
+  Instant now = Instant() + 1h;
+  uint64_t life = 1;
+  const auto crash_for = [&](Duration time, const std::vector<Fleet*>& servers) {
+    for (const Instant end = now + time; now < end; now += timing.node_heartbeat) {
+      ++life;
+      wire::Message news;
+      for (Fleet* server : servers) {
+        server->Hear("node", HeartbeatOf(life));
+        server->ListAwaited(news);
+        server->Tick(now);
+      }
+      // Each hears the other's word a tick late, and must not be made to wait longer by that.
+      for (Fleet* server : servers) {
+        for (const wire::AwaitedNode& report : news.awaited_nodes()) server->HearOf(report);
+      }
+    }
+  };
+  crash_for(5s, {&witness});
+  crash_for(114s, {&witness, &newcomer});
+  for (Fleet* server : {&witness, &newcomer}) EXPECT_FALSE((*server)[server->Expect("node")].overdue);
+  crash_for(2s, {&witness, &newcomer});
+  for (Fleet* server : {&witness, &newcomer}) EXPECT_TRUE((*server)[server->Expect("node")].fails_to_start());
+}
+
 const NodeOrders kDrain = {{"node", {NodeOrder::Kind::kDrain, 5}}};
 const NodeOrders kRetirement = {{"node", {NodeOrder::Kind::kRetire, 5}}};
 

@@ -88,8 +88,7 @@ NodeId Fleet::Add(const std::string& name) {
   }
   const NodeId id = vacant_.back();
   vacant_.pop_back();
-  (*this)[id] = {
-      .name = name, .silence = timing_.node_absent, .time_to_attach = timing_.node_absent + timing_.grace};
+  (*this)[id] = {.name = name, .silence = timing_.node_absent, .time_to_attach = UsualTimeToAttach()};
   by_name_[name] = id;
   ApplyOrder((*this)[id]);
   return id;
@@ -125,8 +124,7 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   if (incarnation != node.incarnation) {
     node.former_incarnation = std::exchange(node.incarnation, incarnation);
     node.emptied = false;
-    if (node.starts++ == 0)
-      node.time_to_attach = std::max(node.time_to_attach, node.back_within - node.silence);
+    if (node.starts++ == 0) Prolong(node, node.back_within - node.silence);
   }
   if (arrived) {
     ++version_;
@@ -168,7 +166,8 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   // A node that has just started counts nothing. It has read its drives by the time that it is attached.
   const bool attached = heartbeat.map_version() != 0 && node.unattached_shards == 0;
   if (attached || KVTARN_MUTANT("any_heartbeat_is_service")) {
-    node.time_to_attach = timing_.node_absent + timing_.grace;
+    node.time_to_attach = UsualTimeToAttach();
+    node.prolonged = false;
     node.starts = 0;
     node.overdue = false;
   }
@@ -228,8 +227,43 @@ Duration Fleet::BoundedRestart(uint64_t micros) const {
   return FromMicros(std::min(micros, ToMicros(timing_.longest_restart)));
 }
 
+// Only once between two times in service, or the servers could keep renewing each other's waits.
+void Fleet::Prolong(Node& node, Duration time_to_attach) const {
+  if (node.prolonged || time_to_attach <= node.time_to_attach) return;
+  node.prolonged = true;
+  node.time_to_attach = time_to_attach;
+}
+
+void Fleet::ListDoubts(const Node& node, wire::Message& message) const {
+  const bool attaching =
+      node.time_to_attach > UsualTimeToAttach() && !KVTARN_MUTANT("time_to_attach_not_passed_on");
+  const bool missed = !node.present() && node.silence >= timing_.node_absent + timing_.grace / 2;
+  const bool heard = node.present() && listened_ < node.vouches_until;
+  if (node.presence == Node::Presence::kGone || !(attaching || missed || heard)) return;
+  wire::AwaitedNode& report = *message.add_awaited_nodes();
+  report.set_name(node.name);
+  report.set_incarnation(Raw(node.incarnation));
+  if (attaching) report.set_attached_within_us(ToMicros(node.time_to_attach));
+  report.set_missed(missed);
+  report.set_heard(heard);
+}
+
+void Fleet::HearOfDoubt(Node& node, const wire::AwaitedNode& report) const {
+  Prolong(node, BoundedRestart(report.attached_within_us()));
+  if (report.missed()) node.vouches_until = listened_ + timing_.node_absent;
+  // Another life of the node may have none of the replicas.
+  if (report.heard() && Incarnation{report.incarnation()} == node.incarnation)
+    node.vouched_for_until = listened_ + timing_.grace;
+}
+
+bool Fleet::IsVouchedFor(const Node& node) const {
+  return listened_ < node.vouched_for_until && node.silence < timing_.longest_restart && !node.retired &&
+         !KVTARN_MUTANT("node_that_another_hears_given_up");
+}
+
 void Fleet::ListAwaited(wire::Message& message) const {
   for (const Node& node : nodes_) {
+    ListDoubts(node, message);
     const bool drained = !node.reachable() && node.emptied;
     const bool remembered = drained || node.presence == Node::Presence::kGone;
     const Duration left = (remembered ? timing_.grace + kRemembered : node.back_within) - node.silence;
@@ -260,6 +294,7 @@ void Fleet::HearOf(const wire::AwaitedNode& report) {
   }
   if (!id) return;
   Node& node = (*this)[*id];
+  if (report.back_within_us() == 0 && report.remembered_for_us() == 0) return HearOfDoubt(node, report);
   // An empty session of the node's may have come before the report.
   if (node.incarnation == Incarnation{}) {
     if (node.gone_by_hearsay && node.rack.empty()) node.rack = report.rack();
@@ -393,7 +428,7 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
       node.silence = timing_.node_absent;  // Its whole grace period lies ahead, however late this tick is.
       --heard_;
       KVTARN_LOG(kWarn, "node is absent", {"node", node.name});
-    } else if (node.presence == Node::Presence::kAbsent &&
+    } else if (node.presence == Node::Presence::kAbsent && !IsVouchedFor(node) &&
                (node.silence - unread >= std::max(timing_.node_absent + timing_.grace, node.back_within) ||
                 KVTARN_MUTANT("absent_means_gone"))) {
       if (doubtful) KVTARN_REACHED("node_gone_while_most_are_unheard");
@@ -457,7 +492,10 @@ void Fleet::WeighRestarts(const std::vector<NodeId>& gone) {
       KVTARN_REACHED("wait_for_restart_ended_by_a_loss");
       node.back_within = {};
     }
-    node.replace_now = node.restarting() && !node.present() && absent.HasOtherThan(node);
+    const bool spared = node.presence == Node::Presence::kAbsent && IsVouchedFor(node) &&
+                        node.silence >= std::max(timing_.node_absent + timing_.grace, node.back_within);
+    if (spared) KVTARN_REACHED("node_spared_on_anothers_word");
+    node.replace_now = spared || (node.restarting() && !node.present() && absent.HasOtherThan(node));
     hurried_ |= node.replace_now;
   }
 }

@@ -55,8 +55,8 @@ struct alignas(64) Node {
   bool gone_by_hearsay = false;  // That is good enough for the status, but not for dropping a session.
   bool unhurried = false;
   bool slow = false;  // This belongs to Stragglers.
-  // It is restarting, but another rack's node is absent too; or it has long been stuck. Its replicas are
-  // kept, and meanwhile made again elsewhere.
+  // It is restarting, but another rack's node is absent too; or it has long been stuck; or it would have been
+  // given up, but another server hears it. Its replicas are kept, and meanwhile made again elsewhere.
   bool replace_now = false;
   bool stuck = false;             // It cannot move payload, though most nodes can.
   bool overdue = false;           // Its `time_to_attach` has run out.
@@ -77,6 +77,8 @@ struct alignas(64) Node {
   Relaxed<uint64_t> published_bytes = 0;
   // When a repair that read from it last failed, unless one has succeeded since.
   Relaxed<Instant> failed_as_source_at = Instant::min();
+  // When it last gave a new page to any shard that is being rebuilt. This belongs to Rebuild.
+  Relaxed<Instant> gave_page_at = Instant::min();
   Relaxed<bool> lacked_room = false;  // For a repair, since its last heartbeat.
   // How much of this server's Puts it has had no room for, less what repairs have since evicted on the
   // strength of that (copies/repairs.h).
@@ -95,9 +97,14 @@ struct alignas(64) Node {
   Instant leave_until{};
   Incarnation incarnation_on_leave{};
   Duration silence{};
+  // Until this server has listened for so long, it tells the others that it hears the node; and it takes
+  // another's word that the node runs.
+  Duration vouches_until{};
+  Duration vouched_for_until{};
   // What is left of its grace period, counted from when it was last attached to every shard. Being heard does
   // not renew it (R11).
   Duration time_to_attach{};
+  bool prolonged = false;    // That includes the rest of a wait that it asked for.
   uint32_t starts = 0;       // Its incarnations since then.
   Duration stuck_for{};      // For how long it has been saying so.
   Duration arrived_after{};  // How long this server had been listening when the node last became present.
@@ -144,6 +151,9 @@ class Fleet {
   // A server that starts while nodes are restarting, lost or emptied has missed their last
   // heartbeats, and so may one that was cut off. So the others tell it. It believes only the first report of
   // each node, so they cannot keep renewing each other's memories.
+  //
+  // One connection can stall for longer than a grace period, on a network that loses many packets. So a
+  // server also names the nodes that it has long missed, and gives up none that another says it hears (R11).
   void ListAwaited(wire::Message& message) const;
   void HearOf(const wire::AwaitedNode& report);
   // What the archive says of a node (meta/node_register.h). One that this server does not know is listed as
@@ -217,6 +227,11 @@ class Fleet {
   void Connect(NodeId id, const Address& connection);
   void SetAddress(NodeId id, const std::string& address);
   void SetRack(Node& node, const std::string& rack);
+  void ListDoubts(const Node& node, wire::Message& message) const;
+  void HearOfDoubt(Node& node, const wire::AwaitedNode& report) const;
+  bool IsVouchedFor(const Node& node) const;
+  Duration UsualTimeToAttach() const { return timing_.node_absent + timing_.grace; }
+  void Prolong(Node& node, Duration time_to_attach) const;
   Duration BoundedRestart(uint64_t micros) const;
   void WeighService(Duration elapsed, bool doubtful);
   void WeighRestarts(const std::vector<NodeId>& gone);

@@ -27,6 +27,7 @@ void Rebuild::NotePage(NodeId node, uint32_t page, bool last) {
   if (given <= most) return;
   most = given;
   fruitless_ = {};
+  leadership_.fleet()[node].gave_page_at = leadership_.now();
 }
 
 bool Rebuild::Owes(NodeId id) const {
@@ -39,6 +40,13 @@ bool Rebuild::Owes(NodeId id) const {
 bool Rebuild::AnyOwes() const {
   for (uint32_t i = 0; i < leadership_.fleet().size(); ++i) {
     if (Owes(NodeId{i})) return true;
+  }
+  return false;
+}
+
+bool Rebuild::OneThatOwesGavePageSince(Instant since) const {
+  for (uint32_t i = 0; i < leadership_.fleet().size(); ++i) {
+    if (leadership_.fleet()[NodeId{i}].gave_page_at.get() >= since && Owes(NodeId{i})) return true;
   }
   return false;
 }
@@ -115,6 +123,8 @@ Instant Rebuild::Poll() {
   }
   // A successor goes on with the time that was last logged.
   if (now - logged_at_ >= timing.node_heartbeat) {
+    if (OneThatOwesGavePageSince(logged_at_) && !KVTARN_MUTANT("other_shards_pages_are_no_progress"))
+      fruitless_ = {};
     logged_at_ = now;
     leadership_.Commit(SetGrace{now + std::max(left_, 2 * timing.node_heartbeat)});
   }

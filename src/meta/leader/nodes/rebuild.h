@@ -5,6 +5,7 @@
 //   - No node *owes* its inventory, or none that does has got any further for as long as a silent node's
 //     replicas are kept. A node owes it until it has given one whole, or has been given up. What it does
 //     after that, such as restarting, counts for nothing, and nor does a page that it has given before.
+//     Shards take turns on a node's link, so a new page for another of this server's rebuilds counts too.
 //
 // Time counts only while a leader could take an inventory: not while it is paused, its rounds are stuck,
 // or the shard has none. So the end is an entry in the log, and a successor goes on
@@ -53,6 +54,7 @@ class Rebuild {
   std::optional<std::vector<Slot>> SessionsThatOwe() const;
   bool Owes(NodeId node) const;
   bool AnyOwes() const;
+  bool OneThatOwesGavePageSince(Instant since) const;
   void CountTime();
 
   Leadership& leadership_;
