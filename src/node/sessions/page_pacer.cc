@@ -56,6 +56,9 @@ void PagePacer::Retire(Instant now, Line& line, const std::deque<Page>::iterator
                                   ? line.window_bytes + page->size_bytes
                                   : line.window_bytes - std::min(line.window_bytes, page->size_bytes / 2);
   line.window_bytes = std::clamp(window_bytes, kLeastWindowBytes, kMostWindowBytes);
+  const int64_t in_time = page->most_replicas * 2 * prompt_ / std::max(now - page->sent_at, prompt_);
+  if (!KVTARN_MUTANT("pages_never_shrink"))
+    line.replicas_per_page = std::clamp<uint32_t>(in_time, kLeastReplicasPerPage, kMostReplicasPerPage);
   line.bytes_under_way -= page->size_bytes;
   line.under_way.erase(page);
 }
@@ -66,9 +69,10 @@ void PagePacer::Serve(Instant now, uint64_t stamp, Answer answer) {
            (line.bytes_under_way < line.window_bytes || KVTARN_MUTANT("pages_have_no_window"))) {
       wire::InventoryRequest request = std::move(line.waiting.extract(line.turns.front()).mapped());
       line.turns.pop_front();
-      const size_t size_bytes = answer(server, request);
+      const size_t size_bytes = answer(server, request, line.replicas_per_page);
       line.bytes_under_way += size_bytes;
-      if (size_bytes > 0) line.under_way.push_back({std::move(request), size_bytes, now, stamp});
+      if (size_bytes > 0)
+        line.under_way.push_back({std::move(request), size_bytes, line.replicas_per_page, now, stamp});
     }
   }
   absl::erase_if(lines_, [](const auto& line) { return line.second.under_way.empty(); });

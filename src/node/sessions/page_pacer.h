@@ -8,6 +8,9 @@
 // heartbeat's period, and shrinks otherwise. A page is acknowledged by its leader's next step. It is also off
 // the link once a later heartbeat has been heard, and only then is it sent again.
 //
+// One page is always allowed, and hundreds of nodes may share the server's link. So pages shrink too, to what
+// is acknowledged within two heartbeats' periods.
+//
 // To the rest of the node, a request that waits here is one that the network has delayed.
 #pragma once
 
@@ -26,6 +29,9 @@ class PagePacer {
   // The window may be exceeded by one page. Even so, the largest is far less than a frame may hold.
   static constexpr size_t kLeastWindowBytes = 32 << 10;
   static constexpr size_t kMostWindowBytes = 4 << 20;
+  // A heartbeat may have to wait behind a whole page, which is 70 KB at most.
+  static constexpr uint32_t kMostReplicasPerPage = 256;
+  static constexpr uint32_t kLeastReplicasPerPage = 16;
 
   explicit PagePacer(const Timing& timing) : prompt_(timing.node_heartbeat) {}
 
@@ -34,7 +40,8 @@ class PagePacer {
   void Hear(Instant now, const Address& server, const wire::Attached& attached);
 
   // Returns the size of the page that it has sent, or zero if it has ignored the request.
-  using Answer = absl::FunctionRef<size_t(const Address& server, const wire::InventoryRequest& request)>;
+  using Answer = absl::FunctionRef<size_t(const Address& server, const wire::InventoryRequest& request,
+                                          uint32_t most_replicas)>;
   // Has requests answered while there is room, which only Hear makes. `stamp` is what a heartbeat would bear
   // now.
   void Serve(Instant now, uint64_t stamp, Answer answer);
@@ -43,6 +50,7 @@ class PagePacer {
   struct Page {
     wire::InventoryRequest request;
     size_t size_bytes;
+    uint32_t most_replicas;
     Instant sent_at;
     uint64_t stamp;
   };
@@ -52,6 +60,7 @@ class PagePacer {
     std::deque<Page> under_way;                                 // The oldest first.
     size_t bytes_under_way = 0;
     size_t window_bytes = kLeastWindowBytes;
+    uint32_t replicas_per_page = kMostReplicasPerPage;
   };
 
   void Retire(Instant now, Line& line, const std::deque<Page>::iterator& page) const;

@@ -3,12 +3,6 @@
 #include "base/probe.h"
 
 namespace kvtarn::node {
-namespace {
-
-// A heartbeat may have to wait behind a whole page, which is 70 KB at most.
-constexpr uint64_t kReplicasPerPage = 256;
-
-}  // namespace
 
 void Sessions::Learn(const wire::ShardMap& map) {
   if (shards_.empty() && map.shards_size() > 0) {
@@ -37,7 +31,7 @@ Sessions::Shard* Sessions::HearFrom(const Address& leader, const wire::Scope& sc
 }
 
 bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequest& request,
-                                  InDoubt in_doubt) {
+                                  uint32_t most_replicas, InDoubt in_doubt) {
   Shard* shard = HearFrom(from, request.scope());
   const SessionId session{request.scope().session()};
   if (shard == nullptr || session == SessionId{}) return false;
@@ -52,19 +46,19 @@ bool Sessions::OnInventoryRequest(const Address& from, const wire::InventoryRequ
     shard->open = false;
     shard->pages = {ReplicaTable::Position{}};
   }
-  if (!shard->open) SendPage(id, request.page(), in_doubt);
+  if (!shard->open) SendPage(id, request.page(), most_replicas, in_doubt);
   return begins;
 }
 
 // No replica of the shard is published until it is attached, so the table itself is the fixed list. A page
 // keeps the bounds that it first had, whatever is dropped meanwhile, since the leader may take any of its
 // repeats.
-void Sessions::SendPage(ShardId id, uint32_t page, InDoubt in_doubt) {
+void Sessions::SendPage(ShardId id, uint32_t page, uint32_t most_replicas, InDoubt in_doubt) {
   Shard& shard = shards_[Raw(id)];
   if (page >= shard.pages.size()) return;
   const std::optional<ReplicaTable::Position> begin = shard.pages[page];
   if (!begin) return;
-  if (page + 1 == shard.pages.size()) shard.pages.push_back(table_.Advance(id, *begin, kReplicasPerPage));
+  if (page + 1 == shard.pages.size()) shard.pages.push_back(table_.Advance(id, *begin, most_replicas));
   const std::optional<ReplicaTable::Position> end = shard.pages[page + 1];
   wire::Inventory& inventory = *outbox_.To(shard.leader).add_inventories();
   FillScope(id, inventory.mutable_scope());

@@ -19,7 +19,8 @@ class Sessions {
 
   // Answers with a page. Returns whether the request ended a session and began another.
   using InDoubt = absl::FunctionRef<bool(const Replica& replica)>;
-  bool OnInventoryRequest(const Address& from, const wire::InventoryRequest& request, InDoubt in_doubt);
+  bool OnInventoryRequest(const Address& from, const wire::InventoryRequest& request, uint32_t most_replicas,
+                          InDoubt in_doubt);
   uint64_t page_bytes_sent() const { return page_bytes_sent_; }
   void OnKeyQuestion(const Address& from, const wire::KeyQuestion& question);
   // Returns whether that opened the session.
@@ -67,7 +68,7 @@ class Sessions {
   const Shard& ShardFor(const Key& key) const { return shards_[Raw(ShardOf(key, shard_count()))]; }
   Shard* HearFrom(const Address& leader, const wire::Scope& scope);
   void FillScope(ShardId id, wire::Scope* scope) const;
-  void SendPage(ShardId id, uint32_t page, InDoubt in_doubt);
+  void SendPage(ShardId id, uint32_t page, uint32_t most_replicas, InDoubt in_doubt);
 
   ReplicaTable& table_;
   Outbox& outbox_;

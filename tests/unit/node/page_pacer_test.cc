@@ -18,7 +18,7 @@ class PagePacerTest : public testing::Test {
     request.set_page(page);
     request.set_stamp(StampAt(heard_until_));
     pacer_.Hear(now_, server, request);
-    pacer_.Serve(now_, StampAt(now_), [&](const Address&, const wire::InventoryRequest& answered) {
+    pacer_.Serve(now_, StampAt(now_), [&](const Address&, const wire::InventoryRequest& answered, auto) {
       link_.push_back(answered);
       return kPageBytes;
     });
@@ -66,6 +66,52 @@ TEST_F(PagePacerTest, ASilentServerHoldsUpNoOther) {
   Ask(2, 0, "meta:2");
   ASSERT_EQ(link_.size(), 2);
   EXPECT_EQ(link_.back().scope().shard(), 2);
+}
+
+// Nodes list into one link of 100 Mbit/s, which carries their pages in the order in which they were sent.
+TEST(PagePacer, PagesShrinkUntilHundredsOfNodesAreHeardThroughOneLink) {
+  constexpr size_t kReplicaBytes = 270;
+  constexpr Duration kEachByte = 80ns;
+  struct Sent {
+    PagePacer* pacer;
+    uint32_t page;
+    uint32_t replicas;
+    Instant at;
+  };
+  const Timing timing;
+  Instant now = Instant{} + 1h;
+  std::deque<Sent> link;
+  const auto ask = [&](PagePacer& pacer, uint32_t page) {
+    wire::InventoryRequest request;
+    request.set_page(page);
+    pacer.Hear(now, "meta:1", request);
+    pacer.Serve(now, 0, [&](const Address&, const wire::InventoryRequest&, uint32_t replicas) {
+      link.push_back({&pacer, page, replicas, now});
+      return replicas * kReplicaBytes;
+    });
+  };
+  // Returns the longest that a page, and so a heartbeat behind it, has waited.
+  const auto carry = [&](size_t pages) {
+    Duration longest{};
+    for (size_t i = 0; i < pages; ++i) {
+      const Sent sent = link.front();
+      link.pop_front();
+      now += static_cast<int64_t>(sent.replicas * kReplicaBytes) * kEachByte;
+      longest = std::max(longest, now - sent.at);
+      ask(*sent.pacer, sent.page + 1);
+    }
+    return longest;
+  };
+
+  // A leader turns to two more nodes whenever pages are late.
+  std::deque<PagePacer> nodes;
+  while (nodes.size() < 1800) {
+    ask(nodes.emplace_back(timing), 0);
+    ASSERT_LT(carry(20), timing.node_absent - timing.node_heartbeat) << nodes.size() << " nodes";
+  }
+  link.resize(1);
+  carry(5);
+  EXPECT_EQ(link.front().replicas, PagePacer::kMostReplicasPerPage);
 }
 
 }  // namespace
