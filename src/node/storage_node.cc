@@ -61,9 +61,9 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
     page_pacer_.Hear(now, from, attached);
     if (sessions_.OnAttached(from, attached)) vetting_.Attached(attached, leaders_.shard_count());
   }
-  page_pacer_.Serve(now, tickets_.Stamp(now), [&](const Address& server, const auto& request) {
+  page_pacer_.Serve(now, tickets_.Stamp(now), [&](const Address& server, const auto& request, auto most) {
     const uint64_t before = sessions_.page_bytes_sent();
-    OnInventoryRequest(now, server, request);
+    OnInventoryRequest(now, server, request, most);
     return sessions_.page_bytes_sent() - before;
   });
   for (const auto& order : message.copy_orders()) {
@@ -125,8 +125,8 @@ bool StorageNode::JoinOrMatchPool(Instant now, const Address& from, const wire::
   return false;
 }
 
-void StorageNode::OnInventoryRequest(Instant now, const Address& from,
-                                     const wire::InventoryRequest& request) {
+void StorageNode::OnInventoryRequest(Instant now, const Address& from, const wire::InventoryRequest& request,
+                                     uint32_t most_replicas) {
   if (Incarnation{request.incarnation()} != incarnation_ || taking_up() || ssd_.opening()) return;
   TendNotebooks(now);
   if (!notebooks_.all_checked() && !KVTARN_MUTANT("inventory_taken_unchecked")) return;
@@ -137,7 +137,7 @@ void StorageNode::OnInventoryRequest(Instant now, const Address& from,
       if (replica->tier == wire::MEMORY) Free(*replica);
     }
   }
-  if (!sessions_.OnInventoryRequest(from, request, in_doubt)) return;
+  if (!sessions_.OnInventoryRequest(from, request, most_replicas, in_doubt)) return;
   // The old session's tickets can no longer be published. A sealed replica may have been already, and be
   // under a lease, so it is left to a verdict.
   const auto end_writes = [&](ReservationQueue& queue) {

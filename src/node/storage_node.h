@@ -128,7 +128,8 @@ class StorageNode final : public Actor, private Store {
   void Join(Instant now, PoolId pool);
   bool taking_up() const { return pool_ != PoolId{} && !kept_.replicas.empty(); }
   void TakeUpKept(Instant now);
-  void OnInventoryRequest(Instant now, const Address& from, const wire::InventoryRequest& request);
+  void OnInventoryRequest(Instant now, const Address& from, const wire::InventoryRequest& request,
+                          uint32_t most_replicas);
   void OnVerdict(Instant now, const wire::Verdict& verdict);
   void ReviewWrite(const wire::Verdict& verdict, Replica& replica);
   void Free(Replica& replica);
