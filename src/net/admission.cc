@@ -20,6 +20,8 @@ constexpr Duration kSweepInterval = 500ms;
 // On a congested network every caller tries every detour. Those of the pool's token are seated as if they had
 // a narrow one, so that they give way to the callers that are here for this server, such as its nodes.
 constexpr char kDetours[] = "detours";
+// Two sockets, and two more descriptors while the second is being connected (connect_race.h).
+constexpr size_t kDescriptorsOfADetour = 4;
 
 // It can be changed while the process runs.
 size_t MostDescriptors() {
@@ -108,7 +110,7 @@ class Admission::Impl {
     }
     if (!rights) co_return;
     const bool detour = !hello.forward_to().empty();
-    const size_t descriptors = detour ? 2 : 1;
+    const size_t descriptors = detour ? kDescriptorsOfADetour : 1;
     const std::string holder = !rights->unlimited() ? rights->Token() : detour ? kDetours : "";
     Seats::Seated seated =
         seats_->Take(std::move(stream), holder, descriptors, RoomForCallers(MostDescriptors()),

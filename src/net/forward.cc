@@ -41,6 +41,7 @@ Task<void> Forward(asio::io_context& io, Caller caller, Identity own) {
   own.token_file.clear();
   own.name_space = caller.hello.name_space();
   const auto onward = std::make_shared<Stream>(io);
+  onward->ConnectSparingly();  // Thousands of callers may want that server because it is swamped.
   auto dialling = std::make_shared<bool>();
   Spawn(io, AbortLater(onward, dialling));
   const absl::Status dialled = co_await Dial(*onward, caller.hello.forward_to(), own);

@@ -175,7 +175,7 @@ TEST_F(UnheardNode, IsRepairedOnTimeButNotGivenUpWhileAnotherServerHearsIt) {
 
 TEST_F(UnheardNode, IsGivenUpAtTheLimitOfAllWaits) {
   BootAndStall();
-  RunFor(kTiming.longest_restart + 1s);
+  RunFor(Guarded(kTiming.longest_restart));
   EXPECT_EQ(GivenUp(), 1);
   StopHolding();
 }
