@@ -173,6 +173,17 @@ TEST_F(UnheardNode, IsRepairedOnTimeButNotGivenUpWhileAnotherServerHearsIt) {
   StopHolding();
 }
 
+TEST_F(UnheardNode, HasAGracePeriodFromWhenTheLastServerHeardIt) {
+  BootAndStall();
+  RunFor(5s);
+  node_->Pause();
+  RunFor(kTiming.grace - 1s);
+  EXPECT_EQ(GivenUp(), 0);
+  RunFor(kTiming.node_absent + 1s);
+  EXPECT_EQ(GivenUp(), 1);
+  StopHolding();
+}
+
 TEST_F(UnheardNode, IsGivenUpAtTheLimitOfAllWaits) {
   BootAndStall();
   RunFor(Guarded(kTiming.longest_restart));

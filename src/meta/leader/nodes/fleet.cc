@@ -237,8 +237,8 @@ void Fleet::Prolong(Node& node, Duration time_to_attach) const {
 void Fleet::ListDoubts(const Node& node, wire::Message& message) const {
   const bool attaching =
       node.time_to_attach > UsualTimeToAttach() && !KVTARN_MUTANT("time_to_attach_not_passed_on");
-  const bool missed = !node.present() && node.silence >= timing_.node_absent + timing_.grace / 2;
-  const bool heard = node.present() && listened_ < node.vouches_until;
+  const bool missed = !node.present() && node.incarnation != Incarnation{};
+  const bool heard = IsFresh(node) && listened_ < node.vouches_until;
   if (node.presence == Node::Presence::kGone || !(attaching || missed || heard)) return;
   wire::AwaitedNode& report = *message.add_awaited_nodes();
   report.set_name(node.name);
