@@ -153,7 +153,7 @@ class Fleet {
   // each node, so they cannot keep renewing each other's memories.
   //
   // One connection can stall for longer than a grace period, on a network that loses many packets. So a
-  // server also names the nodes that it has long missed, and gives up none that another says it hears (R11).
+  // server also names the nodes that it misses, and gives up none that another says it hears (R11).
   void ListAwaited(wire::Message& message) const;
   void HearOf(const wire::AwaitedNode& report);
   // What the archive says of a node (meta/node_register.h). One that this server does not know is listed as
