@@ -92,7 +92,7 @@ The effect on the speed of a large rebuild or repair has not been measured.
 
 ## What is left
 
-None of this has been tried.
+The limits of the pacing, and the node that is given up while it runs, [have since been settled](slow-link-leftovers.md). None of the rest has been tried.
 
 **Limits of the pacing.** Each node may have one page, of up to 70 KB, on its way. So some 200 nodes that list at once into 100 Mbit/s are still called absent, though they no longer lose their progress.
 Pages should shrink with the window. Shards take turns, so a rebuild still ends early if one page of each takes over 13.5 s: below 2 Mbit/s with 64 shards. It should count a node's new page for any shard as progress.

@@ -10,6 +10,8 @@ so that run cannot tell the design's delay from the machine's. Its trees are fou
 
 The smallest cluster that can answer has three machines for metadata, and sixteen of eight cores with 113 nodes each. That gives a reader four times the processor that it had.
 
+[The run was later repeated.](sixteen-racks-again.md)
+
 ## The answer is no, twice
 
 The last reader waited over 3.5 times as long as a lone one in every crowd. No crowd caused a failover, but the main job did, and the pool collapsed under it.
@@ -78,7 +80,7 @@ Plain sockets failed too, so this network could not carry the load in time. But 
 3. After 17 s **a sound server lost its 21 shards,** by the rule for round trips that stay long.
 4. A detour takes three descriptors, and all three servers reached these machines' limit of 20,000. They hung up on callers, and each gave up on sound nodes over 200 times. The systemd units allow a million, and that was not tried.
 
-Callers also logged 1,985 refusals of a login as "passed on". We have not found why. The pool mended itself once the load had stopped.
+Callers also logged 1,985 refusals of a login as "passed on". [That came of the lack of descriptors.](bugs/honest-login-called-passed-on.md) The pool mended itself once the load had stopped.
 
 The plain sockets' wrong chunks are the harness's. It reused a connection after a failed transfer. It no longer does, but we have not shown that this was the cause.
 

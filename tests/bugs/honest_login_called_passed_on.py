@@ -1,8 +1,8 @@
 """A server that has run out of descriptors refuses honest logins as "passed on by another program".
 
-The caller is on another machine, and both ends of its connection are translated, as for a node in a container.
-The node has one descriptor left, which the connection takes. Passes if the login is not refused, and the same
-login is admitted once the node has descriptors again.
+The caller is on another machine, and both ends of its connection are translated, as for a node in a
+container. The node has one descriptor left, which the connection takes. Passes if the login is not refused,
+and the same login is admitted once the node has descriptors again.
 """
 
 import itertools
