@@ -41,9 +41,9 @@ struct Survey {
   uint32_t attaching_shards = 0;   // Serving, while they take the inventory of a node that has just come.
   uint32_t short_shards = 0;       // Led, with a copy missing or out of sync.
   uint64_t objects = 0;
-  uint64_t hold = 0;            // The latest that any server obeys (MetaStatus.hold), or zero.
-  bool all_given_back = false;  // etcd records that it has every call back that this hold is for.
-  uint64_t held_objects = 0;    // These count among `objects` too.
+  uint64_t hold = 0;                  // The latest that any server obeys (MetaStatus.hold), or zero.
+  std::vector<std::string> unfenced;  // The metadata servers for which Removes and Clears wait.
+  uint64_t held_objects = 0;          // These count among `objects` too.
   uint64_t under_replicated = 0;
   // Its two causes: replicas that are lost, and the nodes that hold replicas and cannot be reached just now,
   // or are stopping, or have missed a heartbeat.

@@ -21,8 +21,8 @@ class NodeRegister {
 
   // Call it at each of the fleet's ticks.
   void Tick(Instant now);
-  // Whether the fleet has been told of every node that the archive lists.
-  bool recalled() const { return archived_ && news_.empty(); }
+  // How many nodes the archive lists, once that has been read.
+  std::optional<size_t> listed() const { return archived_ ? std::optional(archived_->size()) : std::nullopt; }
   // The nodes that a version without orders had noted as draining, if they have just been read.
   std::vector<std::string> TakeEarlierDrains() { return std::exchange(earlier_drains_, {}); }
 

@@ -317,6 +317,7 @@ void StorageNode::Dialled(Instant now, const Address& peer, const std::vector<Ad
 }
 
 void StorageNode::Disconnected(Instant, const Address& peer) {
+  notebooks_.NoteBrokenConnection();
   if (pool_ == PoolId{}) pool_choice_.Failed(peer);
   if (const std::optional<Address> server = routes_.Disconnected(peer)) leaders_.Doubt(*server);
 }

@@ -170,6 +170,7 @@ bool Clears::Answer(Request& request) {
   } else {
     if (!peers_.LeadersHave(record_, request.recorded_by) && !KVTARN_MUTANT("clear_confirmed_early"))
       return false;
+    if (!record_.unfenced.empty()) return false;
     outbox_.To(request.from).add_dones()->set_tag(request.tag);
   }
   return true;

@@ -71,6 +71,7 @@ class Copies : public ShardLog {
   bool IsHeld(Epoch epoch) const override { return record_.IsHeld(epoch); }
   bool WasHeld(Epoch epoch) const override { return record_.eras.Before(Raw(epoch), record_.held_before); }
   bool HasLostEras() const override { return Eras::NumberOf(record_.newest_lost) > 0; }
+  bool AwaitsFence() const override { return !record_.unfenced.empty(); }
   uint64_t written_back_in() const override { return record_.written_back_in; }
 
  private:

@@ -194,6 +194,9 @@ class Fleet {
   bool may_be_starting() const { return may_be_starting_; }
   // A restored etcd may not list every node, so that it can have one to wait for without knowing it.
   void set_may_lack_nodes(bool may) { may_lack_nodes_ = may; }
+  // Meanwhile the inventories of a rebuild are turned away (control/witnesses.h).
+  void set_awaits_notebooks(bool awaits) { awaits_notebooks_ = awaits; }
+  bool awaits_notebooks() const { return awaits_notebooks_; }
   // What the nodes that take replicas can hold together.
   double capacity_bytes() const { return capacity_bytes_; }
 
@@ -251,6 +254,7 @@ class Fleet {
   bool half_have_room_ = true;
   bool may_be_starting_ = false;
   bool may_lack_nodes_ = false;
+  bool awaits_notebooks_ = false;
 };
 
 }  // namespace kvtarn::meta

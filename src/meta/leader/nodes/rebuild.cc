@@ -95,6 +95,7 @@ void Rebuild::CountTime() {
                                 : std::min<Duration>(gap, leadership_.timing().node_heartbeat);
   if (leadership_.shared_state().log.Stuck(leadership_.shard())) return;
   left_ -= std::min(left_, listened);
+  if (leadership_.fleet().awaits_notebooks()) return;
   // Otherwise it is not asking for any.
   if (bars_.known() && leadership_.Admits(Leadership::Priority::kBackground)) fruitless_ += listened;
 }

@@ -229,7 +229,7 @@ void Bars::FollowHold() {
 Instant Bars::Poll() {
   FollowHold();
   if (must_read_) return Load();
-  if (leadership_.rebuilding()) return kNever;
+  if (leadership_.rebuilding() || leadership_.shared_state().log.AwaitsFence()) return kNever;
   // A rewrite could erase a pack that is being put back, and would copy the bars that a sweep is about to
   // erase.
   return saved_.Poll(/*may_begin_rewrite=*/!read_under_hold_ && !sweep_from_);
