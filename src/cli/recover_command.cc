@@ -27,12 +27,8 @@ absl::Status Recover(const RecoverFlags& flags) {
         "this etcd holds no pool; to keep what the nodes hold, stop one and name its SSD with --from-ssd");
   }
   absl::PrintF("Recovered. Every object is held, and misses. Now start the metadata servers.\n");
-  for (const auto& [id, debtor] : record->debts.debtors) {
-    if (!debtor.paid) absl::PrintF("%s has not given back all the Removes that etcd lost.\n", debtor.name);
-  }
   absl::PrintF(
-      "Unless `kvtarn status` then says that all was given back, repeat each Remove, Clear and change of a\n"
-      "quota made since the backup. Then run `kvtarn release`.\n");
+      "Repeat each Remove, Clear and change of a quota since the backup. Then run `kvtarn release`.\n");
   return absl::OkStatus();
 }
 

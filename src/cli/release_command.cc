@@ -44,11 +44,9 @@ absl::Status ReleasePool(const ReleaseFlags& flags, const Survey& survey) {
     if (const std::string& why = answer->release_answer().refusal(); !why.empty())
       return absl::FailedPreconditionError(why);
     absl::PrintF("The hold has ended, which releases %s.\n", launch::Count(survey.held_objects, "object"));
-    if (!survey.all_given_back) {
-      absl::PrintF(
-          "Not all was given back to etcd. Any call since the backup that you have not repeated may be "
-          "undone.\n");
-    }
+    absl::PrintF(
+        "Any Remove, Clear or change of a quota since the backup that you have not repeated may be "
+        "undone.\n");
     return absl::OkStatus();
   }
   return absl::UnavailableError("the pool did not confirm it in time; see `kvtarn status`, and try again");

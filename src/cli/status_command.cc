@@ -71,7 +71,7 @@ std::string ToJson(const Survey& survey) {
   Json json = {{"ready", survey.ready()},
                {"objects", survey.objects},
                {"hold", survey.hold != 0},
-               {"all_given_back", survey.all_given_back},
+               {"unfenced", survey.unfenced},
                {"held_objects", survey.held_objects},
                {"under_replicated", survey.under_replicated},
                {"rack_exposed", survey.rack_exposed ? Json(*survey.rack_exposed) : Json()},

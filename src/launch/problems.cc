@@ -149,11 +149,12 @@ std::vector<std::string> Problems(const Survey& survey) {
     problems.push_back(absl::StrCat(
         "etcd may have lost writes, so what was stored before then is held, and misses: ",
         Count(survey.held_objects, "object"),
-        survey.all_given_back
-            ? ". Every metadata server has given back all that was lost, so run `kvtarn release`."
-            : ". Not all is known to have been given back. Repeat each Remove, Clear or change of a quota "
-              "since the backup, and then run `kvtarn release`."));
+        ". Repeat each Remove, Clear or change of a quota since the backup, and then run `kvtarn release`."));
   }
+  name(Naming(survey.meta, [&](const auto& m) { return std::ranges::count(survey.unfenced, m.name) > 0; }),
+       "may still be answering from before etcd was restored, so no Remove or Clear is confirmed. Restart it "
+       "on "
+       "its address, or make sure that it has stopped and run `kvtarn retire --dead`.");
   note(survey.attaching_shards, "shard", "still learning what a node holds. Reads and Puts go on meanwhile.");
   note(survey.short_shards, "shard", "short of an in-sync copy.");
   if (survey.nodes.empty()) problems.emplace_back("There are no storage nodes, so Puts are refused.");

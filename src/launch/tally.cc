@@ -138,8 +138,8 @@ void TallyMap(Survey& survey) {
   NameServers(survey.map, survey);
   for (const Survey::Meta& server : survey.meta) survey.hold = std::max(survey.hold, server.status.hold());
   for (const Survey::Meta& server : survey.meta) {
-    if (server.status.hold() == survey.hold && server.status.map().version() == survey.map.version())
-      survey.all_given_back = server.status.counters().contains("all_given_back");
+    if (server.status.map().version() == survey.map.version())
+      survey.unfenced.assign(server.status.unfenced().begin(), server.status.unfenced().end());
   }
 }
 

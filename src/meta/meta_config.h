@@ -20,8 +20,7 @@ struct MetaConfig {
   std::optional<uint32_t> bars_per_pack = {};      // Likewise, since its Removes are few.
   uint32_t lanes = 1;                              // See lane.h.
   bool no_fan_out = false;
-  bool keep_leaders = false;                     // Never hand a shard over merely to even the load.
-  std::optional<uint64_t> doubted_restore = {};  // The payments for it do not count (control/receipts.h).
+  bool keep_leaders = false;  // Never hand a shard over merely to even the load.
 };
 
 }  // namespace kvtarn::meta

@@ -88,7 +88,8 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
 
 void MetaServer::PassToShards(Instant now, const Address& from, const wire::Message& message) {
   const auto admitted = [&](const wire::Inventory& page) {
-    return replicator_.witnesses().Admits(now, page);
+    return replicator_.witnesses().Admits(now, message.node(), page,
+                                          shards_->Rebuilds(ShardId{page.scope().shard()}));
   };
   if (std::ranges::all_of(message.inventories(), admitted)) return shards_->Receive(now, from, message);
   wire::Message rest = message;
@@ -169,9 +170,12 @@ Instant MetaServer::Poll(Instant now) {
   if (restitution_) return restitution_->Poll(now);
   if (replicator_.outcome()) return kNever;
   FollowWrites(now);
+  if (const auto listed = shards_ ? shards_->ListedNodes() : std::nullopt)
+    replicator_.witnesses().NoteListedNodes(*listed);
   replicator_.witnesses().Poll(now, archive_.unremembered());
   if (shards_) replicator_.set_nodes_heard(shards_->fleet().heard());
   if (shards_) shards_->fleet().Follow(record().orders, record().version);
+  if (shards_) shards_->fleet().set_awaits_notebooks(replicator_.witnesses().AwaitsHalf());
   if (shards_) shards_->fleet().set_may_lack_nodes(record().holding);
   if (shards_) replicator_.order_changes().set_lapsed(shards_->fleet().lapsed_orders());
   if (shards_) replicator_.order_changes().Inherit(shards_->TakeEarlierDrains());

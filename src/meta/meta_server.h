@@ -33,7 +33,6 @@ class MetaServer : public Actor {
   void Stop(Instant now) { replicator_.Stop(now); }
   // Set once the server has stopped acting, and its process should exit.
   std::optional<absl::Status> outcome() const;
-  bool found_etcd_behind() const { return replicator_.record_store().found_behind(); }
 
   // Whether it remembers writes that it would give back to a restored etcd, and cannot tell if that is due.
   bool MayOweWrites() const {

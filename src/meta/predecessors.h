@@ -1,7 +1,8 @@
 // Keeps a metadata server from taking the place of one that is still running.
 //
-// Enrolling drops the servers that have the newcomer's name or address, which fences their shards (R10). But
-// settings get copied, and a server that is cut off from etcd cannot object there. So they are dialled first.
+// Enrolling drops the server that has the newcomer's address, which fences its shards (R10), and retires one
+// that has its name. But settings get copied, and a server that is cut off from etcd cannot object there. So
+// they are dialled first.
 #pragma once
 
 #include <absl/status/status.h>

@@ -114,6 +114,8 @@ class ShardLog {
   virtual bool WasHeld(Epoch /*epoch*/) const { return false; }
   // Whether etcd is known to have lost a history in which the pool had eras, and so had been upgraded.
   virtual bool HasLostEras() const { return false; }
+  // Whether some server may still be answering from a history that etcd has lost (PoolRecord::unfenced).
+  virtual bool AwaitsFence() const { return false; }
   // Changes when a server has put lost writes back into the archive.
   virtual uint64_t written_back_in() const { return 0; }
 };

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "meta/control/give_back.h"
 #include "meta/control/planner.h"
 
 namespace kvtarn::meta {
@@ -17,10 +18,6 @@ int64_t CountLed(const PoolRecord& record, Incarnation server) {
 
 int64_t CountHeld(const PoolRecord& record, Incarnation server) {
   return std::ranges::count_if(record.shards, [&](const ShardRecord& shard) { return shard.Has(server); });
-}
-
-bool AllGivenBack(const PoolRecord& record, const MetaConfig& config) {
-  return record.AllGivenBack() && record.debts.restore != config.doubted_restore;
 }
 
 }  // namespace
@@ -80,10 +77,10 @@ void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
 }
 
 void Replicator::LogChanges(const PoolRecord& previous) {
-  if (record().hold() > previous.hold() && !AllGivenBack(record(), config_)) {
+  if (record().hold() > previous.hold()) {
     KVTARN_LOG(kError,
-               "etcd has been restored or has lost writes, so earlier objects are held; repeat any lost "
-               "Remove or Clear, then run `kvtarn release`");
+               "etcd has been restored or has lost writes, so earlier objects are held; repeat each "
+               "Remove and Clear since the backup, then run `kvtarn release`");
   }
   for (size_t i = 0; i < previous.shards.size(); ++i) {
     const ShardRecord& shard = record().shards[i];
@@ -153,9 +150,14 @@ Instant Replicator::Flush(Instant now) {
 void Replicator::PlanEra(PoolRecord& next) {
   const uint64_t missing = witnesses_.newest_missing();
   const bool era_is_full = next.version + 1 - Eras::BaseOf(next.version) >= Eras::kMaxCount;
-  if (!record_store_.era_due() && missing == 0 && !era_is_full) return;
-  next.BeginEra(KVTARN_MUTANT("era_without_a_tag") ? 0 : random_.Next(), missing);
-  witnesses_.Plan(next);
+  const bool has_fallen = record_store_.slack_has_fallen();
+  const bool begins = record_store_.era_due() || missing != 0 || era_is_full || has_fallen;
+  if (begins) {
+    next.BeginEra(KVTARN_MUTANT("era_without_a_tag") ? 0 : random_.Next(), missing);
+    if (has_fallen) HoldBefore(next.version, next);
+    witnesses_.Plan(next);
+  }
+  if (begins || !next.HasSlackBound()) record_store_.NoteSlack(next);
 }
 
 void Replicator::PlanMark(Instant now, PoolRecord& next) {
@@ -171,7 +173,8 @@ void Replicator::PlanMark(Instant now, PoolRecord& next) {
 // turn.
 bool Replicator::TalkToEtcd(Instant now) {
   peers_.NoteEtcdProofs(record_store_.logged_calls());
-  if (record_store_.MayHaveLapsed(now) && !KVTARN_MUTANT("swap_follows_pause")) {
+  if ((record_store_.MayHaveLapsed(now) && !KVTARN_MUTANT("swap_follows_pause")) ||
+      (record_store_.gauge_due() && record_store_.can_swap())) {
     record_store_.Glance();
     if (copies_) copies_->EtcdAsked(/*proves=*/false);
     return false;
@@ -277,8 +280,7 @@ void Replicator::FillStatus(wire::MetaStatus& status) const {
   if (!copies_) return;
   *status.mutable_map() = MapOf(record());
   status.set_hold(record().hold());
-  if (AllGivenBack(record(), config_) && witnesses_.AllAccountedFor())
-    (*status.mutable_counters())["all_given_back"] = 1;
+  for (const Incarnation id : record().unfenced) status.add_unfenced(record().Server(id)->name);
   status.set_in_sync(CountHeld(record(), peers_.self()));
   (*status.mutable_counters())["failovers"] = failovers_;
   (*status.mutable_counters())["etcd_failed_calls"] = record_store_.failed_calls();

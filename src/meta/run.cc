@@ -12,7 +12,6 @@
 #include "meta/control/gateway_archive.h"
 #include "meta/control/gateway_etcd.h"
 #include "meta/control/last_write.h"
-#include "meta/control/receipts.h"
 #include "meta/meta_server.h"
 #include "meta/other_protocol.h"
 #include "meta/predecessors.h"
@@ -59,7 +58,6 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   const absl::StatusOr<std::string> record = AwaitEtcd(options.etcd, await_stop);
   if (!record.ok()) return absl::IsCancelled(record.status()) ? absl::OkStatus() : record.status();
   MetaConfig config = options.config;
-  config.doubted_restore = DoubtedRestore(options.etcd, *record);
   net::Identity identity = options.identity;
   identity.metadata_server = true;
   net::ActorLoop loop(std::move(identity));
@@ -102,7 +100,6 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
                "stopping while etcd does not answer; if it has been restored, this server could not give its "
                "Removes back");
   }
-  if (server.found_etcd_behind()) LeaveReceipt(options.etcd, config.name, server.self());
   return *server.outcome();
 }
 

@@ -189,6 +189,13 @@ std::vector<std::string> Shards::TakeEarlierDrains() {
   return node_register_ ? node_register_->TakeEarlierDrains() : std::vector<std::string>();
 }
 
+std::optional<size_t> Shards::ListedNodes() const { return node_register_ ? node_register_->listed() : 0; }
+
+bool Shards::Rebuilds(ShardId shard) const {
+  const Leader* leader = Raw(shard) < indexes_.size() ? lanes_->Of(shard).Find(shard) : nullptr;
+  return leader != nullptr && leader->leadership.rebuilding();
+}
+
 Fleet& Shards::fleet() { return server_->fleet; }
 
 void Shards::NoteLeave(const wire::Leave& leave, Instant until) {
@@ -224,10 +231,6 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   server_->quotas.List("*", *status.mutable_quotas());
   status.set_default_replicas(server_->default_replicas);
   auto& gauges = *status.mutable_counters();
-  // The record's payments may come from a backup, and only a node's notebook can show that.
-  const bool all_nodes_heard = node_register_ && node_register_->recalled() && !status.nodes().empty() &&
-                               std::ranges::all_of(status.nodes(), &wire::NodeStatus::up);
-  if (!all_nodes_heard) gauges.erase("all_given_back");
   gauges["kept_bytes"] = server_->wished_space.total();
   for (Lane& lane : *lanes_) {
     lane.state().counters.Report(status);

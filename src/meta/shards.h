@@ -72,7 +72,10 @@ class Shards : public Replicated {
   absl::btree_set<Address> TakeMisdirected();
   Namespaces& namespaces();
   Fleet& fleet();
+  // Whether this server leads the shard, if there is one, and is rebuilding it.
+  bool Rebuilds(ShardId shard) const;
   std::vector<std::string> TakeEarlierDrains();  // As in NodeRegister.
+  std::optional<size_t> ListedNodes() const;     // Likewise.
   // The restart gate is about to let these servers go, at any time up to `until`.
   void NoteLeave(const wire::Leave& leave, Instant until);
   // Adds the nodes and the counters, and completes those entries of `leads` that the caller has made.

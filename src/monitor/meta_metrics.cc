@@ -53,7 +53,8 @@ void AddShards(const wire::MetaStatus& status, Counters& counters, Exposition& o
   out.Gauge("under_replicated_objects", "Those of them that are short of a replica.", under_replicated);
   out.Gauge("held_objects", "Those of them that miss until `kvtarn release`.", held);
   out.Gauge("hold", "1 from a loss of etcd's history until `kvtarn release`.", status.hold() != 0);
-  out.Gauge("all_given_back", "1 if no call need be repeated before that.", counters.Take("all_given_back"));
+  out.Gauge("unfenced_servers", "Those for which Removes and Clears wait after such a loss.",
+            status.unfenced_size());
   out.Gauge("records", "Keys in all its copies of the index, led or not.", counters.Take("records_held"));
   out.Counter("failovers", "Shards taken over from a leader that failed.", counters.Take("failovers"));
   out.Gauge("etcd_reachable", "1 if etcd answers.", status.etcd_reachable());

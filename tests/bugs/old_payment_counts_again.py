@@ -87,7 +87,7 @@ wait_until(lambda: status().get("hold"), "the metadata server")
 if "unseen" in sys.argv:
     start_node(0)
 time.sleep(15)
-given_back = status()["all_given_back"]
+given_back = "Repeat each Remove" not in " ".join(status()["problems"])
 print(status()["problems"])
 if not given_back:
     assert all(map(client.remove, removed))
@@ -98,4 +98,4 @@ wait_until(lambda: serves() and status()["objects"], "the node")
 time.sleep(3)
 print(status()["problems"], len(missing(client, kept)), "kept keys miss")
 back = len(removed) - len(missing(client, removed))
-verdict(back, f"{back} of {len(removed)} removed keys are read again, and all_given_back was {given_back}")
+verdict(back or given_back, f"{back} of {len(removed)} removed keys are read again")

@@ -89,10 +89,10 @@ wait_until(lambda: status().get("hold"), "the metadata server")
 start_node()
 wait_until(lambda: serves(1), "the node")
 time.sleep(3)
-given_back = status()["all_given_back"]
+given_back = "Repeat each Remove" not in " ".join(status()["problems"])
 if not given_back:
     assert all(map(client.remove, removed))
 run("release", ADDRESS)
 wait_until(lambda: not missing(client, kept), "the release")
 back = len(removed) - len(missing(client, removed))
-verdict(back, f"{back} of {len(removed)} removed keys are read again, and all_given_back was {given_back}")
+verdict(back or given_back, f"{back} of {len(removed)} removed keys are read again")

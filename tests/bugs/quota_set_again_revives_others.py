@@ -1,7 +1,7 @@
 """Removed quotas come back in a recovery, if over 128 were removed and one of the last was then set again.
 
-The record then lists 127 removals, and so is taken to have forgotten none. The status says that all was given
-back. Passes if only the quota that was set again is left. With `control`, a new pattern is set instead.
+The record then lists 127 removals, and so is taken to have forgotten none. Passes if only the quota that was
+set again is left. With `control`, a new pattern is set instead.
 """
 
 import json
@@ -72,7 +72,6 @@ run("recover", f"--etcd={ETCD}")
 start_meta()
 wait_until(serves, "the pool")
 time.sleep(2)
-assert status()["all_given_back"]
 run("release", ADDRESS)
 back = len(json.loads(run("quota", "--json", ADDRESS).stdout)) - 1
 lost = len(missing(client, objects))

@@ -1,7 +1,7 @@
 """A leader obeys a release before it has read the Removes that were written back, and its heir never does.
 
 m0 is paused while etcd is restored, and pays last. m1 then cannot reach etcd, and hears of the payment and
-the release from its peers. The status says that all was given back. Passes if no removed key is read, either
+the release from its peers. Passes if no removed key is read, either
 then or after m1 has been restarted with a sound link. With `control`, m1 is never cut off.
 """
 
@@ -65,13 +65,13 @@ for i in (1, 2):  # As a supervisor would.
     metas[i].wait(120)
     metas[i] = start_meta(i)
 time.sleep(22)  # The rebuild.
-assert not status()["all_given_back"]
+assert status()["unfenced"] == ["m0"]
 if "control" not in sys.argv:
     links[1].hold(sent=0)
 metas[0].send_signal(signal.SIGCONT)
 metas[0].wait(120)
 metas[0] = start_meta(0)
-wait_until(lambda: status().get("all_given_back"), "the last payment")
+wait_until(lambda: status().get("unfenced") == [], "the last write-back")
 print(status()["problems"])
 print(run("release", ADDRESS).stdout)
 at_once = sum(client.get(key) is not None for key in removed)

@@ -31,7 +31,7 @@ def test_a_stopped_pool_is_recovered_whole(load: Load, release: str) -> None:
     run("recover", f"--etcd={fleet.etcd_url}")
     fleet.start(*NODES, *fleet.metas)
     fleet.wait_ready()
-    assert not fleet.status()["all_given_back"]
+    assert "Repeat each Remove" in " ".join(fleet.status()["problems"])
     assert not pool.misread(pool.items, all_miss=True)
     fleet.run("release")
     assert not pool.misread(pool.items)

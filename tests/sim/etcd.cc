@@ -26,7 +26,9 @@ void EtcdCluster::Mend(const Process& server) {
 void EtcdCluster::Call(Process& server, Landing landing, bool glance, meta::Etcd::Done done, bool shows) {
   if (landing) {
     landing = [this, restarts = restarts_, land = std::move(landing)] {
-      if (restarts == restarts_) land();
+      if (restarts != restarts_) return;
+      ++raft_index_;
+      land();
     };
   }
   if (cuts_[server.index()] > 0 || scheduler_.Chance(flakiness)) {
@@ -40,6 +42,7 @@ void EtcdCluster::Call(Process& server, Landing landing, bool glance, meta::Etcd
       scheduler_.Between(latency / 4, latency) + network_.Latency() + distance[server.index()];
   scheduler_.After(std::min(there, timeout), [this, &server, life = server.life(), landing, glance, done,
                                               shows, restarts = restarts_] {
+    raft_index_ += !landing && !glance;
     if (landing) landing();
     if (server.life() != life) return;
     std::optional<std::string> value;
@@ -63,6 +66,18 @@ void EtcdCluster::Overwrite(const meta::PoolRecord& record) {
   Write(meta::Serialize(record));
 }
 
+void EtcdCluster::Restore(const Backup& backup) {
+  archive_ = backup.archive;
+  revision_ = backup.revision;
+  raft_index_ = backup.raft_index + kEntriesOfAStart;
+  Overwrite(backup.record);
+}
+
+void EtcdCluster::RestoreSnapshot(const Backup& backup) {
+  Restore(backup);
+  raft_index_ = kEntriesOfAStart;
+}
+
 void EtcdCluster::Write(const std::string& value) {
   const auto parsed = meta::ParseRecord(value);
   if (!parsed) return scheduler_.Fail("etcd", "a server wrote a record that cannot be read");
@@ -74,20 +89,36 @@ void EtcdCluster::Write(const std::string& value) {
   for (const auto& observer : on_changed) observer(before);
 }
 
+// The bounds are apart by the entries that are on their way, of which there are more at some times.
+meta::Etcd::Done EtcdClient::Gauged(Done done) {
+  if (!std::exchange(gauges_, false)) return done;
+  return [this, done = std::move(done)](Instant now, std::optional<std::string> value) {
+    const int64_t slack = cluster_.raft_index_ - cluster_.revision_;
+    const int64_t on_their_way = cluster_.raft_index_ % 3 * 4;
+    slack_ = {.least = slack - on_their_way, .most = slack + on_their_way};
+    done(now, std::move(value));
+  };
+}
+
 void EtcdClient::Swap(std::string expected, std::string desired, Done done) {
   EtcdCluster& cluster = cluster_;
   cluster.scheduler_.Trace(server_.name(), " sends a swap");
   const EtcdCluster::Landing landing = [&cluster, expected = std::move(expected), desired] {
-    if (cluster.values_.back() == expected) cluster.Write(desired);
+    if (cluster.values_.back() != expected) return;
+    ++cluster.revision_;
+    cluster.Write(desired);
   };
   if (cluster.intercept && cluster.intercept(server_, *meta::ParseRecord(desired), landing)) {
+    ++cluster.raft_index_;  // In case it lands.
     return server_.PostAfter(cluster.latency, [done](Instant now) { done(now, std::nullopt); });
   }
   cluster.Call(server_, landing, false, std::move(done));
 }
 
 void EtcdClient::Write(Edit edit, Written done) {
-  const EtcdCluster::Landing landing = [&archive = cluster_.archive_, edit = std::move(edit)] {
+  const EtcdCluster::Landing landing = [&archive = cluster_.archive_, &revision = cluster_.revision_,
+                                        edit = std::move(edit)] {
+    ++revision;
     if (!edit.erase_to.empty())
       archive.erase(archive.lower_bound(edit.erase_from), archive.lower_bound(edit.erase_to));
     if (!edit.key.empty()) archive[edit.key] = edit.value;

@@ -25,12 +25,14 @@ class EtcdCluster {
   struct Backup {
     meta::PoolRecord record;
     absl::btree_map<std::string, std::string> archive;
+    int64_t revision = 0;
+    int64_t raft_index = 0;
   };
-  Backup BackUp() const { return {record_, archive_}; }
-  void Restore(const Backup& backup) {
-    archive_ = backup.archive;
-    Overwrite(backup.record);
-  }
+  Backup BackUp() const { return {record_, archive_, revision_, raft_index_}; }
+  // Puts back copies of all its disks, which nothing in etcd shows.
+  void Restore(const Backup& backup);
+  // As `etcdutl snapshot restore` does, it begins a new log.
+  void RestoreSnapshot(const Backup& backup);
 
   absl::btree_map<std::string, std::string>& archive() { return archive_; }
 
@@ -53,6 +55,7 @@ class EtcdCluster {
 
  private:
   friend class EtcdClient;
+  static constexpr int64_t kEntriesOfAStart = 4;
 
   void Call(Process& server, Landing landing, bool glance, meta::Etcd::Done done, bool shows = true);
   const std::string& Show(const Process& server, bool glance);
@@ -64,6 +67,8 @@ class EtcdCluster {
   absl::btree_map<size_t, size_t> shown_;  // To each server: the last of those.
   meta::PoolRecord record_;
   uint64_t restarts_ = 0;
+  int64_t revision_ = 1;
+  int64_t raft_index_ = kEntriesOfAStart;
   absl::btree_map<std::string, std::string> archive_;
   absl::btree_map<size_t, uint32_t> cuts_;
 };
@@ -72,16 +77,22 @@ class EtcdClient final : public meta::Etcd, public meta::Archive {
  public:
   EtcdClient(EtcdCluster& cluster, Process& server) : cluster_(cluster), server_(server) {}
 
-  void Read(Done done) override { cluster_.Call(server_, nullptr, false, std::move(done)); }
-  void Glance(Done done) override { cluster_.Call(server_, nullptr, true, std::move(done)); }
+  void Read(Done done) override { cluster_.Call(server_, nullptr, false, Gauged(std::move(done))); }
+  void Glance(Done done) override { cluster_.Call(server_, nullptr, true, Gauged(std::move(done))); }
   void Swap(std::string expected, std::string desired, Done done) override;
+  void GaugeWithNextCall() override { gauges_ = true; }
+  meta::Slack slack() const override { return slack_; }
   uint64_t restarts() const override { return cluster_.restarts_; }
   void Write(Edit edit, Written done) override;
   void List(std::string prefix, Listed done) override;
 
  private:
+  Done Gauged(Done done);
+
   EtcdCluster& cluster_;
   Process& server_;
+  bool gauges_ = false;
+  meta::Slack slack_;
 };
 
 }  // namespace kvtarn::sim

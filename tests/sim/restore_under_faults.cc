@@ -29,7 +29,7 @@ void Restore(World& world, const EtcdCluster::Backup& backup) {
                          check == "committed" || check == "lease" || check == "exit");
   };
   if (recovers) std::ranges::for_each(world.metas, &MetaHost::Kill);
-  world.etcd.Restore(backup);
+  dice.Chance(0.5) ? world.etcd.RestoreSnapshot(backup) : world.etcd.Restore(backup);
   if (recovers) world.etcd.Overwrite(meta::Recovered(backup.record, dice.random().Next()));
 }
 
@@ -63,7 +63,7 @@ RunResult RunRestoreUnderFaults(uint64_t seed, const RunOptions& options) {
   workload.Stop();
   Settle(world);
 
-  if (!world.TakeSurvey().all_given_back) world.history.ForgetCallsSince(backed_up_at);
+  world.history.ForgetCallsSince(backed_up_at);
   if (world.etcd.record().holding && !world.ReleaseHold(world.etcd.record().hold()))
     dice.Fail("liveness", "the hold is not released");
   world.history.ForgetSightings();

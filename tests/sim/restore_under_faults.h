@@ -2,7 +2,7 @@
 // remembers so few eras, Removes and removed quotas that a run can pass those bounds.
 //
 // Every check applies before the restore and after the release, when the faults begin again. The operator
-// repeats nothing. So if the status says that all was given back, no confirmed call may be undone.
+// repeats nothing, so the calls since the backup count as never made.
 #pragma once
 
 #include "sim/run.h"

@@ -49,7 +49,7 @@ class Restorer {
   void SetQuota(uint64_t limit_bytes);
   void SendAway(NodeHost& node);
   void BringAllBack();
-  void Restore(const EtcdCluster::Backup& backup, Servers servers);
+  void Restore(const EtcdCluster::Backup& backup, Servers servers, bool snapshot);
   // When the object that the key now has was put, if it has one.
   std::optional<Time> Read(const KeyFacts& key);
   void CheckWhole();
@@ -169,8 +169,8 @@ void Restorer::BringAllBack() {
   Require("the pool does not become ready", [&] { return world_.Ready(); });
 }
 
-void Restorer::Restore(const EtcdCluster::Backup& backup, Servers servers) {
-  dice_.Trace("etcd is restored, in way ", static_cast<int>(servers));
+void Restorer::Restore(const EtcdCluster::Backup& backup, Servers servers, bool snapshot) {
+  dice_.Trace("etcd is restored, in way ", static_cast<int>(servers), snapshot ? ", from a snapshot" : "");
   for (MetaHost& server : world_.metas) {
     if (servers == Servers::kOneAsleep && &server == &world_.metas.front() && world_.metas.size() > 1) {
       server.Pause();
@@ -179,7 +179,7 @@ void Restorer::Restore(const EtcdCluster::Backup& backup, Servers servers) {
     }
   }
   if (dice_.Chance(0.3)) world_.network.weather = {.latency = 2ms, .loss = 0.02, .repetition = 0.02};
-  world_.etcd.Restore(backup);
+  snapshot ? world_.etcd.RestoreSnapshot(backup) : world_.etcd.Restore(backup);
   restored_at_ = dice_.now();
   if (servers == Servers::kRecovered)
     world_.etcd.Overwrite(meta::Recovered(backup.record, dice_.random().Next()));
@@ -227,21 +227,25 @@ void Restorer::Round() {
   const auto servers = static_cast<Servers>(dice_.random().Below(4));
   const bool witness_stays = dice_.Chance(0.5);
   for (size_t i = witness_stays ? 2 : 1; i < world_.nodes.size(); ++i) SendAway(world_.nodes[i]);
-  Restore(backup, servers);
+  const bool snapshot = dice_.Chance(0.3);
+  Restore(backup, servers, snapshot);
   world_.network.filter = nullptr;
   if (sleeper != nullptr) sleeper->Resume();
   world_.nodes.front().Resume();
   world_.nodes.front().Start();
   // Otherwise nothing that runs knows of the loss, and lost calls are undone until a witness returns.
-  const bool can_tell = witness_stays || servers == Servers::kRecovered || servers == Servers::kRunning;
+  const bool can_tell =
+      witness_stays || snapshot || servers == Servers::kRecovered || servers == Servers::kRunning;
   for (const Time end = dice_.now() + dice_.Between(1s, 25s); dice_.now() < end && dice_.failure().empty();) {
     if (can_tell) Read(dice_.Pick(keys_));
     world_.RunFor(dice_.Spread(10ms, 1s));
   }
+  // Until each server has been heard or restarted, no Remove or Clear may be confirmed.
+  if (!world_.etcd.record().unfenced.empty()) std::ranges::for_each(world_.metas, &MetaHost::Resume);
   MakeCalls(can_tell);
 
   BringAllBack();
-  const bool given_back = world_.TakeSurvey().all_given_back || (servers == Servers::kRunning && !forgetful_);
+  const bool given_back = servers == Servers::kRunning && !forgetful_;
   for (KeyFacts& key : keys_) {
     Read(key);
     if (key.remove_lost && !given_back && key.void_before < restored_at_) Remove(key);

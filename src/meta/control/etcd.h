@@ -9,6 +9,16 @@
 
 namespace kvtarn::meta {
 
+// etcd's *slack* is its Raft index less its revision. No entry of its log adds more than one revision, so the
+// slack never falls, until a snapshot is restored: that keeps the revision, and begins a new log.
+//
+// The two numbers cannot be read at one moment. `least` is no more than the slack is at any later time, and
+// `most` is no less than it was when the value that came with it was written.
+struct Slack {
+  int64_t least = 0;
+  int64_t most = 0;
+};
+
 // A server has at most one call in progress. Every call ends, within about a second, by calling `done` once:
 // later, on the actor's thread, as an event of a turn. An empty value means that nothing has been written.
 class Etcd {
@@ -28,6 +38,11 @@ class Etcd {
   // Writes `desired` if the register holds `expected`, then reads it. The write of a call that failed may
   // still be tried, at any later time.
   virtual void Swap(std::string expected, std::string desired, Done done) = 0;
+
+  // The next call, which is a read or a glance, also gauges the slack, and fails if it cannot.
+  virtual void GaugeWithNextCall() {}
+  // As that call found it, if it ended well.
+  virtual Slack slack() const { return {}; }
 
   // Grows when an answer shows that etcd has restarted or held an election, or lost a write to the archive.
   virtual uint64_t restarts() const { return 0; }

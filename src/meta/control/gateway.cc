@@ -9,8 +9,8 @@
 #include <curl/curl.h>
 #include <nlohmann/json.hpp>
 
-#include <future>
 #include <list>
+#include <map>
 
 #include "base/check.h"
 #include "meta/control/last_write.h"
@@ -28,6 +28,8 @@ using nlohmann::json;
 // one gets through as soon as the election is over.
 constexpr Duration kHedgeAfter = 80ms;
 constexpr size_t kMaxAnswerBytes = 8 << 20;
+// Enough for one of seven members to answer twice, even if a proxy sends each request to the next.
+constexpr int kMostStatusesInAGauge = 16;
 
 long ToMillis(Duration duration) { return std::chrono::ceil<std::chrono::milliseconds>(duration).count(); }
 
@@ -125,16 +127,19 @@ absl::StatusOr<std::string> ValueIn(const json& answer, const std::string& where
   return JoinRecord(parts);
 }
 
+// The gateway gives 64-bit numbers as strings.
+std::optional<int64_t> NumberIn(const json& answer, const std::string& where) {
+  const json::json_pointer at(where);
+  int64_t number = 0;
+  if (!answer.is_object() || !answer.contains(at) || !answer[at].is_string() ||
+      !absl::SimpleAtoi(answer[at].get<std::string>(), &number))
+    return std::nullopt;
+  return number;
+}
+
 }  // namespace
 
-std::optional<int64_t> RevisionOf(const json& answer) {
-  const json::json_pointer at("/header/revision");
-  int64_t revision = 0;
-  if (!answer.is_object() || !answer.contains(at) || !answer[at].is_string() ||
-      !absl::SimpleAtoi(answer[at].get<std::string>(), &revision))
-    return std::nullopt;
-  return revision;
-}
+std::optional<int64_t> RevisionOf(const json& answer) { return NumberIn(answer, "/header/revision"); }
 
 // The attempts of one call that are in progress.
 class Gateway::Race {
@@ -211,7 +216,7 @@ absl::StatusOr<std::string> Gateway::Post(std::string_view path, const std::stri
     while (auto outcome = race.Await(hedge_at)) {
       if (outcome->ok()) {
         preferred_ = race.last_url() - urls_.data();
-        NoteTerm(**outcome);
+        NoteHeader(**outcome);
         return *std::move(outcome);
       }
       failure = outcome->status();
@@ -223,8 +228,9 @@ absl::StatusOr<std::string> Gateway::Post(std::string_view path, const std::stri
 }
 
 // The header comes first in an answer, and holds no other object.
-void Gateway::NoteTerm(const std::string& answer) {
+void Gateway::NoteHeader(const std::string& answer) {
   const json start = json::parse(answer.substr(0, answer.find('}')) + "}}", nullptr, false);
+  revision_ = RevisionOf(start).value_or(0);
   if (!start.contains("header") || !start["header"].contains("raft_term")) return;
   const std::string term =
       start["header"].value("cluster_id", json()).dump() + start["header"]["raft_term"].dump();
@@ -316,33 +322,39 @@ absl::StatusOr<bool> Gateway::IsFull(Duration timeout) {
   return absl::StrContains(*text, "NOSPACE");
 }
 
+// It takes two statuses of one member, which has applied the value by the first. What that member had applied
+// then is within its later revision, and what it has committed by the second includes its earlier revision.
+absl::StatusOr<Slack> Gateway::Gauge(Duration timeout) {
+  struct Earlier {
+    int64_t revision;
+    int64_t applied;
+  };
+  const Instant deadline = Now() + timeout;
+  const int64_t revision_of_value = revision_;
+  std::map<std::string, Earlier> by_member;
+  for (int asked = 0; asked < kMostStatusesInAGauge; ++asked) {
+    const auto text = Post("/v3/maintenance/status", "{}", deadline - Now());
+    if (!text.ok()) return text.status();
+    const json status = json::parse(*text, nullptr, false);
+    const auto revision = RevisionOf(status), committed = NumberIn(status, "/raftIndex"),
+               applied = NumberIn(status, "/raftAppliedIndex");
+    if (!revision || !committed || !applied)
+      return absl::UnavailableError("etcd's status lacks its Raft index; use etcd 3.4 or later");
+    if (*revision < revision_of_value) continue;
+    const auto [earlier, is_first] = by_member.try_emplace(status["header"].value("member_id", json()).dump(),
+                                                           Earlier{*revision, *applied});
+    if (!is_first)
+      return Slack{.least = earlier->second.applied - *revision,
+                   .most = *committed - earlier->second.revision};
+  }
+  return absl::UnavailableError("no member of etcd that is up to date gave its status twice");
+}
+
 absl::StatusOr<std::string> PostToEtcd(const std::string& url, const std::string& tls_dir,
                                        std::string_view path, const std::string& body, Duration timeout) {
   Attempt attempt(url, tls_dir, path, body);
   curl_easy_setopt(attempt.easy(), CURLOPT_TIMEOUT_MS, std::max(ToMillis(timeout), 1L));
   return attempt.Outcome(curl_easy_perform(attempt.easy()));
-}
-
-std::vector<std::string> StartTimesOf(const EtcdAccess& etcd, Duration timeout) {
-  const auto metrics_of = [&](const std::string& url) {
-    const std::string no_body;
-    Attempt attempt(url, etcd.tls_dir, "/metrics", no_body);
-    curl_easy_setopt(attempt.easy(), CURLOPT_HTTPGET, 1L);
-    curl_easy_setopt(attempt.easy(), CURLOPT_TIMEOUT_MS, ToMillis(timeout));
-    return attempt.Outcome(curl_easy_perform(attempt.easy())).value_or("");
-  };
-  std::list<std::future<std::string>> answers;
-  for (const std::string& url : etcd.urls) answers.push_back(std::async(std::launch::async, metrics_of, url));
-  std::vector<std::string> times;
-  for (std::future<std::string>& answer : answers) {
-    const std::string metrics = answer.get();
-    // A proxy may answer with metrics of its own, and it outlasts a restore. Only a member has an id.
-    if (!absl::StrContains(metrics, "\netcd_server_id{")) continue;
-    for (absl::string_view line : absl::StrSplit(metrics, '\n')) {
-      if (absl::ConsumePrefix(&line, "process_start_time_seconds ")) times.emplace_back(line);
-    }
-  }
-  return times;
 }
 
 absl::StatusOr<std::vector<std::string>> ParseEtcdUrls(std::string_view urls) {

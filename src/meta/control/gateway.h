@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "meta/control/etcd.h"
 
 namespace kvtarn::meta {
 
@@ -49,13 +50,15 @@ class Gateway {
 
   // Whether etcd has raised its alarm for lack of space, which stays until an operator disarms it.
   absl::StatusOr<bool> IsFull(Duration timeout);
+  // For the value that the last call returned. It adds nothing to etcd's log.
+  absl::StatusOr<Slack> Gauge(Duration timeout);
   // How often an answer has come from another cluster or Raft term than the one before.
   uint64_t restarts() const { return restarts_; }
 
  private:
   class Race;
 
-  void NoteTerm(const std::string& answer);
+  void NoteHeader(const std::string& answer);
 
   const std::vector<std::string> urls_;
   const std::string tls_dir_;
@@ -63,15 +66,13 @@ class Gateway {
   size_t preferred_ = 0;
   std::string term_;
   uint64_t restarts_ = 0;
-  void* multi_;  // libcurl's CURLM.
+  int64_t revision_ = 0;  // Of the last answer.
+  void* multi_;           // libcurl's CURLM.
 };
 
 // One request to one member, sent once. The error carries etcd's own message.
 absl::StatusOr<std::string> PostToEtcd(const std::string& url, const std::string& tls_dir,
                                        std::string_view path, const std::string& body, Duration timeout);
-
-// When the process of each member that answers began, as its metrics put it. Compare these only for equality.
-std::vector<std::string> StartTimesOf(const EtcdAccess& etcd, Duration timeout);
 
 // The revision in the header of an answer.
 std::optional<int64_t> RevisionOf(const nlohmann::json& answer);

@@ -24,11 +24,27 @@ GatewayEtcd::GatewayEtcd(EtcdAccess etcd, net::ActorLoop& loop, LastWrite& last_
 uint64_t GatewayEtcd::restarts() const { return restarts_ + last_write_.losses(); }
 
 void GatewayEtcd::Read(Done done) {
-  Submit([this] { return AfterWrite(gateway_.Read(kCallTimeout)); }, std::move(done));
+  const auto read = [this, gauges = std::exchange(gauges_next_, false)] {
+    const absl::StatusOr<std::string> value = gateway_.Read(kCallTimeout);
+    return AfterWrite(gauges ? Gauged(value) : value);
+  };
+  Submit(read, std::move(done));
 }
 
 void GatewayEtcd::Glance(Done done) {
-  Submit([this] { return AfterGlance(gateway_.Glance(kCallTimeout)); }, std::move(done));
+  const auto glance = [this, gauges = std::exchange(gauges_next_, false)] {
+    const absl::StatusOr<std::string> value = gateway_.Glance(kCallTimeout);
+    return AfterGlance(gauges ? Gauged(value) : value);
+  };
+  Submit(glance, std::move(done));
+}
+
+absl::StatusOr<std::string> GatewayEtcd::Gauged(absl::StatusOr<std::string> result) {
+  if (!result.ok()) return result;
+  const absl::StatusOr<Slack> slack = gateway_.Gauge(kCallTimeout);
+  if (!slack.ok()) return slack.status();
+  slack_ = *slack;
+  return result;
 }
 
 void GatewayEtcd::Swap(std::string expected, std::string desired, Done done) {

@@ -20,6 +20,8 @@ class GatewayEtcd : public Etcd {
   void Read(Done done) override;
   void Glance(Done done) override;
   void Swap(std::string expected, std::string desired, Done done) override;
+  void GaugeWithNextCall() override { gauges_next_ = true; }
+  Slack slack() const override { return slack_; }
   uint64_t restarts() const override;
   bool full() const override { return full_; }
   bool refused() const override { return refused_; }
@@ -33,6 +35,7 @@ class GatewayEtcd : public Etcd {
   absl::StatusOr<std::string> AfterGlance(absl::StatusOr<std::string> result);
   absl::StatusOr<std::string> AfterWrite(absl::StatusOr<std::string> result);
   absl::StatusOr<std::string> TrySwap(const std::string& expected, const std::string& desired);
+  absl::StatusOr<std::string> Gauged(absl::StatusOr<std::string> result);
   void SetFull(bool full);
 
   Gateway gateway_;
@@ -42,6 +45,8 @@ class GatewayEtcd : public Etcd {
   std::condition_variable_any submitted_;
   Call call_;
   Done done_;
+  bool gauges_next_ = false;
+  Slack slack_;  // The thread writes it only during a call.
   std::atomic<uint64_t> restarts_ = 0;
   std::atomic<bool> full_ = false;
   std::atomic<bool> refused_ = false;

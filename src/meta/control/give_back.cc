@@ -39,8 +39,9 @@ uint64_t LaterOf(uint64_t one, uint64_t other, const Eras& eras) {
 // Whether the record may have forgotten a removal that followed this change of the pattern's quota.
 class ForgottenRemovals {
  public:
-  ForgottenRemovals(const PoolRecord& record, const Eras& eras)
-      : record_(record), eras_(eras), until_(RemovalsListedFrom(record, eras)) {}
+  // The record lists every removal from the version `until` on.
+  ForgottenRemovals(const PoolRecord& record, const Eras& eras, uint64_t until)
+      : record_(record), eras_(eras), until_(until) {}
 
   bool MayFollow(const std::string& pattern, uint64_t changed_in) const {
     return until_ != 0 && eras_.RankOf(changed_in) < eras_.RankOf(until_) &&
@@ -53,9 +54,10 @@ class ForgottenRemovals {
   uint64_t until_;
 };
 
-// A quota that the lost history once had, and lacked in the end, was removed there.
+// A quota that the lost history once had, and lacked in the end, was removed there. That needs no list of
+// removals, which release 0.4.0 may have shortened without a trace.
 void GiveBackForgottenRemovals(const PoolRecord& lost, PoolRecord& next) {
-  const ForgottenRemovals forgotten(lost, next.eras);
+  const ForgottenRemovals forgotten(lost, next.eras, lost.version + 1);
   for (const auto& [pattern, limit_bytes] : std::exchange(next.quotas, {})) {
     const auto change = next.quota_changed_in.find(pattern);
     const uint64_t set_in = change == next.quota_changed_in.end() ? 0 : change->second;
@@ -71,7 +73,7 @@ void GiveBackForgottenRemovals(const PoolRecord& lost, PoolRecord& next) {
 // Of two changes to one pattern, or of two limits that overlap, the later stands.
 void GiveBackQuotas(const PoolRecord& lost, PoolRecord& next) {
   GiveBackForgottenRemovals(lost, next);
-  const ForgottenRemovals forgotten(next, next.eras);
+  const ForgottenRemovals forgotten(next, next.eras, RemovalsListedFrom(next, next.eras));
   next.quota_removals_listed_from =
       LaterOf(RemovalsListedFrom(next, next.eras), RemovalsListedFrom(lost, next.eras), next.eras);
   for (const auto& change : lost.quota_changed_in) {
@@ -133,7 +135,6 @@ void NoteRestore(uint64_t era_base, PoolRecord& next) {
 
 // Sees that the restore before this era has a hold, unless it has had one.
 void HoldFor(uint64_t era_base, PoolRecord& next) {
-  if (era_base != next.debts.restore) next.debts = {};
   if (era_base > next.held_before) {
     HoldBefore(era_base, next);
   } else if (!next.holding && !next.known_restores.contains(era_base) &&
@@ -155,6 +156,12 @@ bool AccountsFor(const PoolRecord& record, uint64_t version) {
          (version <= record.newest_lost && WasLostInKnownRestore(record, version));
 }
 
+bool PartedAtKnownRestore(const PoolRecord& record, std::span<const uint64_t> latest_eras) {
+  const auto shared =
+      std::ranges::find_if(latest_eras, [&](uint64_t base) { return IsListed(base, record); });
+  return shared != latest_eras.end() && record.known_restores.contains(record.eras.FirstAfter(*shared + 1));
+}
+
 uint64_t RemovalsListedFrom(const PoolRecord& record, const Eras& eras) {
   if (KVTARN_MUTANT("forgotten_removal_undone")) return 0;
   std::vector<uint64_t> removals;
@@ -169,7 +176,9 @@ uint64_t RemovalsListedFrom(const PoolRecord& record, const Eras& eras) {
 void HoldBefore(uint64_t era_base, PoolRecord& next) {
   NoteRestore(era_base, next);
   next.held_before = era_base;
-  next.debts = {};
+  if (!KVTARN_MUTANT("hold_fences_nobody")) {
+    for (const ServerRecord& server : next.servers) next.unfenced.insert(server.id);
+  }
   next.holding = !KVTARN_MUTANT("loss_holds_nothing");
   absl::erase_if(next.orders, [&](const auto& each) {
     return each.second.kind == NodeOrder::Kind::kDrain && each.second.given_in < era_base;
@@ -209,24 +218,6 @@ void GiveBack(const PoolRecord& lost, PoolRecord& next) {
   GiveBackQuotas(lost, next);
   GiveBackRetirements(lost, next);
   KVTARN_INVARIANT(AccountsFor(next, lost.version));
-}
-
-void GiveBackAsServer(const PoolRecord& lost, PoolRecord& next) {
-  const bool was_holding = next.holding;
-  GiveBack(lost, next);
-  const auto charge = [&](const PoolRecord& record) {
-    for (const ServerRecord& server : record.servers)
-      next.debts.debtors.try_emplace(server.id, Debts::Debtor{server.name});
-  };
-  if (next.holding && !was_holding) {
-    next.debts = {.restore = next.eras.FirstAfter(lost.version)};
-    charge(next);
-  }
-  // The lost history may have had calls of its own to repeat.
-  if (lost.holding) next.debts = {};
-  if (next.debts.restore == 0) return;
-  charge(lost);
-  next.debts.newest_seen = std::max(next.debts.newest_seen, lost.version);
 }
 
 }  // namespace kvtarn::meta

@@ -52,8 +52,10 @@ bool Membership::Listening(const PoolRecord& record, bool hears_its_nodes) const
 void Membership::Plan(PoolRecord& next) {
   if (!enrolled_) return Enrol(next);
   next.Server(peers_.self())->challenged_in = 0;
+  // A server that follows this record has found no lost version in its own memory.
+  next.unfenced.erase(peers_.self());
   std::erase_if(next.servers, [&](const ServerRecord& server) {
-    return server.retiring &&
+    return server.retiring && !next.unfenced.contains(server.id) &&
            std::ranges::none_of(next.shards, [&](const auto& shard) { return shard.Has(server.id); });
   });
   if (ServerRecord* self = next.Server(peers_.self())) self->sole = next.servers.size() == 1;
@@ -71,8 +73,7 @@ void Membership::Enrol(PoolRecord& next) {
     next.default_replicas = config_.replicas;
     next.shards.resize(config_.shards);
   }
-  // Dropping a predecessor fences its shards (R10), so it must really have stopped. It has if this process
-  // holds its address. If it only shares the name, that may be a mistake.
+  // If a server shares only the name, that may be a mistake.
   for (const ServerRecord& server : next.servers) {
     if (server.name != config_.name || server.address == config_.address) continue;
     if (server.challenged_in == 0 && challenged_.contains(server.id)) {
@@ -83,9 +84,16 @@ void Membership::Enrol(PoolRecord& next) {
     }
     if (!Challenge(server.id, next)) return;
   }
+  // Dropping a predecessor fences its shards (R10), so it must really have stopped. It has if this process
+  // holds its address. A silent namesake may only be cut off, so it gives up its name and stays, to retire.
   std::erase_if(next.servers, [&](const ServerRecord& server) {
-    return server.name == config_.name || server.address == config_.address;
+    return server.address == config_.address || (server.name == config_.name && KVTARN_MUTANT("name_fences"));
   });
+  for (ServerRecord& server : next.servers) {
+    if (server.name != config_.name) continue;
+    absl::StrAppend(&server.name, "@", server.address);
+    server.retiring = true;
+  }
   next.servers.push_back({config_.name, config_.address, peers_.self()});
   std::ranges::sort(next.servers, {}, &ServerRecord::name);
 }

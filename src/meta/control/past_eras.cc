@@ -83,7 +83,10 @@ void PastEras::LookUp(Archive& archive, uint64_t volume) {
     absl::erase_if(asked_, [this, volume, &values = *listed](const Stamped& asked) {
       if (VolumeOf(asked.first) != volume) return false;
       const auto lists = [&](const std::string& value) { return Lists(value, asked.first, asked.second); };
-      if (!values.empty() && std::ranges::all_of(values, lists)) {
+      // Release 0.4.0 saved no eras, and believed those that it had forgotten. The only other reasons for a
+      // missing volume are losses that the record knows of.
+      const bool never_saved = values.empty() && asked.first > record_.newest_lost;
+      if (never_saved || (!values.empty() && std::ranges::all_of(values, lists))) {
         if (vouched_.size() >= kMostVersions) vouched_.clear();
         vouched_.insert(asked);
       } else {

@@ -30,11 +30,8 @@ void RecentWrites::Remember(Put put) {
 // Nothing else could show that a put without a mark was lost, so none is forgotten.
 void RecentWrites::ForgetEarliest() {
   const uint64_t end = std::min(marked_, markable());
-  for (; bytes_ > Remembered().written_bytes && forgotten_ < end; puts_.pop_front(), ++forgotten_) {
+  for (; bytes_ > Remembered().written_bytes && forgotten_ < end; puts_.pop_front(), ++forgotten_)
     bytes_ -= puts_.front().key.size() + puts_.front().value.size();
-    forgotten_marked_in_ = puts_.front().marked_in;
-    forgotten_stamp_ = puts_.front().stamp;
-  }
 }
 
 void RecentWrites::NoteMark(uint64_t count, uint64_t version, uint64_t stamp) {
@@ -45,21 +42,18 @@ void RecentWrites::NoteMark(uint64_t count, uint64_t version, uint64_t stamp) {
   ForgetEarliest();
 }
 
-bool RecentWrites::WriteBack(const PoolRecord& record, uint64_t shared) {
+void RecentWrites::WriteBack(const PoolRecord& record, uint64_t shared) {
   const auto has = [&](uint64_t mark, uint64_t stamp) {
     return record.Contains(record.Distinct(mark, stamp)) &&
            (record.SurelyContains(mark) || record.SurelyContains(shared));
   };
-  const bool whole =
-      has(forgotten_marked_in_, forgotten_stamp_) || KVTARN_MUTANT("forgotten_removes_count_as_paid");
   const auto first = std::ranges::find_if_not(
       puts_, [&](const Put& put) { return put.marked_in != 0 && has(put.marked_in, put.stamp); });
-  if (first == puts_.end() || KVTARN_MUTANT("removes_not_written_back")) return whole;
+  if (first == puts_.end() || KVTARN_MUTANT("removes_not_written_back")) return;
   const uint64_t from = forgotten_ + (first - puts_.begin());
   write_back_next_ = unwritten() > 0 ? std::min(write_back_next_, from) : from;
   write_back_end_ = count();
   batch_good_until_ = write_back_next_;
-  return whole;
 }
 
 void RecentWrites::Poll(Instant now) {

@@ -29,9 +29,8 @@ class RecentWrites : public Archive {
   void NoteMark(uint64_t count, uint64_t version, uint64_t stamp);
 
   // Begins to put again whatever has no mark in that record. Erasures are not repeated. A mark whose
-  // era it has forgotten counts only if it lists `shared`, a version that this server has seen. Returns false
-  // if etcd may lack more than is remembered.
-  bool WriteBack(const PoolRecord& record, uint64_t seen);
+  // era it has forgotten counts only if it lists `shared`, a version that this server has seen.
+  void WriteBack(const PoolRecord& record, uint64_t shared);
   // How many puts that has left.
   uint64_t unwritten() const { return write_back_end_ - write_back_next_; }
   // Call it in every turn.
@@ -51,8 +50,6 @@ class RecentWrites : public Archive {
   Archive& archive_;
   std::deque<Put> puts_;
   size_t bytes_ = 0;
-  uint64_t forgotten_marked_in_ = 0;  // The latest mark of a put that is no longer among those.
-  uint64_t forgotten_stamp_ = 0;
   // These four count puts from the server's start.
   uint64_t forgotten_ = 0;
   uint64_t marked_ = 0;

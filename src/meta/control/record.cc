@@ -11,6 +11,8 @@ namespace kvtarn::meta {
 namespace {
 
 constexpr uint32_t kFormat = 2;
+// Release 0.5.0 wrote these. They are dropped, unlike the fields of a later release.
+constexpr std::array kRetiredFields{31, 33, 34, 35};
 
 bool IsOfFirstRelease(const stored::Pool& pool) {
   return std::ranges::any_of(pool.namespaces(), [](const auto& in) { return in.random_generation() != 0; });
@@ -44,23 +46,6 @@ std::optional<Eras> ReadEras(const stored::Pool& pool) {
   if (!std::ranges::is_sorted(pool.era_gaps())) return std::nullopt;
   return Eras(pool.before_eras(), std::move(eras), {pool.era_gaps().begin(), pool.era_gaps().end()},
               std::move(overtaken));
-}
-
-void WriteDebts(const Debts& debts, stored::Pool& pool) {
-  pool.set_debts_of_restore(debts.restore);
-  pool.set_newest_seen_by_debtors(debts.newest_seen);
-  for (const auto& [id, debtor] : debts.debtors) {
-    auto& out = *pool.add_debtors();
-    out.set_id(Raw(id));
-    out.set_name(debtor.name);
-    out.set_paid(debtor.paid);
-  }
-}
-
-Debts ReadDebts(const stored::Pool& pool) {
-  Debts debts{.restore = pool.debts_of_restore(), .newest_seen = pool.newest_seen_by_debtors()};
-  for (const auto& in : pool.debtors()) debts.debtors[Incarnation{in.id()}] = {in.name(), in.paid()};
-  return debts;
 }
 
 void WriteQuotas(const PoolRecord& record, stored::Pool& pool) {
@@ -123,8 +108,7 @@ Generation PoolRecord::GenerationForClears(Generation generation, Epoch epoch) c
 
 void PoolRecord::Succeed(const PoolRecord& previous) {
   ++version;
-  const auto has_left = [&](const ServerRecord& server) { return Server(server.id) == nullptr; };
-  if (std::ranges::any_of(previous.servers, has_left)) server_left_in = version;
+  absl::erase_if(unfenced, [&](Incarnation server) { return Server(server) == nullptr; });
   stamp = Raw(HashNamespace(Serialize(*this)));
   if (FactsOf(*this) == FactsOf(previous)) return;
   facts_changed_in = version;
@@ -136,8 +120,9 @@ PoolRecord FactsOf(PoolRecord record) {
   record.stamp = record.facts_stamp;
   record.servers.clear();
   std::ranges::fill(record.shards, ShardRecord{});
-  record.clear_nonce = record.mark = record.server_left_in = record.written_back_in = 0;
-  record.debts = {};
+  record.clear_nonce = record.mark = record.written_back_in = record.slack_noted_in = 0;
+  record.least_slack = 0;
+  record.unfenced.clear();
   return record;
 }
 
@@ -200,8 +185,9 @@ std::string Serialize(const PoolRecord& record) {
   for (const uint64_t era_base : record.known_restores) pool.add_known_restores(era_base);
   pool.set_held_before(record.held_before);
   pool.set_holding(record.holding);
-  WriteDebts(record.debts, pool);
-  pool.set_server_left_in(record.server_left_in);
+  for (const Incarnation server : record.unfenced) pool.add_unfenced(Raw(server));
+  pool.set_least_slack(record.least_slack);
+  pool.set_slack_noted_in(record.slack_noted_in);
   pool.set_quota_removals_listed_from(record.quota_removals_listed_from);
   pool.set_written_back_in(record.written_back_in);
   pool.set_newest_lost(record.newest_lost);
@@ -234,8 +220,8 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
                     .known_restores = {pool.known_restores().begin(), pool.known_restores().end()},
                     .held_before = pool.held_before(),
                     .holding = pool.holding(),
-                    .debts = ReadDebts(pool),
-                    .server_left_in = pool.server_left_in(),
+                    .least_slack = pool.least_slack(),
+                    .slack_noted_in = pool.slack_noted_in(),
                     .written_back_in = pool.written_back_in(),
                     .newest_lost = pool.newest_lost(),
                     .facts_changed_in = pool.facts_changed_in(),
@@ -246,6 +232,9 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
     if (server.id() == 0 || record.Server(Incarnation{server.id()}) != nullptr) return std::nullopt;
     record.servers.push_back({server.name(), server.address(), Incarnation{server.id()}, server.retiring(),
                               server.challenged_in(), server.sole()});
+  }
+  for (const uint64_t server : pool.unfenced()) {
+    if (record.Server(Incarnation{server}) != nullptr) record.unfenced.insert(Incarnation{server});
   }
   for (const auto& in : pool.orders())
     record.orders[in.node()] = {in.retired() ? NodeOrder::Kind::kRetire : NodeOrder::Kind::kDrain,
@@ -270,7 +259,9 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
   ReadQuotas(pool, record);
   for (const auto& in : pool.clock_recoveries())
     record.clock_recoveries.push_back({in.version(), Epoch{in.epoch()}});
-  pool.GetReflection()->GetUnknownFields(pool).SerializeToString(&record.unknown_fields);
+  google::protobuf::UnknownFieldSet& unknown = *pool.GetReflection()->MutableUnknownFields(&pool);
+  for (const int field : kRetiredFields) unknown.DeleteByNumber(field);
+  unknown.SerializeToString(&record.unknown_fields);
   return record;
 }
 

@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "meta/control/debts.h"
 #include "meta/control/node_order.h"
 #include "meta/replicated.h"
 #include "wire/actor.h"
@@ -98,9 +97,13 @@ struct PoolRecord {
   // (witnesses.h).
   uint64_t held_before = 0;
   bool holding = false;
-  Debts debts;                    // Of that hold.
-  uint64_t server_left_in = 0;    // The last version in which one went, with its memory of Removes.
-  uint64_t written_back_in = 0;   // The last in which one said that it had put lost writes back.
+  // The servers that were listed when that hold began, and may still be answering from the lost history.
+  // Until none is left, no Remove or Clear is confirmed. A release does not change that.
+  absl::btree_set<Incarnation> unfenced;
+  // etcd's slack (etcd.h) was at least this before the version `slack_noted_in`. See HasSlackBound.
+  int64_t least_slack = 0;
+  uint64_t slack_noted_in = 0;
+  uint64_t written_back_in = 0;   // The last version in which a server had put lost writes back.
   uint64_t newest_lost = 0;       // The greatest version that etcd is known to have lost.
   uint64_t facts_changed_in = 0;  // A version: see FactsOf.
   uint64_t mark = 0;              // Drawn for each swap that marks writes to the archive (recent_writes.h).
@@ -126,9 +129,8 @@ struct PoolRecord {
   Generation GenerationForClears(Generation generation, Epoch epoch) const;
   // Names the hold that is in force. Zero if there is none.
   uint64_t hold() const { return holding ? held_before : 0; }
-  // Whether no call need be repeated before the release. A lost version that no debtor saw shows that some
-  // other server ran.
-  bool AllGivenBack() const { return holding && debts.AllPaid() && newest_lost <= debts.newest_seen; }
+  // A bound from before the latest hold may be that of the etcd which the hold is for.
+  bool HasSlackBound() const { return slack_noted_in > held_before; }
   bool IsHeld(Epoch epoch) const { return holding && eras.Before(Raw(epoch), held_before); }
   // A leader of an earlier epoch must take a new one. Its objects would be held, or nodes would not obey it.
   Epoch least_epoch() const { return Epoch{std::max(held_before, newest_lost)}; }

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "base/check.h"
 #include "base/probe.h"
 
 namespace kvtarn::meta {
@@ -27,11 +28,11 @@ bool RecordStore::MayHaveLapsed(Instant now) const {
          now - call_ended_ > kSilencesInAPause * timing_.copy_silence;
 }
 
-void RecordStore::Read() { etcd_.Read(BeginCall()); }
+void RecordStore::Read() { etcd_.Read(BeginReading(/*logged=*/true)); }
 
 // Only etcd's log can show that etcd is behind, so an old answer is checked there.
 void RecordStore::Glance() {
-  etcd_.Glance([this, version_when_asked = record_.version, done = BeginCall(/*logged=*/false)](
+  etcd_.Glance([this, version_when_asked = record_.version, done = BeginReading(/*logged=*/false)](
                    Instant now, std::optional<std::string> value) {
     const auto seen = value && *value != bytes_ ? ParseRecord(*value) : std::nullopt;
     if (!seen || seen->version >= version_when_asked) return done(now, std::move(value));
@@ -70,6 +71,28 @@ void RecordStore::Propose(PoolRecord next) {
                undecided_ = false;
                events_.refused(now);
              });
+}
+
+// The bound is compared with the slack that came with its own record. A later record may have a later bound.
+Etcd::Done RecordStore::BeginReading(bool logged) {
+  if (!gauge_due()) return BeginCall(logged);
+  etcd_.GaugeWithNextCall();
+  return BeginCall(logged, [this](const std::string& value) {
+    const Slack slack = etcd_.slack();
+    gauge_.lapses = lapses_;
+    gauge_.least_slack = KVTARN_MUTANT("slack_noted_too_high") ? slack.most : slack.least;
+    const std::optional<PoolRecord> gauged = ParseRecord(value);
+    if (gauged && gauged->HasSlackBound() && slack.most < gauged->least_slack &&
+        !KVTARN_MUTANT("fallen_slack_ignored"))
+      gauge_.fallen_in = gauged->version;
+  });
+}
+
+void RecordStore::NoteSlack(PoolRecord& next) const {
+  KVTARN_CHECK(!gauge_due());
+  next.least_slack =
+      next.HasSlackBound() ? std::max(next.least_slack, gauge_.least_slack) : gauge_.least_slack;
+  next.slack_noted_in = next.version + 1;
 }
 
 Etcd::Done RecordStore::BeginCall(bool logged, std::function<void(const std::string& value)> heard) {

@@ -39,6 +39,12 @@ class RecordStore {
   uint64_t lapses() const { return lapses_; }
   // Whether the server has yet to begin an era since the last of those (eras.h).
   bool era_due() const { return lapses_before_era_ != lapses_; }
+  // Whether it has yet to gauge etcd's slack (etcd.h) since then. Until it has, it must propose nothing.
+  bool gauge_due() const { return gauge_.lapses != lapses_; }
+  // Whether the slack has fallen below the record's bound, and no hold has begun since the record was read.
+  bool slack_has_fallen() const { return record_.held_before < gauge_.fallen_in; }
+  // Gives a record that is about to be proposed the latest bound.
+  void NoteSlack(PoolRecord& next) const;
   // Whether the next answer may show a lapse. Until it has come, a swap could issue a version that etcd has
   // lost.
   bool MayHaveLapsed(Instant now) const;
@@ -83,6 +89,8 @@ class RecordStore {
  private:
   // `heard` is told of an answer before the events are.
   Etcd::Done BeginCall(bool logged = true, std::function<void(const std::string& value)> heard = nullptr);
+  // For a read or a glance. It gauges the slack too, if that is due.
+  Etcd::Done BeginReading(bool logged);
   void Learn(Instant now, const std::string& bytes, uint64_t at_least);
 
   Etcd& etcd_;
@@ -105,6 +113,12 @@ class RecordStore {
   uint64_t restarts_seen_ = 0;
   uint64_t writes_ = 0;
   Mark mark_;
+  struct Gauge {
+    uint64_t lapses = 0;  // That came before it.
+    int64_t least_slack = 0;
+    uint64_t fallen_in = 0;  // The version of a record whose bound was above the slack.
+  };
+  Gauge gauge_;
   Instant call_ended_{};
 };
 

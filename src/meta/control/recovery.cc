@@ -34,12 +34,6 @@ PoolRecord Recovered(const PoolRecord& restored, uint64_t random) {
   PoolRecord record = restored;
   record.BeginEra(random);
   HoldBefore(record.version, record);
-  // Any other server has run since the debts were counted, and etcd may have been restored again after that.
-  const auto is_debtor = [&](const ServerRecord& server) {
-    return restored.debts.debtors.contains(server.id);
-  };
-  if (!restored.servers.empty() && std::ranges::all_of(restored.servers, is_debtor))
-    record.debts = restored.debts;
   record.servers.clear();
   for (ShardRecord& shard : record.shards) shard = {.epoch = Epoch{record.version + 1}};
   record.Succeed(restored);

@@ -16,9 +16,7 @@ void Releases::Receive(const Address& from, const wire::ReleaseHold& request) {
 
 void Releases::Plan(PoolRecord& next) const {
   for (const Request& request : waiting_) {
-    if (request.hold != next.held_before && !KVTARN_MUTANT("release_acts_twice")) continue;
-    next.holding = false;
-    next.debts = {};
+    if (request.hold == next.held_before || KVTARN_MUTANT("release_acts_twice")) next.holding = false;
   }
 }
 

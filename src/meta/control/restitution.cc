@@ -47,7 +47,7 @@ Instant Restitution::Poll(Instant now) {
     Call();
   }
   if (now >= give_up_at_) {
-    KVTARN_LOG(kError, "could not give back to etcd all that it has lost; repeat the recent Removes");
+    KVTARN_LOG(kError, "could not give back to etcd what this server remembered; repeat the recent Removes");
     step_ = Step::kOver;
   }
   return now + kPause;
@@ -70,13 +70,16 @@ void Restitution::Call() {
   if (!restored_ || (step_ == Step::kWriteBack && !IsChallenged())) return etcd_.Read(std::move(done));
   PoolRecord next = *restored_;
   next.BeginEra(random_.Next(), remembered_.version);
-  GiveBackAsServer(Renumbered(remembered_, *restored_), next);
+  GiveBack(Renumbered(remembered_, *restored_), next);
   if (ServerRecord* self = next.Server(self_)) self->challenged_in = 0;
-  if (step_ == Step::kAnnounce) {
-    if (!KVTARN_MUTANT("late_write_back_unread")) next.written_back_in = next.version + 1;
-    const auto debt = next.debts.debtors.find(self_);
-    if (debt != next.debts.debtors.end()) debt->second.paid = can_pay_;
+  // It answers nobody any more. The backup may list it as an earlier process on its address.
+  if (const ServerRecord* self = remembered_.Server(self_)) {
+    for (const ServerRecord& server : next.servers) {
+      if (server.address == self->address) next.unfenced.erase(server.id);
+    }
   }
+  if (step_ == Step::kAnnounce && !KVTARN_MUTANT("late_write_back_unread"))
+    next.written_back_in = next.version + 1;
   next.Succeed(*restored_);
   proposed_bytes_ = Serialize(next);
   etcd_.Swap(restored_bytes_, proposed_bytes_, std::move(done));
@@ -100,13 +103,7 @@ void Restitution::Learn(const std::string& bytes) {
     proposed_bytes_.clear();
   } else if (step_ == Step::kAnnounce) {
     if (bytes != proposed_bytes_) return;
-    if (can_pay_) {
-      KVTARN_LOG(kWarn, "gave back to etcd the Clears, quotas and Removes that this server remembered");
-    } else {
-      KVTARN_LOG(kError,
-                 "could not give back all that etcd has lost, since no server remembers some of it; repeat "
-                 "the Removes since the backup");
-    }
+    KVTARN_LOG(kWarn, "gave back to etcd the Clears, quotas and Removes that this server remembered");
     step_ = Step::kOver;
   }
 }
@@ -116,12 +113,7 @@ void Restitution::BeginWriteBack(const PoolRecord& restored) {
   began_in_ = restored.version;
   restarts_ = etcd_.restarts();
   proposed_bytes_.clear();
-  const uint64_t shared = SharedVersion(remembered_, restored);
-  const uint64_t left_in = remembered_.server_left_in;
-  const bool none_has_left =
-      restored.Contains(left_in) && (restored.SurelyContains(left_in) || restored.SurelyContains(shared));
-  can_pay_ =
-      writes_.WriteBack(restored, shared) && (none_has_left || KVTARN_MUTANT("gone_server_owes_nothing"));
+  writes_.WriteBack(restored, SharedVersion(remembered_, restored));
   KVTARN_LOG(kWarn, "etcd has lost writes; this server exits once it has put its own back",
              {"writes", writes_.unwritten()});
 }

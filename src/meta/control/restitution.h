@@ -1,6 +1,6 @@
 // The last work of a server that has found etcd behind its own memory (R12). It holds the objects from before
 // the restore and gives back its record's facts, in one swap. Then it writes back its Removes, and swaps
-// again. That pays its debt (debts.h), and any leader that has already read the archive reads it anew.
+// again. Any leader that has already read the archive then reads it anew. Nothing shows that all is back.
 #pragma once
 
 #include "base/random.h"
@@ -42,7 +42,6 @@ class Restitution {
   // As of the start of the write-back. If etcd is restored again, it starts over.
   uint64_t began_in_ = 0;
   uint64_t restarts_ = 0;
-  bool can_pay_ = false;
   Instant next_call_{};
   Instant give_up_at_;
 };

@@ -22,9 +22,12 @@ bool IsCredible(uint64_t version, const PoolRecord& record) {
   return false;
 }
 
-bool CallsCountAsLost(const PoolRecord& record) { return record.holding && record.debts.restore == 0; }
-
 }  // namespace
+
+void Witnesses::Listen(Instant now) {
+  listened_by_ = now + timing_.node_absent;
+  counted_at_ = now;
+}
 
 bool Witnesses::Check(uint64_t version) {
   if (AccountsFor(record_, version)) return true;
@@ -35,8 +38,7 @@ bool Witnesses::Check(uint64_t version) {
 
 bool Witnesses::CheckLatest(uint64_t version, uint64_t stamp) {
   if (!record_.eras.IsForgotten(version)) return Check(version);
-  return CallsCountAsLost(record_) || KVTARN_MUTANT("forgotten_era_trusted") ||
-         past_eras_.Vouches(version, stamp);
+  return record_.holding || KVTARN_MUTANT("forgotten_era_trusted") || past_eras_.Vouches(version, stamp);
 }
 
 uint64_t Witnesses::VersionOf(const wire::Notebook& notebook) const {
@@ -79,8 +81,11 @@ void Witnesses::Hear(Instant now, const Address& from, const wire::Heartbeat& he
 
 void Witnesses::AskForFacts(Instant now, const Address& from, const wire::Notebook& notebook) {
   if (missing_records_.contains(FactsVersionOf(notebook)) || missing_records_.size() >= kMostMissing) return;
-  absl::erase_if(awaited_until_, [&](const auto& entry) { return entry.second == kGivenUp; });
-  awaited_until_[FactsVersionOf(notebook)] = now + timing_.node_absent;
+  Awaited& awaited = awaited_[FactsVersionOf(notebook)];
+  awaited.until = now + timing_.node_absent;
+  if (!notebook.latest_eras().empty())
+    awaited.latest_eras.assign(notebook.latest_eras().begin(), notebook.latest_eras().end());
+  absl::erase_if(awaited_, [&](const auto& entry) { return entry.second.until == kGivenUp; });
   Answer(from, notebook).set_wanted(true);
 }
 
@@ -105,7 +110,7 @@ void Witnesses::BringUpToDate(Instant now, const Address& from, const wire::Note
 }
 
 void Witnesses::Hear(const wire::Notebook& notebook) {
-  if (awaited_until_.erase(FactsVersionOf(notebook)) == 0) return;
+  if (awaited_.erase(FactsVersionOf(notebook)) == 0) return;
   std::optional<PoolRecord> lost = RecordIn(notebook);
   if (lost && lost->id == record_.id && IsCredible(lost->version, record_)) {
     missing_records_.emplace(FactsVersionOf(notebook), Renumbered(*std::move(lost), record_));
@@ -115,27 +120,41 @@ void Witnesses::Hear(const wire::Notebook& notebook) {
   unreadable_.insert(FactsVersionOf(notebook));
 }
 
-bool Witnesses::Admits(Instant now, const wire::Inventory& page) {
+bool Witnesses::Admits(Instant now, const std::string& node, const wire::Inventory& page, bool rebuilding) {
+  if (awaits_half_) checked_nodes_.insert(std::hash<std::string>()(node));
   if (page.replicas().empty() || KVTARN_MUTANT("inventory_taken_unchecked")) return true;
-  if (now < listened_by_ || !AllAccountedFor()) return false;
+  if (now < listened_by_ || (rebuilding && awaits_half_) || !AllAccountedFor()) return false;
   // A ticket can reach a node before the record that it was issued under does.
   return std::ranges::all_of(page.replicas(), [&](const wire::Inventory::Replica& offered) {
     return Check(offered.object().epoch()) && Check(offered.object().generation());
   });
 }
 
-// A node that is slow to send its facts has shown their version all the same.
+// A longer gap between two turns is a pause, in which no node could have been heard.
+void Witnesses::CountTowardsHalf(Instant now) {
+  if (!awaits_half_ || counted_at_ == kNever) return;
+  awaited_half_for_ += std::min<Duration>(now - std::exchange(counted_at_, now), timing_.node_heartbeat);
+  const bool has_half = listed_nodes_ && 2 * checked_nodes_.size() >= *listed_nodes_;
+  awaits_half_ = !has_half && awaited_half_for_ < timing_.grace && !KVTARN_MUTANT("rebuild_awaits_no_half");
+  if (!awaits_half_) checked_nodes_ = {};
+}
+
+// A node that is slow to send its facts has shown their version all the same. That alone cannot say which
+// restore lost it.
 void Witnesses::Poll(Instant now, Archive& archive) {
-  for (auto& [facts_version, until] : awaited_until_) {
-    if (until == kGivenUp || now < until) continue;
-    until = kGivenUp;
-    if (!KVTARN_MUTANT("slow_witness_forgotten")) Check(facts_version);
+  CountTowardsHalf(now);
+  for (auto& [facts_version, awaited] : awaited_) {
+    if (awaited.until == kGivenUp || now < awaited.until) continue;
+    awaited.until = kGivenUp;
+    const bool known =
+        PartedAtKnownRestore(record_, awaited.latest_eras) && !KVTARN_MUTANT("latest_eras_ignored");
+    if (!known && !KVTARN_MUTANT("slow_witness_forgotten")) Check(facts_version);
   }
   past_eras_.Poll(now, archive);
 }
 
 bool Witnesses::AwaitsFacts() const {
-  return std::ranges::any_of(awaited_until_, [&](const auto& entry) { return entry.second != kGivenUp; });
+  return std::ranges::any_of(awaited_, [&](const auto& entry) { return entry.second.until != kGivenUp; });
 }
 
 void Witnesses::ForgetSilentNodes(Instant now) {
@@ -150,10 +169,10 @@ bool Witnesses::AllHeard(Instant now) const {
 }
 
 void Witnesses::FollowRecord(const PoolRecord& previous) {
-  if (CallsCountAsLost(record_)) past_eras_.ForgetDoubts();
+  if (record_.holding) past_eras_.ForgetDoubts();
   CheckLatest(previous.version, previous.stamp);
   const auto has_facts = [&](const auto& entry) { return HasFactsOf(record_, entry.first); };
-  absl::erase_if(awaited_until_, has_facts);
+  absl::erase_if(awaited_, has_facts);
   absl::erase_if(missing_records_, has_facts);
   absl::erase_if(missing_versions_, [&](uint64_t version) { return AccountsFor(record_, version); });
 }

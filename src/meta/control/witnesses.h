@@ -12,6 +12,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "base/timing.h"
 #include "meta/control/past_eras.h"
@@ -25,15 +26,17 @@ class Witnesses {
       : record_(record), timing_(timing), outbox_(outbox) {}
 
   // The server has joined the pool, and hears nodes from now on.
-  void Listen(Instant now) { listened_by_ = now + timing_.node_absent; }
+  void Listen(Instant now);
   // Checks the node's notebooks, and only then brings its own up to date.
   void Hear(Instant now, const Address& from, const wire::Heartbeat& heartbeat);
   void Hear(const wire::Notebook& notebook);
   // Whether a leader may take the page. If not, it will ask again. No object is taken until the running nodes
   // have had time to be heard, nor while anything that they have shown is unaccounted for.
-  bool Admits(Instant now, const wire::Inventory& page);
-  // Whether the record accounts for all that they have shown.
-  bool AllAccountedFor() const { return newest_missing() == 0 && !AwaitsFacts() && !past_eras_.asking(); }
+  bool Admits(Instant now, const std::string& node, const wire::Inventory& page, bool rebuilding);
+  // After this server's start, a rebuild also waits for the notebooks of half of the nodes that etcd lists,
+  // for a grace period at most. Only a notebook shows that all of etcd's disks are older copies.
+  bool AwaitsHalf() const { return awaits_half_; }
+  void NoteListedNodes(size_t count) { listed_nodes_ = count; }
 
   // etcd answers, and has had no lapse lately. So a node that is silent by now was not cut off by one.
   void ForgetSilentNodes(Instant now);
@@ -50,15 +53,23 @@ class Witnesses {
   void Plan(PoolRecord& next) const;
 
  private:
+  // The facts of a notebook, which have been asked for.
+  struct Awaited {
+    Instant until;  // The least instant, once that has passed.
+    std::vector<uint64_t> latest_eras;
+  };
+
   // Returns whether the record accounts for it.
   bool Check(uint64_t version);
   // The same for the latest version that a witness has seen. If the record has forgotten its era, the archive
-  // must vouch for it, or there must be a hold in which calls count as lost.
+  // must vouch for it, or there must be a hold.
   bool CheckLatest(uint64_t version, uint64_t stamp);
   uint64_t VersionOf(const wire::Notebook& notebook) const;
   uint64_t FactsVersionOf(const wire::Notebook& notebook) const;
   bool LacksFacts(uint64_t facts_version) const;
   bool AwaitsFacts() const;
+  bool AllAccountedFor() const { return newest_missing() == 0 && !AwaitsFacts() && !past_eras_.asking(); }
+  void CountTowardsHalf(Instant now);
   void AskForFacts(Instant now, const Address& from, const wire::Notebook& notebook);
   void BringUpToDate(Instant now, const Address& from, const wire::Notebook& notebook);
   wire::NotebookAnswer& Answer(const Address& to, const wire::Notebook& notebook);
@@ -69,13 +80,19 @@ class Witnesses {
   absl::btree_set<uint64_t> missing_versions_;
   PastEras past_eras_{record_};
   // These three are by the version of a notebook's facts.
-  absl::btree_map<uint64_t, Instant> awaited_until_;  // The least instant, once that has passed.
+  absl::btree_map<uint64_t, Awaited> awaited_;
   absl::btree_map<uint64_t, PoolRecord> missing_records_;
   absl::btree_set<uint64_t> unreadable_;
   wire::Notebook current_;                         // Kept for its facts, which are costly to encode.
   absl::flat_hash_map<size_t, Instant> heard_at_;  // By the hash of a node's name.
   Instant next_forgetting_{};
   Instant listened_by_ = kNever;
+  bool awaits_half_ = true;
+  std::optional<size_t> listed_nodes_;
+  absl::flat_hash_set<size_t>
+      checked_nodes_;  // Hashes of names. A node offers no page before its notebooks are checked.
+  Duration awaited_half_for_{};
+  Instant counted_at_ = kNever;
   Instant facts_paced_until_{};  // Until when sending them would last, at their allowed rate.
 };
 

@@ -10,6 +10,9 @@ namespace kvtarn::node {
 namespace {
 
 constexpr uint64_t kFormat = 2;
+// They add 8 bytes each to a heartbeat. A server that is still starting ignores the first heartbeats.
+constexpr int kLatestEras = 16;
+constexpr int kHeartbeatsWithEras = 8;
 
 // The facts follow it.
 struct Header {
@@ -28,6 +31,14 @@ uint64_t DigestOf(std::string_view stored) {
 
 bool HaveOneName(const auto& first, const auto& second) {
   return first.version() == second.version() && first.stamp() == second.stamp();
+}
+
+void FindLatestEras(wire::Notebook& notebook) {
+  wire::FactsOutline outline;
+  if (!outline.ParseFromString(notebook.facts())) return;
+  for (auto era = outline.eras().rbegin(); era != outline.eras().rend(); ++era) {
+    if (era->kept() > 0 && notebook.latest_eras_size() < kLatestEras) notebook.add_latest_eras(era->base());
+  }
 }
 
 }  // namespace
@@ -64,20 +75,24 @@ bool Notebooks::Found(std::string_view stored) {
   if (!found) KVTARN_LOG(kWarn, "a notebook from before the restart cannot be read; going on without it");
   if (!found || std::ranges::any_of(unchecked_, [&](const auto& each) { return HaveOneName(each, *found); }))
     return false;
-  unchecked_.push_back(*std::move(found));
+  FindLatestEras(unchecked_.emplace_back(*std::move(found)));
   return true;
 }
 
-void Notebooks::Show(wire::Heartbeat& heartbeat) const {
-  const auto show = [&](const wire::Notebook& notebook) {
+void Notebooks::NoteBrokenConnection() { heartbeats_with_eras_ = kHeartbeatsWithEras; }
+
+void Notebooks::Show(wire::Heartbeat& heartbeat) {
+  const auto show = [&](const wire::Notebook& notebook, bool with_eras) {
     wire::Notebook& shown = *heartbeat.add_notebooks();
     shown.set_version(notebook.version());
     shown.set_facts_version(notebook.facts_version());
     shown.set_stamp(notebook.stamp());
     shown.set_facts_stamp(notebook.facts_stamp());
+    if (with_eras) *shown.mutable_latest_eras() = notebook.latest_eras();
   };
-  show(own_);
-  std::ranges::for_each(unchecked_, show);
+  show(own_, heartbeats_with_eras_ > 0);
+  heartbeats_with_eras_ = std::max(heartbeats_with_eras_ - 1, 0);
+  for (const wire::Notebook& notebook : unchecked_) show(notebook, /*with_eras=*/true);
 }
 
 bool Notebooks::Hear(const Address& from, const wire::NotebookAnswer& answer, Outbox& outbox) {
@@ -90,7 +105,10 @@ bool Notebooks::Hear(const Address& from, const wire::NotebookAnswer& answer, Ou
   }
   const bool replaces = is_own && answer.has_next();
   if (replaces) {
-    if (answer.next().facts_version() != own_.facts_version()) own_ = answer.next();
+    if (answer.next().facts_version() != own_.facts_version()) {
+      own_ = answer.next();
+      FindLatestEras(own_);
+    }
     own_.set_stamp(answer.next().stamp());
     own_.set_version(answer.next().version());
     own_encoded_ = std::make_shared<const std::string>(EncodeNotebook(own_));

@@ -23,7 +23,9 @@ class Notebooks {
   // lost.
   bool all_checked() const { return unchecked_.empty(); }
 
-  void Show(wire::Heartbeat& heartbeat) const;
+  // A server may have been replaced, by one that has never seen this node's notebook.
+  void NoteBrokenConnection();
+  void Show(wire::Heartbeat& heartbeat);
   // Returns whether the node has just left a history that etcd has lost.
   bool Hear(const Address& from, const wire::NotebookAnswer& answer, Outbox& outbox);
 
@@ -36,6 +38,7 @@ class Notebooks {
  private:
   wire::Notebook own_;
   std::shared_ptr<const std::string> own_encoded_;
+  int heartbeats_with_eras_ = 0;
   std::vector<wire::Notebook> unchecked_;  // That of the kept memory is the first.
 };
 

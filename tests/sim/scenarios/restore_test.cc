@@ -30,23 +30,76 @@ class Restore : public Scenario {
     if (recover) world().etcd.Overwrite(meta::Recovered(backup.record, world().scheduler.random().Next()));
     Restart(Metas());
   }
-  void RetireLastServer() {
-    world().Retire(world().metas.back(), world().metas.front(), /*dead=*/false);
-    EXPECT_TRUE(world().Await(30s, [&] { return !world().metas.back().up(); }));
+  // A Remove is lost, of a key whose one holder was stopped before the backup. Every server dies with etcd.
+  Item LoseARemoveOfAnAbsentKey(size_t nodes, bool snapshot) {
+    BootForHolds({.nodes = static_cast<uint32_t>(nodes), .replicas = 1, .ssd_bytes = 1 << 20});
+    const Item item = Saved();
+    holder_ = HoldersOf(item).front();
+    RunFor(3s);
+    static_cast<NodeHost*>(holder_)->Terminate();
     RunFor(1s);
-  }
-  // Two servers run from the backup, through that history, until they have found the restore.
-  bool AllIsGivenBackOf(const std::function<void()>& lost_history) {
-    BootForHolds({});
-    for (MetaHost& server : world().metas) server.may_fail = true;
-    RetireLastServer();
     const EtcdCluster::Backup before = world().etcd.BackUp();
-    lost_history();
+    EXPECT_TRUE(world().ConfirmsRemove(client(), item));
     RunFor(2s);
-    world().etcd.Restore(before);
+    for (NodeHost& node : world().nodes) {
+      if (node.running()) node.CutPower();
+    }
+    for (MetaHost& server : world().metas) server.Kill();
+    snapshot ? world().etcd.RestoreSnapshot(before) : world().etcd.Restore(before);
+    Restart(Metas());
+    holder_->Start();
+    return item;
+  }
+  bool IsEverRead(const Item& item, Duration period) {
+    for (const Time end = world().scheduler.now() + period; world().scheduler.now() < end; RunFor(50ms)) {
+      if (world().Get(client(), item, 100ms) == StopReason::kNone) return true;
+    }
+    return false;
+  }
+  void RepeatAndRelease(const Item& item) {
+    world().Heal();
+    ASSERT_TRUE(AwaitReady() && world().ConfirmsRemove(client(), item));
+    ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
+    RunFor(3s);
+    EXPECT_FALSE(record().holding);
+    EXPECT_EQ(Get(item), StopReason::kMiss);
+  }
+  // A node is stopped in a history that is then lost, whose last eras only it has seen. Its link stalls as
+  // soon as it is asked for its facts.
+  void ReturnSlowlyAfterARelease(bool restored_again) {
+    BootForHolds({.metas = 1, .ssd_bytes = 1 << 20});
+    RunFor(3s);
+    NodeHost& late = world().nodes.back();
+    const auto lose_history = [&](bool recover) {
+      const EtcdCluster::Backup before = world().etcd.BackUp();
+      for (NodeHost& node : world().nodes) {
+        if (&node != &late) node.Terminate();
+      }
+      RunFor(1s);
+      RunAhead();
+      late.Terminate();
+      RunFor(1s);
+      PutBack(before, recover);
+      for (NodeHost& node : world().nodes) {
+        if (&node != &late) node.Start();
+      }
+      RunFor(2 * kTiming.grace);
+    };
+    lose_history(/*recover=*/true);
+    ASSERT_TRUE(world().ReleaseHold(record().hold()));
+    if (restored_again) {
+      late.Start();
+      RunFor(5s);
+      lose_history(/*recover=*/false);
+    }
+    ASSERT_FALSE(record().holding);
+    world().network.filter = [&late, asked = std::make_shared<bool>()](const Packet& packet) {
+      *asked |= std::ranges::any_of(packet.message->notebook_answers(), &wire::NotebookAnswer::wanted);
+      return &packet.from != &late || !*asked;
+    };
+    late.Start();
     RunFor(5s);
-    EXPECT_TRUE(record().holding);
-    return record().AllGivenBack();
+    StopHolding();
   }
   bool IsNode(const Process& process) {
     return std::ranges::any_of(world().nodes, [&](const Process& node) { return &node == &process; });
@@ -117,6 +170,8 @@ class Restore : public Scenario {
     world().Heal();
     ASSERT_TRUE(AwaitReady());
   }
+
+  Process* holder_ = nullptr;
 };
 
 TEST_F(Restore, AnObjectAloneShowsTheLoss) {
@@ -254,7 +309,7 @@ TEST_F(Restore, AServerThatWasPausedBeginsAnEraWithItsFirstSwap) {
   }
 }
 
-TEST_F(Restore, ACutOffServerStaysInDebtAndItsRemoveCountsAfterTheRelease) {
+TEST_F(Restore, ACutOffServersRemoveCountsAfterTheRelease) {
   BootForHolds({});
   for (MetaHost& server : world().metas) server.may_fail = true;
   const Item item = Saved();
@@ -270,7 +325,7 @@ TEST_F(Restore, ACutOffServerStaysInDebtAndItsRemoveCountsAfterTheRelease) {
   RunFor(5s);
   for (MetaHost& server : world().metas) server.Start();
   RunFor(2 * kTiming.grace);
-  EXPECT_FALSE(record().debts.debtors.empty() || world().TakeSurvey().all_given_back);
+  EXPECT_EQ(world().TakeSurvey().unfenced, std::vector{late.name()});
   ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
   RunFor(1s);
   late.Resume();
@@ -280,23 +335,97 @@ TEST_F(Restore, ACutOffServerStaysInDebtAndItsRemoveCountsAfterTheRelease) {
   EXPECT_EQ(Get(item), StopReason::kMiss);
 }
 
-TEST_F(Restore, ServersThatRanThroughoutGiveAllBack) {
-  EXPECT_TRUE(AllIsGivenBackOf([&] { EXPECT_TRUE(world().ConfirmsRemove(client(), Saved())); }));
+TEST_F(Restore, ASnapshotShowsItsOwnRestore) {
+  const Item item = LoseARemoveOfAnAbsentKey(/*nodes=*/1, /*snapshot=*/true);
+  EXPECT_FALSE(IsEverRead(item, 2 * kTiming.grace));
+  RepeatAndRelease(item);
+  Restart(Metas());
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_FALSE(record().holding);
 }
 
-TEST_F(Restore, AServerThatHasForgottenARemoveDoesNotPay) {
-  EXPECT_FALSE(AllIsGivenBackOf([&] {
-    meta::simulated_memory_bounds.written_bytes = 0;
-    EXPECT_TRUE(world().ConfirmsRemove(client(), Saved()));
-  }));
+TEST_F(Restore, ARebuildWaitsForHalfOfTheNotebooks) {
+  const Item item = LoseARemoveOfAnAbsentKey(/*nodes=*/4, /*snapshot=*/false);
+  EXPECT_FALSE(IsEverRead(item, kTiming.grace - 2s));
+  RepeatAndRelease(item);
 }
 
-TEST_F(Restore, NobodyPaysForAServerThatCameAndWent) {
-  EXPECT_FALSE(AllIsGivenBackOf([&] {
-    world().metas.back().Start();
-    RunFor(3s);
-    RetireLastServer();
-  }));
+TEST_F(Restore, APowerCutThatMostNodesDoNotSurviveNeedsNoOperator) {
+  BootForHolds({.nodes = 4, .replicas = 1, .ssd_bytes = 1 << 20});
+  const Item item = Saved();
+  auto& holder = static_cast<NodeHost&>(*HoldersOf(item).front());
+  RunFor(3s);
+  holder.Terminate();
+  RunFor(1s);
+  for (NodeHost& node : world().nodes) {
+    if (node.running()) node.CutPower();
+  }
+  PutBack(world().etcd.BackUp(), /*recover=*/false);
+  holder.Start();
+  EXPECT_TRUE(IsEverRead(item, kTiming.grace + 1s));
+  EXPECT_FALSE(record().holding);
+}
+
+// The lost history drops a backup, which takes the shard from a set that no longer counts on it.
+TEST_F(Restore, NoRemoveOrClearIsConfirmedWhileServersOfTheLostHistoryMayAnswer) {
+  BootForHolds({});
+  world().scheduler.excuses = [](std::string_view check) {
+    return check == "saved" || check == "revived" || check == "winners" || check == "deposed" ||
+           check == "committed";
+  };
+  for (MetaHost& server : world().metas) server.may_fail = true;
+  const Item item = Saved();
+  RunFor(3s);
+  const EtcdCluster::Backup before = world().etcd.BackUp();
+  MetaHost& third = backup(1);
+  const Processes two = MetasBut({&third});
+  third.Pause();
+  world().network.filter = [&third](const Packet& packet) { return &packet.to != &third; };
+  RunFor(3s);
+  for (Process* server : two) server->Pause();
+  world().etcd.RestoreSnapshot(before);
+  StopHolding();
+  third.Resume();
+  ASSERT_TRUE(RunUntil([&] { return record().holding && &leader() == &third; }));
+  ASSERT_TRUE(world().ReleaseHold(record().hold()));
+  EXPECT_EQ(Put(NewItem()), PutResult::kStored);
+  for (Process* server : two) {
+    EXPECT_FALSE(world().ConfirmsRemove(client(), item, 10s));
+    EXPECT_FALSE(world().ConfirmsClear(client(), item.key.key.name_space, 10s));
+    server->Kill();
+    server == two.front() ? server->Start()
+                          : world().Retire(static_cast<MetaHost&>(*server), third, /*dead=*/true);
+  }
+  EXPECT_TRUE(world().ConfirmsRemove(client(), item) && Cleared(item));
+}
+
+TEST_F(Restore, ASlowWitnessOfAReleasedLossCausesNoSecondHold) {
+  ReturnSlowlyAfterARelease(/*restored_again=*/false);
+  EXPECT_FALSE(record().holding);
+  RunFor(5s);
+  EXPECT_FALSE(record().holding);
+}
+
+TEST_F(Restore, ASlowWitnessOfALaterLossDoes) {
+  ReturnSlowlyAfterARelease(/*restored_again=*/true);
+  ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
+}
+
+TEST_F(Restore, AnEraThatAnEarlierReleaseForgotCausesNoHold) {
+  BootForHolds({.metas = 1});
+  meta::simulated_memory_bounds = {.eras = 4, .eras_per_volume = 2};
+  RunFor(3s);
+  const uint64_t last_seen = record().version;
+  world().nodes.front().Pause();
+  RunAhead();
+  ASSERT_TRUE(record().eras.IsForgotten(last_seen));
+  ASSERT_GT(absl::erase_if(world().etcd.archive(),
+                           [](const auto& entry) { return entry.first.find("/eras/") != std::string::npos; }),
+            0);
+  world().Heal();
+  ASSERT_TRUE(AwaitReady());
+  RunFor(3s);
+  EXPECT_FALSE(record().holding);
 }
 
 TEST_F(Restore, ANotebookFromAForgottenEraIsHeldOnce) {

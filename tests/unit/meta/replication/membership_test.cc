@@ -114,6 +114,38 @@ TEST(Membership, ANameMovesOnlyFromAServerThatHasStopped) {
   EXPECT_EQ(pool.Holds(2), 12);
 }
 
+TEST(Membership, ANameFencesNothing) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  for (int server = 0; server < 3; ++server) pool[server].paused = true;
+  pool.Start(3, "meta-0");
+  pool.Run(30s);
+  ASSERT_FALSE(pool[3].outcome);
+  EXPECT_EQ(pool.ledger.rebuilds, 0);
+
+  pool.Kill(0);
+  wire::Retire request;
+  request.set_server(pool.record().servers[1].name);
+  request.set_dead(true);
+  EXPECT_THAT(request.server(), HasSubstr("meta-0@"));
+  ASSERT_EQ(pool[3].replicator->Retire("operator", request), "");
+  pool.Run(10s);
+  EXPECT_EQ(pool.Leads(3), 12);
+}
+
+TEST(Membership, AServerThatHasLostItsNameHandsOverAndStops) {
+  TestPool pool(1);
+  ASSERT_TRUE(pool.Settle());
+  pool[0].paused = true;
+  pool.Start(1, "meta-0");
+  pool.Run(10s);
+  pool[0].paused = false;
+  ASSERT_LT(pool.RunUntil([&] { return pool[0].outcome.has_value(); }), 10s);
+  EXPECT_THAT(std::string(pool[0].outcome->message()), HasSubstr("taken the name"));
+  EXPECT_EQ(pool.Leads(1), 12);
+  EXPECT_EQ(pool.ledger.rebuilds, 0);
+}
+
 TEST(Membership, StoppingEveryServerAtOnceWaitsForNobody) {
   TestPool pool(3);
   ASSERT_TRUE(pool.Settle());
