@@ -1,8 +1,9 @@
-"""Three busy members of etcd must not look restored, through elections, kills and the replacement of a member.
+"""Three busy members of etcd must not look restored, through elections, kills and the replacement of a
+member.
 
-Others write to etcd all the while. The metadata servers reach it through every member, and each fault makes them
-gauge its slack. Passes if there is no hold, and then one after a snapshot is restored with nothing else to show it.
-A number says how often to go through the faults. The `etcd` on the PATH is tested.
+Others write to etcd all the while. The metadata servers reach it through every member, and each fault makes
+them gauge its slack. Passes if there is no hold, and then one after a snapshot is restored with nothing else
+to show it. A number says how often to go through the faults. The `etcd` on the PATH is tested.
 """
 
 import contextlib

@@ -1,8 +1,8 @@
 """A metadata server that cannot reach a restored etcd gives no Removes back, and nothing said so.
 
 The guide took that silence for success, so the operator repeated nothing, and removed keys came back. Passes
-if `recover` and the status say to repeat the Removes, and no removed key is read once they are. With `control`
-nobody is cut off, and nothing is repeated, since every server writes its Removes back.
+if `recover` and the status say to repeat the Removes, and no removed key is read once they are. With
+`control` nobody is cut off, and nothing is repeated, since every server writes its Removes back.
 """
 
 import json

@@ -1,7 +1,7 @@
 """Older copies of all etcd's disks undo a Remove, if nothing in reach knows of the loss.
 
-That is a limit: etcd and the node then hold just what a power cut at the time of the copy would have left. Passes
-if the removed key is not read. With `control`, the operator runs `kvtarn recover`, as the guide says.
+That is a limit: etcd and the node then hold just what a power cut at the time of the copy would have left.
+Passes if the removed key is not read. With `control`, the operator runs `kvtarn recover`, as the guide says.
 """
 
 import json

@@ -132,7 +132,7 @@ std::optional<int64_t> NumberIn(const json& answer, const std::string& where) {
   const json::json_pointer at(where);
   int64_t number = 0;
   if (!answer.is_object() || !answer.contains(at) || !answer[at].is_string() ||
-      !absl::SimpleAtoi(answer[at].get<std::string>(), &number))
+      !absl::SimpleAtoi(answer[at].get<std::string>(), &number) || number < 0)
     return std::nullopt;
   return number;
 }

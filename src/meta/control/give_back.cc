@@ -39,9 +39,8 @@ uint64_t LaterOf(uint64_t one, uint64_t other, const Eras& eras) {
 // Whether the record may have forgotten a removal that followed this change of the pattern's quota.
 class ForgottenRemovals {
  public:
-  // The record lists every removal from the version `until` on.
-  ForgottenRemovals(const PoolRecord& record, const Eras& eras, uint64_t until)
-      : record_(record), eras_(eras), until_(until) {}
+  ForgottenRemovals(const PoolRecord& record, const Eras& eras)
+      : record_(record), eras_(eras), until_(RemovalsListedFrom(record, eras)) {}
 
   bool MayFollow(const std::string& pattern, uint64_t changed_in) const {
     return until_ != 0 && eras_.RankOf(changed_in) < eras_.RankOf(until_) &&
@@ -54,10 +53,9 @@ class ForgottenRemovals {
   uint64_t until_;
 };
 
-// A quota that the lost history once had, and lacked in the end, was removed there. That needs no list of
-// removals, which release 0.4.0 may have shortened without a trace.
+// A quota that the lost history once had, and lacked in the end, was removed there.
 void GiveBackForgottenRemovals(const PoolRecord& lost, PoolRecord& next) {
-  const ForgottenRemovals forgotten(lost, next.eras, lost.version + 1);
+  const ForgottenRemovals forgotten(lost, next.eras);
   for (const auto& [pattern, limit_bytes] : std::exchange(next.quotas, {})) {
     const auto change = next.quota_changed_in.find(pattern);
     const uint64_t set_in = change == next.quota_changed_in.end() ? 0 : change->second;
@@ -73,7 +71,7 @@ void GiveBackForgottenRemovals(const PoolRecord& lost, PoolRecord& next) {
 // Of two changes to one pattern, or of two limits that overlap, the later stands.
 void GiveBackQuotas(const PoolRecord& lost, PoolRecord& next) {
   GiveBackForgottenRemovals(lost, next);
-  const ForgottenRemovals forgotten(next, next.eras, RemovalsListedFrom(next, next.eras));
+  const ForgottenRemovals forgotten(next, next.eras);
   next.quota_removals_listed_from =
       LaterOf(RemovalsListedFrom(next, next.eras), RemovalsListedFrom(lost, next.eras), next.eras);
   for (const auto& change : lost.quota_changed_in) {

@@ -62,6 +62,9 @@ wire::NotebookAnswer& Witnesses::Answer(const Address& to, const wire::Notebook&
 
 void Witnesses::Hear(Instant now, const Address& from, const wire::Heartbeat& heartbeat) {
   heard_at_[std::hash<std::string>()(heartbeat.name())] = now;
+  const bool has_session =
+      heartbeat.map_version() != 0 && heartbeat.unattached_shards_size() < std::ssize(record_.shards);
+  if (awaits_half_ && has_session) checked_nodes_.insert(std::hash<std::string>()(heartbeat.name()));
   bool asked = false;
   for (const wire::Notebook& notebook : heartbeat.notebooks()) {
     const bool trusted = KVTARN_MUTANT("notebook_replaced_unchecked");

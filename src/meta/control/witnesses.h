@@ -89,8 +89,8 @@ class Witnesses {
   Instant listened_by_ = kNever;
   bool awaits_half_ = true;
   std::optional<size_t> listed_nodes_;
-  absl::flat_hash_set<size_t>
-      checked_nodes_;  // Hashes of names. A node offers no page before its notebooks are checked.
+  // By the hash of a node's name. It offers no page, and so has no session, before its notebooks are checked.
+  absl::flat_hash_set<size_t> checked_nodes_;
   Duration awaited_half_for_{};
   Instant counted_at_ = kNever;
   Instant facts_paced_until_{};  // Until when sending them would last, at their allowed rate.

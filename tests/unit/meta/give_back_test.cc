@@ -159,15 +159,6 @@ TEST_F(GiveBackTest, ARemovalOfAQuotaStandsThoughItIsForgotten) {
   EXPECT_TRUE(Given(with_forgotten_removal(backup_), limited).quotas.empty());
 }
 
-TEST_F(GiveBackTest, ALostRemovalIsGivenBackFromAListThatWasShortenedWithoutATrace) {
-  const PoolRecord limited = WithQuota(backup_, "a/*", 1);
-  PoolRecord lost = InNewEra(limited);
-  lost.quotas.clear();
-  lost.quota_changed_in.clear();
-  EXPECT_THAT(Given(WithQuota(limited, "b/*", 2), lost).quotas,
-              testing::ElementsAre(testing::Pair("b/*", 2)));
-}
-
 TEST_F(GiveBackTest, AShortListOfRemovalsStillShowsThatSomeWereForgotten) {
   const PoolRecord limited = WithQuota(backup_, "a/*", 1);
   PoolRecord lost = WithQuota(limited, "b/*", 0);
