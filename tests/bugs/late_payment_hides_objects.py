@@ -80,7 +80,8 @@ for i in (1, 2):  # As a supervisor would.
 time.sleep(22)  # The rebuild.
 if "control" in sys.argv:
     wake_m0()
-run("clear", "another", ADDRESS)
+# A paused server is unfenced, so this takes effect and is not confirmed.
+assert (run("clear", "another", ADDRESS, code=None).returncode == 0) == ("control" in sys.argv)
 run("release", ADDRESS)
 wait_until(lambda: all(client.get(key) == b"first" for key in keys), "the release")
 
