@@ -51,10 +51,7 @@ class Restore : public Scenario {
     return item;
   }
   bool IsEverRead(const Item& item, Duration period) {
-    for (const Time end = world().scheduler.now() + period; world().scheduler.now() < end; RunFor(50ms)) {
-      if (world().Get(client(), item, 100ms) == StopReason::kNone) return true;
-    }
-    return false;
+    return world().Await(period, [&] { return world().Get(client(), item, 100ms) == StopReason::kNone; });
   }
   void RepeatAndRelease(const Item& item) {
     world().Heal();
