@@ -54,6 +54,11 @@ A read through the log would do that too, but would itself add to the slack.
 
 The wheel carries Debian's program. 3.5 and later were **not tried**: conda-forge had none here, and the Go module proxy was out of reach. The argument uses only Raft and the three fields of the status.
 
+**A miss that the simulator found.** Seed 70218 of the restored runs, one of 3,900, undid a Remove. It restored a second snapshot 18 s after the first, so the slack fell by only a few.
+The simulated gauge put each bound up to eight away, and that hid the fall. Its jitter was wrong in one way: it came from no entries, so it lowered the stored bound without the revisions that make up for that.
+But real writes during the gauge raise the upper bound just so, and a tighter bound would cause false holds. This is `-DBUSY_ETCD` again, and docs/restores.md states it.
+The simulator's jitter now comes from puts in the log, and there are none between a restore and its first swap.
+
 ## The limits, and their proofs
 
 **Older copies of all etcd's disks.** Take two histories that agree until a moment T, when the node that holds a key has stopped. In the first, the power fails at T.

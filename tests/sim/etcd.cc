@@ -89,13 +89,16 @@ void EtcdCluster::Write(const std::string& value) {
   for (const auto& observer : on_changed) observer(before);
 }
 
-// The bounds are apart by the entries that are on their way, of which there are more at some times.
+// The bounds are apart by the puts that others make meanwhile. They make none until a restored etcd has had
+// its first swap, since those could hide a small fall (docs/promises.md).
 meta::Etcd::Done EtcdClient::Gauged(Done done) {
   if (!std::exchange(gauges_, false)) return done;
   return [this, done = std::move(done)](Instant now, std::optional<std::string> value) {
     const int64_t slack = cluster_.raft_index_ - cluster_.revision_;
-    const int64_t on_their_way = cluster_.raft_index_ % 3 * 4;
-    slack_ = {.least = slack - on_their_way, .most = slack + on_their_way};
+    const int64_t puts = cluster_.values_.size() > 1 ? cluster_.raft_index_ % 3 * 4 : 0;
+    cluster_.raft_index_ += puts;
+    cluster_.revision_ += puts;
+    slack_ = {.least = slack - puts, .most = slack + puts};
     done(now, std::move(value));
   };
 }
