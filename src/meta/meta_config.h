@@ -21,8 +21,7 @@ struct MetaConfig {
   uint32_t lanes = 1;                              // See lane.h.
   uint64_t machine = 0;                            // See net/machine.h.
   bool no_fan_out = false;
-  bool keep_leaders = false;                     // Never hand a shard over merely to even the load.
-  std::optional<uint64_t> doubted_restore = {};  // The payments for it do not count (control/receipts.h).
+  bool keep_leaders = false;  // Never hand a shard over merely to even the load.
 };
 
 }  // namespace kvtarn::meta

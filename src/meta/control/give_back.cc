@@ -144,7 +144,6 @@ void NoteRestore(uint64_t era_base, PoolRecord& next) {
 
 // Sees that the restore before this era has a hold, unless it has had one.
 void HoldFor(uint64_t era_base, PoolRecord& next) {
-  if (era_base != next.debts.restore) next.debts = {};
   if (era_base > next.held_before) {
     HoldBefore(era_base, next);
   } else if (!next.holding && !next.known_restores.contains(era_base) &&
@@ -166,6 +165,12 @@ bool AccountsFor(const PoolRecord& record, uint64_t version) {
          (version <= record.newest_lost && WasLostInKnownRestore(record, version));
 }
 
+bool PartedAtKnownRestore(const PoolRecord& record, std::span<const uint64_t> latest_eras) {
+  const auto shared =
+      std::ranges::find_if(latest_eras, [&](uint64_t base) { return IsListed(base, record); });
+  return shared != latest_eras.end() && record.known_restores.contains(record.eras.FirstAfter(*shared + 1));
+}
+
 uint64_t RemovalsListedFrom(const PoolRecord& record, const Eras& eras) {
   if (KVTARN_MUTANT("forgotten_removal_undone")) return 0;
   std::vector<uint64_t> removals;
@@ -180,7 +185,9 @@ uint64_t RemovalsListedFrom(const PoolRecord& record, const Eras& eras) {
 void HoldBefore(uint64_t era_base, PoolRecord& next) {
   NoteRestore(era_base, next);
   next.held_before = era_base;
-  next.debts = {};
+  if (!KVTARN_MUTANT("hold_fences_nobody")) {
+    for (const ServerRecord& server : next.servers) next.unfenced.insert(server.id);
+  }
   next.holding = !KVTARN_MUTANT("loss_holds_nothing");
   absl::erase_if(next.orders, [&](const auto& each) {
     return each.second.kind == NodeOrder::Kind::kDrain && each.second.given_in < era_base;
@@ -222,24 +229,6 @@ void GiveBack(const PoolRecord& lost, PoolRecord& next) {
   GiveBackMaxAges(lost, next);
   GiveBackRetirements(lost, next);
   KVTARN_INVARIANT(AccountsFor(next, lost.version));
-}
-
-void GiveBackAsServer(const PoolRecord& lost, PoolRecord& next) {
-  const bool was_holding = next.holding;
-  GiveBack(lost, next);
-  const auto charge = [&](const PoolRecord& record) {
-    for (const ServerRecord& server : record.servers)
-      next.debts.debtors.try_emplace(server.id, Debts::Debtor{server.name});
-  };
-  if (next.holding && !was_holding) {
-    next.debts = {.restore = next.eras.FirstAfter(lost.version)};
-    charge(next);
-  }
-  // The lost history may have had calls of its own to repeat.
-  if (lost.holding) next.debts = {};
-  if (next.debts.restore == 0) return;
-  charge(lost);
-  next.debts.newest_seen = std::max(next.debts.newest_seen, lost.version);
 }
 
 }  // namespace kvtarn::meta
