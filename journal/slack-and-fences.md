@@ -59,6 +59,8 @@ The simulated gauge put each bound up to eight away, and that hid the fall. Its 
 But real writes during the gauge raise the upper bound just so, and a tighter bound would cause false holds. This is `-DBUSY_ETCD` again, and docs/restores.md states it.
 The simulator's jitter now comes from puts in the log, and there are none between a restore and its first swap.
 
+Seed 71924 restored older disks that no witness showed, and so brought back a drain that had been cancelled. That is the first limit below. The simulated operator now cancels it again, if there is no hold.
+
 ## The limits, and their proofs
 
 **Older copies of all etcd's disks.** Take two histories that agree until a moment T, when the node that holds a key has stopped. In the first, the power fails at T.

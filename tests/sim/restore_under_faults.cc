@@ -29,8 +29,21 @@ void Restore(World& world, const EtcdCluster::Backup& backup) {
                          check == "committed" || check == "lease" || check == "exit");
   };
   if (recovers) std::ranges::for_each(world.metas, &MetaHost::Kill);
-  dice.Chance(0.5) ? world.etcd.RestoreSnapshot(backup) : world.etcd.Restore(backup);
+  const bool snapshot = dice.Chance(0.5);
+  dice.Trace("it comes from ", snapshot ? "a snapshot" : "older disks");
+  snapshot ? world.etcd.RestoreSnapshot(backup) : world.etcd.Restore(backup);
   if (recovers) world.etcd.Overwrite(meta::Recovered(backup.record, dice.random().Next()));
+}
+
+// A hold cancels the backup's drains. If nothing has shown the loss, a lost cancellation must be repeated.
+void RepeatLostCancellations(World& world) {
+  if (world.etcd.record().holding) return;
+  const wire::ShardMap map = meta::MapOf(world.etcd.record());
+  for (NodeHost& node : world.nodes) {
+    if (std::ranges::count(map.draining(), node.name()) == 0) continue;
+    node.SetDraining(true);
+    node.SetDraining(false);
+  }
 }
 
 }  // namespace
@@ -63,6 +76,7 @@ RunResult RunRestoreUnderFaults(uint64_t seed, const RunOptions& options) {
   workload.Stop();
   Settle(world);
 
+  RepeatLostCancellations(world);
   world.history.ForgetCallsSince(backed_up_at);
   if (world.etcd.record().holding && !world.ReleaseHold(world.etcd.record().hold()))
     dice.Fail("liveness", "the hold is not released");
