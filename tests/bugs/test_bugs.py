@@ -25,6 +25,7 @@ def as_parameter(state, *command):
     marks = {
         "fixed": (),
         "open": pytest.mark.xfail(raises=BugShows, strict=True, reason="an open bug"),
+        "limit": pytest.mark.xfail(raises=BugShows, strict=True, reason="a proved limit"),
         "open-at-times": pytest.mark.xfail(raises=BugShows, reason="an open bug that needs luck to show"),
     }
     return pytest.param(command, marks=marks[state], id="-".join(command))
@@ -52,7 +53,18 @@ def test_every_script_is_run():
     assert scripts == {name for _, name, *_ in CASES} | BY_HAND
 
 
-def test_the_readme_lists_the_open_bugs_and_no_others():
+def scripts_linked_from(text: str) -> set[str]:
+    return set(re.findall(r"\((?:\.\./)?tests/bugs/(\w+)\.py\)", text))
+
+
+def test_the_known_issues_list_the_open_bugs_and_no_others():
     section = (TOP / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    listed = set(re.findall(r"\(tests/bugs/(\w+)\.py\)", section))
-    assert listed - BY_HAND == {name for state, name, *_ in CASES if state != "fixed"}
+    listed = scripts_linked_from(section + (TOP / "docs/known-issues.md").read_text())
+    assert listed - BY_HAND == {name for state, name, *_ in CASES if state.startswith("open")}
+
+
+def test_the_promises_or_the_upgrade_notes_state_each_limit() -> None:
+    stated = scripts_linked_from(
+        (TOP / "docs/promises.md").read_text() + (TOP / "docs/upgrades.md").read_text()
+    )
+    assert stated >= {name for state, name, *_ in CASES if state == "limit"}
