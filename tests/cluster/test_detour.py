@@ -28,9 +28,9 @@ def test_detours_leave_a_server_the_descriptors_for_its_own_callers(make_pool: C
     relay, descriptors = pool["meta-a"], 256
     resource.prlimit(relay.pid, resource.RLIMIT_NOFILE, (descriptors, descriptors))
 
-    def is_answered(lines: contextlib.ExitStack, **way: str) -> bool:
+    def is_answered(lines: contextlib.ExitStack, forward_to: str = "") -> bool:
         with contextlib.suppress(ConnectionError):
-            line = lines.enter_context(Line(relay.listen, **way))
+            line = lines.enter_context(Line(relay.listen, forward_to=forward_to))
             line.send("status_request {}")
             return bool(line.receive())
         return False
@@ -46,8 +46,8 @@ def test_detours_leave_a_server_the_descriptors_for_its_own_callers(make_pool: C
 
 
 def test_an_idle_detour_is_closed_and_a_busy_one_is_not(pool: Pool) -> None:
-    relay, way = pool["meta-a"].listen, {"forward_to": pool["meta-b"].listen}
-    with Line(relay, **way) as busy, Line(relay, **way) as idle:
+    relay, server = pool["meta-a"].listen, pool["meta-b"].listen
+    with Line(relay, forward_to=server) as busy, Line(relay, forward_to=server) as idle:
         idle.send("status_request {}")
         assert idle.receive()
 
