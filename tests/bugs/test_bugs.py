@@ -49,7 +49,11 @@ def test_the_bug_does_not_show(command):
 
 
 def test_every_script_is_run():
-    scripts = {path.stem for path in HERE.glob("*.py") if "\nfrom verdict import" in path.read_text()}
+    scripts = {
+        path.stem
+        for path in HERE.glob("*.py")
+        if re.search("\n(from verdict import|runpy)", path.read_text())
+    }
     assert scripts == {name for _, name, *_ in CASES} | BY_HAND
 
 
