@@ -140,3 +140,16 @@ If you read only three, read the first of each of the first three tables.
 - [What the fixes for 0.5.0 cost, together](cost-of-fixes-0.5.md)
 - [What kvtarn promised at 9484a8c](promises-at-9484a8c.md)
 - [Verdicts on the promises of 9484a8c, at commit 829d608c](verdicts-0.5.md)
+
+## After 0.5.0
+
+- [A benchmark of real agents](agents-benchmark.md)
+- [A change needs most of the caller's addresses](changing-a-pool.md)
+- [Taking a pool down is an explicit act](closing-a-pool.md)
+- [A late metadata server keeps its shards](late-is-not-dead.md)
+- [The other possible losses of 0.5.0](other-losses.md)
+- [A Put replaces an object that cannot be read](replacing-unreadable-objects.md)
+- [How far the gate believes a client](reports-at-the-gate.md)
+- [1,808 nodes again](sixteen-racks-again.md)
+- [Asking etcd whether it was restored, and fencing by address](slack-and-fences.md)
+- [Five possible losses on slow links](slow-link-leftovers.md)

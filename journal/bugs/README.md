@@ -288,7 +288,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A bypassed request was answered from the old weights' state](bypassed_request_keeps_old_state.md)
 - [One bit of a catalogue erased 1,986 of 2,000 objects](catalogue-bit-loses-drive.md)
 - [Cleared objects stayed in the drives' files](clear-leaves-bytes.md)
-- [Detours swamp a large pool whose network is overloaded](detours-swamp-a-large-pool.md)
+- [Detours swamped a large pool whose network was overloaded](detours-swamp-a-large-pool.md)
 - [A drive at its quota was given up as failed](disk-quota-fails-drive.md)
 - [A drain freed a replica whose copy was not confirmed](drain-outruns-verdict.md)
 - [Erasure evicted from a pool with room](erasure-evicts.md)
@@ -466,3 +466,11 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A client that was still choosing its pool never learnt a name's new addresses](moved-name-strands-client.md)
 - [A server without etcd lost its shards only by luck](takeover-waits-for-luck.md)
 - [Beside a cut-off rack, sound nodes were called stuck, and Puts failed](examiners-in-lockstep.md)
+- [The fault checker excused too much](checker-excused-too-much.md)
+- [A file was named by its path, so an edit gave wrong answers](files-named-by-path.md)
+- [A server without descriptors refused honest logins as "passed on"](honest-login-called-passed-on.md)
+- [An object that was published with `keep_for` was evicted within its time](keep-for-turned-away.md)
+- [A late answer made a restore miss an object that was there](late-answer-ends-read.md)
+- [Packet loss stopped repair](lossy-links-stop-repair.md)
+- [A recovered server believed a late message from the history that etcd had lost](lost-history-overheard.md)
+- [Two nodes on one server starved restores, and a token could gain by lying](two-nodes-starve-restores.md)

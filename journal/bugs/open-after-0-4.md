@@ -1,6 +1,6 @@
 # The bugs that are open after 0.4.0
 
-The README lists them all. These have files of their own:
+This is the list as of 0.5.0. [other-losses](../other-losses.md) and [the known issues](../../docs/known-issues.md) say what is left of it. These have files of their own:
 [old objects that return](../limits-on-removed-objects.md), [superseded members](superseded-member-returns.md), [the holes](holes-left-open.md),
 [a server on a wrong etcd](wrong-etcd-confirms-removes.md), [a crash loop](crash-loop-blocks-puts.md), [NIXL](repeated_hand_off_is_saved.md), [a moved model](moved-model-shares-no-image.md),
 [a quota's holes](quota_leaves_holes.md), [full links](full-links-say-unavailable.md) and [a small node's memory](readers-pass-memory-bound.md).
