@@ -40,3 +40,22 @@ and is stored all the same, since vLLM says that a hit needs it.
   for its classes, so V4 is known by its package.
 
 None of the four has been run on a GPU, with speculation, or in a crowd that preempts.
+
+## Rings, and context parallelism
+
+The four families above were written after 0.4.0, and shipped only in 0.6.0. Qwen4 and DeepSeek-V4.1 followed then, with every kernel in plain PyTorch on vLLM's own caches.
+
+| | What the connector does | Why |
+|---|---|---|
+| A ring | Stores nothing | It holds the tokens of a group that is still open, and a hit ends with a whole block, which closes every group. vLLM's own cache does the same. |
+| Other models' rings | Refuses | The same rule should hold for GLM-5-Next, HY-V4-Flash and Step-5. Nobody has written their kernels' stand-ins. |
+| V4.1's replayed windows | Refuses, and names the flag | vLLM rebuilds a window from only its own tokens. What is computed next then depends on where the hit ended, which no key names. |
+| Decode context parallelism | A block is as many times longer, and each rank has its own keys | Ranks with the same heads hold different tokens. With latent attention, ranks beyond the context's could share, and do not yet. |
+| DeepSeek-V4 in SGLang | Refuses | Not tried. It needs stand-ins for a whole backend and for the copies of two more kinds of host pool. |
+
+Qwen4's backend says that it supports no connector. vLLM reads that only when it chooses among backends, and this model names its own.
+None of the new families gets a seal behind LMCache, where none was compared.
+
+**Two comparisons failed at first, for one reason.** After a restored answer, the server without the connector had a hit of another length: 768 tokens against 1,024 for DeepSeek-V4, and 1,024 against 512 for Qwen4.
+The rest was then computed in other steps, which rounds differently. That moved V4's log-probabilities by up to 0.001. It moved one of Qwen4's by 0.28, probably since a rounded score picked another group.
+Both servers now have the same hit, and must agree bit for bit.

@@ -5,8 +5,11 @@ The models, layers, caches, block tables and scheduler are vLLM's own, and those
 sees. Each function keeps its state where the real kernel does, and nowhere else.
 """
 
+import importlib.util
 import sys
+import zlib
 from types import SimpleNamespace
+from unittest import mock
 
 import torch
 import vllm
@@ -20,6 +23,60 @@ def install() -> None:
         _install_mamba()
     _install_linear_attention()
     _install_sparse_attention()
+    if not IS_OLD:
+        _install_mistral_large_4()
+    keep_prefix_caching()
+    draw_dummy_weights()
+
+
+def keep_prefix_caching() -> None:
+    from vllm.platforms.cpu import CpuPlatform
+
+    usual_configure = CpuPlatform.check_and_update_config
+
+    def configure(config):
+        """vLLM turns these off for its own latent attention on a CPU."""
+        steps, tokens = config.scheduler_config, config.scheduler_config.max_num_batched_tokens
+        usual_configure(config)
+        steps.enable_chunked_prefill, steps.max_num_batched_tokens = True, tokens
+        config.cache_config.enable_prefix_caching = True
+
+    CpuPlatform.check_and_update_config = staticmethod(configure)
+
+
+def draw_dummy_weights() -> None:
+    """Those of `--load-format dummy` are otherwise so small that no answer depends on the state."""
+    from vllm.model_executor.model_loader.dummy_loader import DummyModelLoader
+
+    def draw(_loader: object, model: torch.nn.Module, _config: object) -> None:
+        for name, weights in model.named_parameters():
+            if "norm" in name and name.endswith("weight"):
+                weights.data.fill_(1)
+            elif weights.is_floating_point():
+                weights.data.normal_(
+                    0, 0.1, generator=torch.Generator().manual_seed(zlib.crc32(name.encode()))
+                )
+
+    DummyModelLoader.load_weights = draw
+
+
+def _install_mistral_large_4() -> None:
+    """Its package refuses to be imported on a CPU, though the modules in it do not."""
+    package = "vllm.models.mistral.mistral_large4"
+    sys.modules[package] = importlib.util.module_from_spec(importlib.util.find_spec(package))
+    from vllm.models.mistral.mistral_large4.nvidia.model import MistralLarge4ForCausalLM
+    from vllm.models.mistral.nvidia import indexer
+    from vllm.v1.worker.cpu import attn_utils
+
+    sys.modules[package].MistralLarge4ForCausalLM = MistralLarge4ForCausalLM
+    torch.cuda.Event = mock.Mock
+    attn_utils.Attention = attn_utils.AttentionLayerBase  # As on a GPU, any kind of layer may share a cache.
+    attn_utils.AttentionLayerBase.kv_sharing_target_layer_name = None
+    indexer.per_token_group_quant_fp8 = _leave_unquantized
+
+
+def _leave_unquantized(queries: torch.Tensor, *_: object, **__: object) -> tuple[torch.Tensor, torch.Tensor]:
+    return queries, torch.ones(len(queries), 1)
 
 
 def _install_mamba() -> None:
@@ -71,12 +128,12 @@ def _install_linear_attention() -> None:
     )
 
 
-def _rows(cache: torch.Tensor, table: torch.Tensor, length: int) -> torch.Tensor:
+def read(cache: torch.Tensor, table: torch.Tensor, length: int) -> torch.Tensor:
     """A request's tokens, from a cache that is laid out by block and then by token."""
     return cache[table[: -(-length // cache.shape[1])].long()].flatten(0, 1)[:length]
 
 
-def _write(cache: torch.Tensor, slots: torch.Tensor, rows: torch.Tensor) -> None:
+def write(cache: torch.Tensor, slots: torch.Tensor, rows: torch.Tensor) -> None:
     slots = slots.flatten()[: len(rows)]
     cache[slots[slots >= 0] // cache.shape[1], slots[slots >= 0] % cache.shape[1]] = rows[slots >= 0]
 
@@ -97,10 +154,10 @@ def _install_sparse_attention() -> None:
         batch, cache = batches[self.k_cache.prefix], self.k_cache.kv_cache
         scales = keys.abs().amax(-1, keepdim=True) / 448
         packed = (keys / scales).to(torch.float8_e4m3fn).view(torch.uint8), scales.view(torch.uint8)
-        _write(cache, batch.slots, torch.cat(packed, -1))
+        write(cache, batch.slots, torch.cat(packed, -1))
         self.topk_indices_buffer[: len(keys)] = -1
         for n, length in enumerate(batch.lengths):
-            span, rows = slice(*batch.bounds[n : n + 2]), _rows(cache, batch.table[n], length)
+            span, rows = slice(*batch.bounds[n : n + 2]), read(cache, batch.table[n], length)
             known = rows[:, :-4].view(torch.float8_e4m3fn).float() * rows[:, -4:].clone().view(torch.float32)
             scores = ((queries[span] @ known.T).relu() * weights[span, :, None]).sum(1)
             is_later = torch.arange(length) > torch.arange(length - len(scores), length)[:, None]
@@ -120,7 +177,7 @@ def _install_sparse_attention() -> None:
 
     def store(_self, latent, rope, cache, slots, *_):
         if cache.numel():
-            _write(cache, slots, torch.cat([latent, rope.squeeze(1)], -1))
+            write(cache, slots, torch.cat([latent, rope.squeeze(1)], -1))
 
     class Batches(AttentionMetadataBuilder):
         def __init__(self, kv_cache_spec, layer_names, vllm_config, device):
@@ -142,22 +199,14 @@ def _install_sparse_attention() -> None:
                 prefill=None,
             )
 
-    usual_backend, usual_configure = CpuPlatform.get_attn_backend_cls, CpuPlatform.check_and_update_config
+    usual_backend = CpuPlatform.get_attn_backend_cls
 
     def backend(selected_backend, attn_selector_config, **options):
         if attn_selector_config.use_sparse:
             return f"{xpu_mla_sparse.__name__}.XPUMLASparseBackend"
         return usual_backend(selected_backend, attn_selector_config, **options)
 
-    def configure(config):
-        """vLLM turns these off for its own latent attention on a CPU."""
-        steps, tokens = config.scheduler_config, config.scheduler_config.max_num_batched_tokens
-        usual_configure(config)
-        steps.enable_chunked_prefill, steps.max_num_batched_tokens = True, tokens
-        config.cache_config.enable_prefix_caching = True
-
     CpuPlatform.get_attn_backend_cls = staticmethod(backend)
-    CpuPlatform.check_and_update_config = staticmethod(configure)
     SparseAttnIndexer.forward = choose
     xpu_mla_sparse.XPUMLASparseImpl.forward_mqa = attend
     xpu_mla_sparse.XPUMLASparseImpl.do_kv_cache_update = store
@@ -166,4 +215,4 @@ def _install_sparse_attention() -> None:
     indexer.DeepseekV32IndexerBackend.get_builder_cls = staticmethod(lambda: Batches)
     # vLLM gives latent attention on a CPU blocks of this size.
     indexer.DeepseekV32IndexerBackend.get_supported_kernel_block_sizes = staticmethod(lambda *_: [16])
-    deepseek_v2.per_token_group_quant_fp8 = lambda queries, *_, **__: (queries, torch.ones(len(queries), 1))
+    deepseek_v2.per_token_group_quant_fp8 = _leave_unquantized

@@ -1,5 +1,5 @@
-"""The rest of what docs/vllm.md says is refused or kept apart, on vLLM's own configurations, requests and
-layers. Most cannot be served on a CPU."""
+"""The rest of what docs/using/vllm.md says is refused or kept apart, on vLLM's own configurations,
+requests and layers. Most cannot be served on a CPU."""
 
 import contextlib
 import dataclasses
@@ -90,7 +90,6 @@ def test_an_unsafe_option_is_refused(running_engine, llama, options, reason):
 @pytest.mark.parametrize(
     ("section", "name", "value", "reason"),
     [
-        ("parallel_config", "decode_context_parallel_size", 2, "context parallelism"),
         ("parallel_config", "prefill_context_parallel_size", 2, "context parallelism"),
         ("parallel_config", "distributed_executor_backend", "trainer.Executor", "with the executor trainer"),
         ("parallel_config", "enable_elastic_ep", True, "elastic expert parallelism"),
@@ -174,6 +173,8 @@ def test_a_check_whose_attribute_is_gone_stops_the_server(running_engine, llama)
 def test_layers_that_keep_their_state_in_another_way_are_refused(running_engine, llama, kind):
     (group,) = running_engine.scheduler.kv_cache_config.kv_cache_groups
     if hasattr(group, "manager_config"):
+        if kind == "CircularBuffer":
+            pytest.skip("later versions judge a ring by its layer")
         manager = getattr(single_type_kv_cache_manager, f"{kind}Manager")
         group = SimpleNamespace(
             manager_config=None, manager_cls=manager, kv_cache_specs=group.kv_cache_specs, block_size=128
@@ -184,6 +185,13 @@ def test_layers_that_keep_their_state_in_another_way_are_refused(running_engine,
         group = dataclasses.replace(group, kv_cache_spec=spec)
     with pytest.raises(ValueError, match=f"cannot store this model's state in full: .*{kind}"):
         start(running_engine, configured(llama), [group])
+
+
+def test_context_parallelism_is_refused_beside_other_groups_and_on_the_older_version(running_engine, llama):
+    config, groups = configured(llama), running_engine.scheduler.kv_cache_config.kv_cache_groups
+    config.parallel_config.decode_context_parallel_size = 2
+    with pytest.raises(ValueError, match="kvtarn.*Leave out --decode-context-parallel-size"):
+        start(running_engine, config, groups if vllm.__version__.startswith("0.32.") else groups * 2)
 
 
 def register(engine, device: str = "cpu") -> None:
@@ -224,8 +232,31 @@ def test_a_layer_that_is_not_known_to_be_causal_is_refused_whatever_its_spec_say
 
 
 def test_a_kind_of_recurrent_layer_that_no_test_serves_is_refused():
-    with pytest.raises(ValueError, match="kvtarn.*have not been tested: a ShortConv"):
-        check_layers([object.__new__(ShortConv)])
+    """Other layers than LFM2's say that they are short convolutions."""
+    other = type("Other", (ShortConv,), {"__module__": "vllm.models.other"})
+    with pytest.raises(ValueError, match="kvtarn.*have not been tested: a Other"):
+        check_layers([object.__new__(other)])
+
+
+def test_a_family_that_was_compared_only_with_this_connector_is_refused_behind_lmcache():
+    check_layers([object.__new__(ShortConv)])
+    with pytest.raises(ValueError, match="kvtarn.*behind LMCache. Use kvtarn's own connector"):
+        check_layers([object.__new__(ShortConv)], behind_lmcache=True)
+
+
+@pytest.mark.parametrize(
+    ("module", "kind"), [("step5", "Step5CSATailRing"), ("glm5next", "Glm5NextTailCache")]
+)
+def test_a_ring_whose_model_has_not_been_compared_is_refused(module, kind):
+    ring = type(kind, (), {"__module__": f"vllm.models.{module}"})
+    with pytest.raises(ValueError, match=f"kvtarn.*not been tested: a {kind}"):
+        check_layers([ring()])
+
+
+def test_a_later_family_with_the_names_of_deepseek_v4_is_refused():
+    later = type("DeepseekV4Attention", (), {"__module__": "vllm.models.deepseek_v42.attention"})
+    with pytest.raises(ValueError, match="kvtarn.*not been tested: a DeepseekV4Attention. See the table"):
+        check_layers([later()])
 
 
 def test_ranks_share_no_keys_for_a_layer_whose_heads_cannot_be_told(running_engine):

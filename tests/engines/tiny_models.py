@@ -104,6 +104,15 @@ _MODELS = {
         "num_experts_per_tok": 1,
         "use_mamba_kernels": False,
     },
+    # Three layers of short convolutions to one of full attention.
+    "lfm2": {
+        "num_hidden_layers": 4,
+        "conv_dim": 256,
+        "tie_word_embeddings": True,
+        "block_dim": 256,
+        "block_ff_dim": 256,
+        "layer_types": ["conv", "conv", "full_attention", "conv"],
+    },
     # Latent attention to the 32 earlier tokens that an indexer chooses.
     "deepseek_v32": {
         "num_hidden_layers": 2,
@@ -193,6 +202,102 @@ def save_bailing(folder: Path) -> Path:
         layer |= {f"mlp.{x}_proj": (256, 256) for x in ("gate", "up", "down")}
         shapes |= {f"model.layers.{n}.{name}": shape for name, shape in layer.items()}
     return _save_random(config, shapes, folder)
+
+
+def save_deepseek_v4(folder: Path) -> Path:
+    """A window in every layer. One also has every 4 tokens compressed and an indexer, and one every 128."""
+    config = {
+        "architectures": ["DeepseekV4ForCausalLM"],
+        "model_type": "deepseek_v4",
+        "num_hidden_layers": 3,
+        "compress_ratios": [0, 4, 128],
+        "index_topk": 512,  # The kernel takes no other number. So the indexer matters after 2,048 tokens.
+        **{"num_attention_heads": 16, "num_key_value_heads": 1, "head_dim": 512, "sliding_window": 128},
+        **{"q_lora_rank": 128, "o_lora_rank": 128, "o_groups": 2},
+        **{"compress_rope_theta": 160000, "rope_theta": 10000},
+        **{"hc_mult": 4, "hc_sinkhorn_iters": 2, "hc_eps": 1e-6},
+        **{"n_routed_experts": 256, "n_shared_experts": 1, "num_experts_per_tok": 6, "num_hash_layers": 3},
+        **{"moe_intermediate_size": 32, "norm_topk_prob": True, "swiglu_limit": 10.0},
+    }
+    return _save_without_weights(config, folder)
+
+
+def save_deepseek_v41(folder: Path) -> Path:
+    """A window in every layer. The second compresses pairs of tokens, and the third reads its caches."""
+    config = json.loads((save_deepseek_v4(folder) / "config.json").read_text()) | {
+        "architectures": ["DeepseekV41ForCausalLM"],
+        "model_type": "deepseek_v41",
+        "num_hidden_layers": 4,
+        "compress_ratios": [0, 2, 2, 1],
+        "kv_source_layer_ids": [1, 3],
+        "index_source_layer_ids": [1, 2, 3],
+        **{"num_attention_heads": 2, "index_topk": 32, "index_n_heads": 4},
+    }
+    (folder / "config.json").write_text(json.dumps(config))
+    return folder
+
+
+def save_mistral_large_4(folder: Path) -> Path:
+    """Sparse latent attention. The second layer has no RoPE, and the third reads the first one's cache."""
+    config = {
+        "architectures": ["MistralLarge4ForCausalLM"],
+        "model_type": "deepseek_v3",
+        "num_hidden_layers": 3,
+        "nope_layer_flags": [False, True, False],
+        "kv_source_layers": [0, 1, 0],
+        "index_topk": 32,
+        "index_sharing": ["full", "full", "shared"],
+        **{"indexer_nope_layer_flags": [True] * 3, "indexer_norm_eps": 1e-6, "indexer_ssmax_scaling": False},
+        **{"num_key_value_heads": 4, "q_lora_rank": None, "first_k_dense_replace": 3},
+    }
+    return _save_without_weights(config, folder)
+
+
+def save_minimax_m3(folder: Path) -> Path:
+    """Attention to the three blocks that an indexer chooses."""
+    sparse = {
+        "attention_freq": [1, 1],
+        "num_index_heads": 2,
+        "index_dim": 128,
+        "topk_blocks": 3,
+        "block_size": 128,
+    }
+    text = _COMMON | {
+        "num_hidden_layers": 2,
+        "moe_layer_freq": [0, 0],
+        "dense_intermediate_size": 256,
+        "sparse_attention_config": {f"sparse_{name}": value for name, value in sparse.items()},
+    }
+    config = {
+        "architectures": ["MiniMaxM3SparseForCausalLM"],
+        "model_type": "minimax_m3_vl",
+        "text_config": text,
+    }
+    return _save_without_weights(config, folder)
+
+
+def save_qwen4(folder: Path) -> Path:
+    """Linear attention, a convolution over n-grams, and attention to 16 chosen groups of four tokens."""
+    config = _MODELS["qwen3_next"] | {
+        "architectures": ["Qwen4ExpForCausalLM"],
+        "model_type": "qwen4_exp_text",
+        "num_hidden_layers": 2,
+        "layer_types": ["linear_attention", "indexed_attention"],
+        **{"ple_layer_ids": [1], "hc_count": 2, "hc_lowrank": 30, "output_gate_type": "sigmoid"},
+        **{"indexer_n_heads": 4, "indexer_kv_heads": 1, "indexer_head_dim": 64},
+        **{"indexer_budget": 64, "indexer_compress_ratio": 4},
+    }
+    return _save_without_weights(config, folder)
+
+
+def _save_without_weights(config: dict, folder: Path) -> Path:
+    """For missing_kernels.py, which draws them."""
+    usual = {"dtype": "bfloat16", "hidden_act": "silu", "rms_norm_eps": 1e-6, "qk_rope_head_dim": 64}
+    usual |= {"index_n_heads": 64, "index_head_dim": 128}
+    usual |= {"rope_parameters": {"rope_type": "default", "rope_theta": 10000}}
+    folder.mkdir()
+    (folder / "config.json").write_text(json.dumps(_COMMON | usual | config))
+    return _save_words(VOCABULARY, folder)
 
 
 def save_eagle(folder: Path) -> Path:

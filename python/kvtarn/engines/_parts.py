@@ -20,6 +20,7 @@ class Keeps(enum.Enum):
     ALL = "every earlier token"
     WINDOW = "the last so many tokens"
     STATE = "one state, as it was at that very token"
+    NOTHING = "only what a request has computed since its last whole block, and a hit ends with one"
 
 
 @dataclass(frozen=True)
@@ -81,6 +82,8 @@ class Layout:
     def needed(self, group: int, chunks: int, local_tokens: int = 0) -> Iterator[Part]:
         """What a group needs to go on after so many chunks, beyond what the engine has. The last part
         first."""
+        if self.groups[group].keeps is Keeps.NOTHING:
+            return
         block_tokens = self.groups[group].block_tokens
         first = self._unneeded_tokens[group](chunks * self.chunk_tokens) // block_tokens
         for chunk in reversed(range(chunks)):

@@ -256,7 +256,7 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         check_model(config, self._harmless)
         check_running(config)
         _check_behind_lmcache(config)
-        check_layers(layers.values())
+        check_layers(layers.values(), behind_lmcache=True)
         if self.lazy_offload:
             raise ValueError("kvtarn has not been run with lmcache.mp.lazy_offload")
         if not self._is_alone:
@@ -301,6 +301,8 @@ def _check_behind_lmcache(config: Any) -> None:
         )
     if config.parallel_config.distributed_executor_backend == "ray":
         raise ValueError("kvtarn has not been run behind LMCache with the executor ray")
+    if config.parallel_config.decode_context_parallel_size > 1:
+        raise ValueError("kvtarn has not been run behind LMCache with context parallelism")
     if config.weight_transfer_config is not None:
         raise ValueError("kvtarn has not been run behind LMCache with weight transfer")
 

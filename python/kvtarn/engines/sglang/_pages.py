@@ -22,7 +22,11 @@ class Pages:
     def __init__(self, name: str, pool: Any, config: HiCacheStorageConfig, head_shards: int | None) -> None:
         kind = type(pool).__name__
         if kind not in _KNOWN_POOLS:
-            refuse(f"a host pool of type {kind}")
+            refuse(
+                f"a host pool of type {kind}. See the table of models in docs/engines.md. If yours is "
+                "accepted there, leave out the flags that change its cache. If not, serve it with vLLM's "
+                "connector where that accepts it, or without --hicache-storage-backend"
+            )
         if pool.layout not in _KNOWN_LAYOUTS:
             refuse(f"the untested host layout {pool.layout}. Use --hicache-mem-layout page_first")
         self._pool, self._span = pool, l3_page_span(pool)

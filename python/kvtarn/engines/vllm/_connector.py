@@ -49,7 +49,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         super().__init__(vllm_config, role, kv_cache_config)
         self._settings = VllmSettings.parse(self._kv_transfer_config.kv_connector_extra_config)
         check_model(vllm_config, self._settings.harmless)
-        self._groups = groups_of(kv_cache_config)
+        self._groups = groups_of(kv_cache_config, vllm_config.parallel_config.decode_context_parallel_size)
         check_supported(vllm_config, self._groups)
         if role is KVConnectorRole.WORKER:  # Only there can the server's own configuration be had.
             _combined.check_connectors(

@@ -7,6 +7,10 @@ from vllm.v1.kv_cache_interface import KVCacheConfig
 
 from kvtarn.engines._parts import Group, Keeps, Layout
 
+WHAT_TO_DO = (
+    "See the table of models in docs/engines.md. If yours is accepted there, leave out the flags that change "
+    "its cache. If not, serve it without this connector, and with vLLM's own cache or offloading"
+)
 # vLLM's classes, by exact name: their subclasses keep less, or keep it elsewhere. In 0.36 a group's manager
 # says what it keeps. In 0.32 the layers' spec does.
 _KEEPS = {
@@ -14,6 +18,8 @@ _KEEPS = {
     "SlidingWindowManager": Keeps.WINDOW,
     "ChunkedLocalAttentionManager": Keeps.WINDOW,
     "MambaManager": Keeps.STATE,
+    # A ring. vLLM's own cache leaves it out of a hit too. Which layers may have one is for check_layers().
+    "CircularBufferManager": Keeps.NOTHING,
 }
 _SPECS = {
     "AttentionSpec": None,
@@ -26,8 +32,11 @@ _SPECS = {
 }
 
 
-def groups_of(kv_cache: KVCacheConfig) -> list[Group]:
-    """Refuses a model whose state would not be stored in full."""
+def groups_of(kv_cache: KVCacheConfig, context_ranks: int = 1) -> list[Group]:
+    """Refuses a model whose state would not be stored in full.
+
+    Under decode context parallelism, `context_ranks` ranks each have a page of the tokens in a block.
+    """
     if not kv_cache.kv_cache_groups:
         refuse("no cache")
     groups = []
@@ -44,9 +53,19 @@ def groups_of(kv_cache: KVCacheConfig) -> list[Group]:
         names = [type(spec).__name__ for spec in kinds]
         if (unknown := [name for name in names if name not in _SPECS]) or keeps is None:
             refuse(f"layers of type {(unknown or names)[0]}")
-        if index not in kv_cache.prefix_cacheable_group_ids or group.host_resident:
+        if getattr(group, "prefix_replay_tokens", 0):
+            refuse("windows that vLLM only approximates after a hit", "Add --no-swa-bounded-replay")
+        is_offered = index in kv_cache.prefix_cacheable_group_ids or keeps is Keeps.NOTHING
+        if not is_offered or group.host_resident:
             refuse("layers whose state vLLM does not offer to a cache")
-        groups.append(Group(keeps, block_tokens, specs))
+        is_plain = keeps is Keeps.ALL and len(kv_cache.kv_cache_groups) == 1
+        if context_ranks > 1 and not (is_plain and hasattr(group, "manager_config") and group.dcp_sharded):
+            refuse(
+                "decode context parallelism, which has been tested only on vLLM 0.36 and where every layer "
+                "attends to all tokens",
+                "Leave out --decode-context-parallel-size",
+            )
+        groups.append(Group(keeps, block_tokens * context_ranks, specs))
     return groups
 
 
@@ -54,8 +73,8 @@ def _keeps(manager: type) -> Keeps:
     return _KEEPS.get(manager.__name__) or refuse(f"layers that a {manager.__name__} keeps")
 
 
-def refuse(what: str) -> NoReturn:
-    raise ValueError(f"kvtarn cannot store this model's state in full: it has {what}")
+def refuse(what: str, advice: str = WHAT_TO_DO) -> NoReturn:
+    raise ValueError(f"kvtarn cannot store this model's state in full: it has {what}. {advice}")
 
 
 def layout_of(groups: list[Group], blocks: KVCacheManager, wanted_tokens: int) -> Layout:

@@ -23,11 +23,26 @@ from vllm.v1.request import Request
 
 from kvtarn.engines import _rope, _weights
 from kvtarn.engines._vllm_media import is_named_by_contents
+from kvtarn.engines.vllm._layout import WHAT_TO_DO
 
 # By exact name. The other subclasses of Attention change what a token attends to.
 _CAUSAL_ATTENTION = ("Attention", "ChunkedLocalAttention")
 # The other layers with a cache, besides the latent and the recurrent ones, that are known to be causal.
 _OTHER_CAUSAL_LAYERS = ("MultiHeadLatentAttention", "DeepseekV32IndexerCache")
+# More of those, whose answers have been compared only with kvtarn's own connector, and not behind LMCache.
+_FAMILY_LAYERS = (
+    "DeepseekV4SWACache",
+    "MistralIndexerCache",
+    "MiniMaxM3SparseAttention",
+    "MiniMaxM3IndexerCache",
+    "ShortConv",
+    "Qwen4ExpQSAAttention",
+    "Qwen4ExpPLELayer",
+    "QSARawKeyCache",
+    "QSACompressedKeyCache",
+)
+# Likewise all layers of these packages. They have a class for each kernel, and reuse one another's names.
+_FAMILY_PACKAGES = ("vllm.models.deepseek_v4.", "vllm.models.deepseek_v41.")
 # Mamba, and linear attention.
 _RECURRENT_KINDS = ("MAMBA1", "MAMBA2", "LINEAR", "GDN_ATTN")
 # Those of a request's free-form arguments that never reach the model. Not all of kv_transfer_params is
@@ -108,19 +123,23 @@ def _is_plain(model: ModelConfig) -> bool:
     return has_no_rule and model.runner_type == "generate" and not model.is_multimodal_model
 
 
-def check_layers(layers: Iterable[Any]) -> None:
+def check_layers(layers: Iterable[Any], *, behind_lmcache: bool = False) -> None:
     """Refuses by the layers that have a cache, which only a worker sees. Their specs need not say."""
     for layer in layers:
-        kind = type(layer).__name__
+        kind, module = type(layer).__name__, type(layer).__module__
+        untested = f"whose answers after a hit have not been tested: a {kind}. {WHAT_TO_DO}"
+        in_family = kind in _FAMILY_LAYERS or module.startswith(_FAMILY_PACKAGES)
+        if in_family and behind_lmcache:
+            _refuse(f"has a {kind}, which has not been tested behind LMCache. Use kvtarn's own connector")
         if isinstance(layer, Attention):
             causal = kind in _CAUSAL_ATTENTION and layer.attn_type == "decoder"
         else:
-            causal = isinstance(layer, MLAAttention | MambaBase) or kind in _OTHER_CAUSAL_LAYERS
-        if isinstance(layer, MambaBase) and layer.mamba_type.name not in _RECURRENT_KINDS:
-            _refuse(f"has a kind of recurrent layer whose answers after a hit have not been tested: a {kind}")
+            causal = isinstance(layer, MLAAttention | MambaBase) or in_family or kind in _OTHER_CAUSAL_LAYERS
+        if isinstance(layer, MambaBase) and not in_family and layer.mamba_type.name not in _RECURRENT_KINDS:
+            _refuse(f"has a kind of recurrent layer {untested}")
         # A plug-in's layer may have the name or the base class of one of vLLM's, and keep other state.
-        if not (causal and type(layer).__module__.startswith("vllm.")):
-            _refuse(f"has attention that is not causal, or not known to be: a {kind}")
+        if not (causal and module.startswith("vllm.")):
+            _refuse(f"has a layer that is not causal, or {untested}")
 
 
 def check_recurrent_blocks(block_tokens: Iterable[int], hash_tokens: int) -> None:

@@ -78,9 +78,8 @@ def check_supported(config: VllmConfig, groups: list[Group]) -> None:
 
 def check_running(config: VllmConfig) -> None:
     """Refuses by how the model is run, whatever its cache is like."""
-    parallel = config.parallel_config
-    if parallel.decode_context_parallel_size > 1 or parallel.prefill_context_parallel_size > 1:
-        refuse("context parallelism")
+    if config.parallel_config.prefill_context_parallel_size > 1:
+        refuse("prefill context parallelism", "Leave out --prefill-context-parallel-size")
     _check_executor(config)
 
 

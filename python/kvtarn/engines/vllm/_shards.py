@@ -47,6 +47,10 @@ def shards_of(
         copies, each = ranks // distinct, total // distinct
         first = rank // copies * each
         return Shards(range(first, first + each), total, True, rank % copies, copies)
+    return own_shard(rank, ranks)
+
+
+def own_shard(rank: int, ranks: int) -> Shards:
     return Shards(range(rank, rank + 1), ranks)
 
 

@@ -29,7 +29,7 @@ from kvtarn.engines.vllm._layout import refuse
 from kvtarn.engines.vllm._plan import Plan, PlannedSave, Prefill, Report, Share
 from kvtarn.engines.vllm._reuse import check_layers, watch_weights
 from kvtarn.engines.vllm._settings import VllmSettings, built_facts
-from kvtarn.engines.vllm._shards import Shards, heads_of_layers, shards_of
+from kvtarn.engines.vllm._shards import Shards, heads_of_layers, own_shard, shards_of
 
 
 class Worker:
@@ -61,10 +61,14 @@ class Worker:
         self._groups: list[BlockGroup | None] = []
         slot_bytes = 0
         for index, group in enumerate(groups):
-            shards = shards_of(group.specs, heads, settings.head_shards, rank, ranks)
+            if config.parallel_config.decode_context_parallel_size > 1:
+                shards = own_shard(rank, ranks)  # Ranks that have the same heads hold different tokens.
+            else:
+                shards = shards_of(group.specs, heads, settings.head_shards, rank, ranks)
             self._shards.append(shards)
+            stored = {} if group.keeps is Keeps.NOTHING else group.specs
             # A layer may share another's cache. Some kernels split each of vLLM's blocks into several.
-            distinct = {(caches[n].data_ptr(), caches[n].shape): n for n in group.specs}.values()
+            distinct = {(caches[n].data_ptr(), caches[n].shape): n for n in stored}.values()
             layers = {name: caches[name].unflatten(0, (blocks, -1)) for name in distinct}
             if any(
                 layer.dim() != 5 or (shards.by_head and layer.shape[2] != group.specs[name].num_kv_heads)
