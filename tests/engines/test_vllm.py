@@ -234,3 +234,13 @@ def test_the_example_runs():
     cold, restored = re.findall(r"(\d+) of 1030 tokens came from the pool; first token (\d+) after", output)
     assert (cold[0], restored[0]) == ("0", "1024")
     assert cold[1] == restored[1]
+
+
+def test_vllms_own_logging_level_shows_each_requests_key(model_folder, tmp_path, shared_pool):
+    server = Server(
+        model_folder, tmp_path / "log", connector(shared_pool.address), VLLM_LOGGING_LEVEL="DEBUG"
+    )
+    with running(server):
+        server.ask(new_prompt(CHUNK + 1, "logged"))
+    assert len(re.findall(r"the first key of request \S+ is \w+", server.log.read_text())) == 1
+    assert VllmKeys.from_log(server.log.read_text()).chunk_tokens == CHUNK

@@ -2,6 +2,7 @@
 in each worker, which carries them out (_worker). This class only routes vLLM's calls to those halves."""
 
 import functools
+import logging
 from typing import Any
 
 import torch
@@ -21,7 +22,7 @@ from vllm.v1.kv_cache_interface import KVCacheConfig
 from vllm.v1.outputs import KVConnectorOutput
 from vllm.v1.request import Request
 
-from kvtarn.engines._cache import Cache
+from kvtarn.engines._cache import Cache, log
 from kvtarn.engines._callers import held_by_callers
 from kvtarn.engines._metrics import Observations, Series, Tally
 from kvtarn.engines._parts import Keeps
@@ -47,6 +48,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         self, vllm_config: VllmConfig, role: KVConnectorRole, kv_cache_config: KVCacheConfig
     ) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
+        _debug_with_vllm()
         self._settings = VllmSettings.parse(self._kv_transfer_config.kv_connector_extra_config)
         check_model(vllm_config, self._settings.harmless)
         self._groups = groups_of(kv_cache_config, vllm_config.parallel_config.decode_context_parallel_size)
@@ -265,6 +267,14 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
     @classmethod
     def build_prom_metrics(cls, *arguments: Any) -> KVConnectorPromMetrics:
         return _PromMetrics(*arguments)
+
+
+def _debug_with_vllm() -> None:
+    """VLLM_LOGGING_LEVEL sets only the level of vLLM's own logger."""
+    if (of_vllm := logging.getLogger("vllm")).isEnabledFor(logging.DEBUG):
+        log.setLevel(logging.DEBUG)
+        if not log.hasHandlers():
+            log.handlers = list(of_vllm.handlers)
 
 
 class _Stats(KVConnectorStats):
