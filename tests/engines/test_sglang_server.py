@@ -123,3 +123,27 @@ def test_a_second_server_restores_and_answers_as_one_without_the_pool(kind, tmp_
             with outage(pool):
                 assert not restores()
             wait_until(restores, "the servers share state again", timeout=120)
+
+
+@pytest.mark.parametrize("kind", ["llama", "gemma3_text"])
+def test_pages_that_the_pool_did_not_take_are_saved_with_a_later_turn(kind, tmp_path, make_pool):
+    pool, model = make_pool(meta=1, nodes=2), tiny_models.save(tiny_models.build(kind), tmp_path / "model")
+    with Server(model, tmp_path / "log", pool) as server:
+        wait_until(server.is_up, "SGLang is up", timeout=600)
+        with all_stopped(pool):
+            server.ask(prompt := new_prompt(300, "first turn"))
+            wait_until(lambda: "wrote 0 of 256 tokens" in server.log.read_text(), "the save has failed")
+
+        def saves_again() -> bool:
+            server.ask(new_prompt(PAGE + 1, next(seeds)))
+            return pool.status()["objects"] > 0
+
+        seeds = itertools.count()
+        wait_until(saves_again, "it has found the pool again", timeout=120)
+        for turn in range(4):
+            server.ask(prompt := prompt + new_prompt(4 * PAGE, f"turn {turn}"))
+        server.forget()
+        restored = server.ask(prompt)
+        assert restored.cached_tokens >= 1024 and agree(
+            restored, server.ask(prompt, cache_salt="computed afresh")
+        )

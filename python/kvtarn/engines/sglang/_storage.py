@@ -26,6 +26,7 @@ from kvtarn import MAX_KEYS_PER_CALL, Buffer
 from kvtarn.engines import _files, _identity, _weights
 from kvtarn.engines._cache import Cache, Settings, Transfer, leading
 from kvtarn.engines._metrics import Exported
+from kvtarn.engines.sglang._holes import watch_saves
 from kvtarn.engines.sglang._names import PageNames
 from kvtarn.engines.sglang._pages import Pages, refuse
 from kvtarn.engines.sglang._prefetches import watch_prefetches
@@ -63,6 +64,7 @@ class KvtarnStorage(HiCacheStorage):
         self._settings = SGLangSettings.parse(extra.get("kvtarn", {}))
         check_server(self._settings.harmless)
         watch_prefetches()
+        watch_saves()
         self._names = PageNames(has_prefixes=_passes_prefixes())
         self._pages: dict[str, Pages] = {}
         self._cache: Cache | None = None
