@@ -14,6 +14,7 @@ from array import array
 
 import kvtarn
 import pytest
+import sglang
 import tiny_models
 import torch
 import transformers
@@ -477,13 +478,15 @@ def scrambled(pool):
     return pool
 
 
-def mamba_pool(*other_state: torch.Tensor):
+def mamba_pool(*other_state: torch.Tensor, **options):
     states = MambaStateBufferInfo(
         temporal=torch.zeros(3, 9, 2, 16, 16),
         conv=(torch.zeros(3, 9, 96, 3, dtype=torch.bfloat16),),
         extra_checkpoint_buffers=other_state,
     )
-    return scrambled(MambaPoolHost(states, 2, 0, device_capacity=8, pin_memory=False, layout="page_first"))
+    return scrambled(
+        MambaPoolHost(states, 2, 0, device_capacity=8, pin_memory=False, layout="page_first", **options)
+    )
 
 
 def indexer_pool():
@@ -511,6 +514,18 @@ def test_keys_and_values_of_unequal_size_come_back(extra):
     assert backend(target, extra).batch_get_v1(["a"], slots([3])) == [True]
     for out_of, into in zip(source.get_hybrid_pool_buffer(), target.get_hybrid_pool_buffer(), strict=True):
         assert torch.equal(into[slots([3])].view(torch.uint8), out_of[slots([0])].view(torch.uint8))
+
+
+@pytest.mark.skipif(sglang.__version__ == "1.0.1", reason="it has no --hicache-mamba-dtype")
+def test_a_recurrent_state_in_eight_bits_comes_back_with_its_scales(extra):
+    pools = [mamba_pool(temporal_quant="int8"), mamba_pool(temporal_quant="int8"), mamba_pool()]
+    writer, reader, unpacked = storages = [backend(host_pool(device_pool()), extra) for _ in pools]
+    for storage, pool in zip(storages, pools, strict=True):
+        storage.register_mem_host_pool_v2(pool, PoolName.MAMBA)
+    out_of, into = ([PoolTransfer(PoolName.MAMBA, torch.tensor([slot]), keys=["a"])] for slot in (1, 3))
+    assert writer.batch_set_v2(out_of) == reader.batch_get_v2(into) == {PoolName.MAMBA: [True]}
+    assert torch.equal(pools[1].get_data_page(3), pools[0].get_data_page(1))
+    assert unpacked.batch_get_v2(into) == {PoolName.MAMBA: [False]}
 
 
 def test_beside_latent_attention_ranks_share_an_indexer_and_not_a_recurrent_state(extra):
