@@ -153,3 +153,4 @@ If you read only three, read the first of each of the first three tables.
 - [1,808 nodes again](sixteen-racks-again.md)
 - [Asking etcd whether it was restored, and fencing by address](slack-and-fences.md)
 - [Five possible losses on slow links](slow-link-leftovers.md)
+- [What the first fixes for 0.6.0 cost](cost-of-fixes-0.6.md)

@@ -134,3 +134,10 @@ Objects with a piece on both could be neither read nor given up, and were read w
 The checker allows such a refusal, but knew of lost replicas only from the leaders' logs, and no leader lived to log these. It already allowed for that in misses.
 For refusals it now counts a node that lost its memory as the index was lost, until the pool next calls itself whole. Six made-up histories that differ in one fact must still fail.
 A second reader confirmed that the refusals were right. Two of those histories are that reader's, and the first draft had excused them. The seed, the load and the limits are the same.
+
+## Before 0.6.0
+
+- **`cluster.record`** said "the pool is down" 2 s after `kvtarn restart` had returned. A server dropped any request for its map that came before it had joined, and a command asks only once.
+  The server now answers it on joining. `Restarts.AServerAnswersARequestForTheMapThatCameBeforeItJoined` forces that order, which was inferred from the log's times.
+- **`faults.pool-rolled-seed-671388432`** made 838 publishes in 100 s, and its pool never filled. Its servers were dropping each other and shedding requests, with no fault.
+  A run of the engines' suite was sharing four cores of the machine, which were those of one of the two blocks. That this pool had that block is an inference.

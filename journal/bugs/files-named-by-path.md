@@ -18,6 +18,7 @@ Hugging Face's cache needed a rule of its own. A snapshot holds only what someon
 LMCache's server outlives its engine, and without a guard it cannot tell which version of a file the engine has read. So it stops sharing at the first change that it sees.
 
 **What is left.** Files are read after the model has loaded. An edit in between is missed, except in the model's parsed configuration.
+A server could stop sharing if a file is newer than its process. That was not built: on a network file system whose clock is ahead, it would turn sharing off for a model that had just been copied.
 
 ## Versions
 

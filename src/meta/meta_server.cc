@@ -2,6 +2,7 @@
 
 #include "base/ignored_secrets.h"
 #include "base/log.h"
+#include "base/probe.h"
 #include "base/release.h"
 #include "meta/leader/nodes/fleet.h"
 #include "meta/tenants/namespaces.h"
@@ -68,6 +69,8 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (message.has_replication()) return replicator_.Receive(now, message.replication());
   if (message.has_close_pool()) Close(now, from, message);
   if (message.has_status_request()) AnswerStatus(now, from, message.status_request());
+  if (!shards_ && message.has_map_request() && !KVTARN_MUTANT("early_map_request_dropped"))
+    early_map_requests_[from] = message.map_request();
   if (!shards_) return;
   if (message.pool() != 0 && PoolId{message.pool()} != record().id) {
     *outbox().To(from).mutable_map() = map(now);
@@ -157,6 +160,7 @@ void MetaServer::Disconnected(Instant now, const Address& peer) {
   detoured_at_.erase(peer);
   have_map_from_here_.erase(peer);
   early_clients_.erase(peer);
+  early_map_requests_.erase(peer);
   if (shards_) shards_->Disconnected(now, peer);
 }
 
@@ -232,6 +236,8 @@ void MetaServer::FollowWrites(Instant now) {
 // A client that asked for the map in mid-handover would get the old one, and wait before it asked again. So
 // it is sent the new one as soon as there is one.
 void MetaServer::Redirect(Instant now) {
+  for (const auto& [asker, request] : std::exchange(early_map_requests_, {}))
+    AnswerMapRequest(now, asker, request);
   const bool news = std::exchange(redirected_in_, record().version) != record().version;
   // A node or an idle client may be in touch with no server but this one. So it is told of each new address,
   // while the old ones still work.

@@ -67,6 +67,7 @@ class MetaServer : public Actor {
   std::optional<Shards> shards_;  // From enrolment on.
   // Until then: the clients that have connected, and their namespaces.
   absl::btree_map<Address, std::pair<NamespaceId, std::string>> early_clients_;
+  absl::btree_map<Address, wire::MapRequest> early_map_requests_;  // A command asks only once.
   Replicator replicator_;
   Calendar calendar_;
   Leaves leaves_;

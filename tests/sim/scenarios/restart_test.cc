@@ -54,6 +54,24 @@ TEST_F(Restarts, ADrainOutlivesItsNodeAndEveryServerUntilItIsCancelled) {
   EXPECT_TRUE(takes_puts());
 }
 
+TEST_F(Restarts, AServerAnswersARequestForTheMapThatCameBeforeItJoined) {
+  Boot({.metas = 1});
+  MetaHost& server = world().metas.front();
+  world().etcd.Cut(server);
+  Restart({&server});
+  RunFor(10ms);
+  auto request = std::make_unique<wire::Message>();
+  request->mutable_map_request();
+  world().network.Send(client(1), server.name(), std::move(request));
+  RunFor(10ms);
+  // The client's own requests would hide the answer.
+  Hold([&](const Packet& packet) { return &packet.from == &client(1) || &packet.to == &client(1); });
+  world().etcd.Mend(server);
+  const auto is_map = [](const Packet& packet) { return packet.message->map().shards_size() > 0; };
+  EXPECT_TRUE(RunUntil([&] { return std::ranges::any_of(held_, is_map); }));
+  StopHolding();
+}
+
 TEST_F(Restarts, ServersThatHaveAllRestartedMissANodeForAnHour) {
   Boot({});
   NodeHost& node = world().nodes[0];
