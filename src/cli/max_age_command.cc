@@ -61,7 +61,8 @@ absl::Status Change(const MaxAgeFlags& flags) {
   if (ScopeOf(flags.pool).level != Scope::Level::kPool)
     return absl::PermissionDeniedError("only the pool's own token may change a greatest age");
   const net::Identity identity = flags.pool.identity();
-  const absl::StatusOr<wire::ShardMap> map = launch::AskForMap(flags.pool.address, identity, kServerPatience, launch::Purpose::kChange);
+  const absl::StatusOr<wire::ShardMap> map =
+      launch::AskForMap(flags.pool.address, identity, kServerPatience, launch::Purpose::kChange);
   KVTARN_TRY(map.status());
   const auto before = launch::ListNamespaces(flags.pool.address, identity, flags.pattern, kServerPatience);
   KVTARN_TRY(before.status());
