@@ -9,6 +9,7 @@ since it could not tell a careless restart from an uninstall, in which the secon
 |---|---|---|
 | Where is it kept? | In each metadata server's memory | In etcd, it could not be set while etcd is down, which is when hooks wait. It would also outlive the pool's next start, and leave the gate open. |
 | What if the servers differ? | Closed only if all that answer say so | With "any", one server that missed a cancellation would keep the gate open. |
+| What if one server starts? | All forget the order | If only the newcomer lacks it, [its loss closes the pool again](operators-check.md). |
 | What if no metadata server answers? | The hook waits a minute, as before | In an uninstall the metadata servers may go first, and take the word with them. Nothing can be read then anyway. |
 | What of a node that the pool has lost already? | A minute, as before | Two nodes that hang, or that crash under systemd, would each wait an hour for the other. |
 | Which image closes the pool for an upgrade? | The one that the metadata servers run, by Helm's `lookup` | The new one may speak another protocol. No real Helm has run that lookup. |

@@ -37,8 +37,15 @@ void Leaves::Receive(Instant now, const wire::Leave& leave) {
   if (bytes <= kMostBytes) entries_.push_back({leave, now + kTerm});
 }
 
+void Leaves::OpenIfOneHasStarted(const PoolRecord& record) {
+  const auto is_new = [&](const ServerRecord& server) {
+    return std::ranges::count(*closed_with_, server.id, &ServerRecord::id) == 0;
+  };
+  if (closed_with_ && std::ranges::any_of(record.servers, is_new)) Open();
+}
+
 void Leaves::Report(Instant now, wire::MetaStatus& status) const {
-  status.set_closed(closed_);
+  status.set_closed(closed_with_.has_value());
   for (const Entry& entry : entries_) {
     if (now < entry.until) *status.add_leaves() = entry.leave;
     if (!entry.leave.of_roll() || now >= entry.until + kRollsRemembered) continue;

@@ -3,9 +3,11 @@
 // The server only keeps the list. Whoever asks the gate judges it (launch/restart_gate.h).
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/time.h"
+#include "meta/control/record.h"
 #include "wire/admin.pb.h"
 #include "wire/leave.h"
 
@@ -17,8 +19,11 @@ class Leaves {
 
   // As StatusRequest::leave says. One for which there is no room is not listed, and its asker says no.
   void Receive(Instant now, const wire::Leave& leave);
-  // A closed pool gives every server leave, until this one restarts.
-  void set_closed(bool closed) { closed_ = closed; }
+  // A closed pool gives every server leave, until a metadata server starts.
+  void Close(const PoolRecord& record) { closed_with_ = record.servers; }
+  void Open() { closed_with_.reset(); }
+  // Every server forgets the order then. If only the newcomer did, its loss would close the pool again.
+  void OpenIfOneHasStarted(const PoolRecord& record);
   void Report(Instant now, wire::MetaStatus& status) const;
 
  private:
@@ -28,7 +33,7 @@ class Leaves {
   };
 
   std::vector<Entry> entries_;
-  bool closed_ = false;
+  std::optional<std::vector<ServerRecord>> closed_with_;
 };
 
 }  // namespace kvtarn::meta

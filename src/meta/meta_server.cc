@@ -130,7 +130,7 @@ void MetaServer::AnswerStatus(Instant now, const Address& from, const wire::Stat
 // A server that has yet to read etcd cannot tell whose order it is, and obeys.
 void MetaServer::Close(Instant now, const Address& from, const wire::Message& message) {
   if (shards_ && PoolId{message.pool()} != record().id) return;
-  leaves_.set_closed(!message.close_pool().cancel());
+  message.close_pool().cancel() ? leaves_.Open() : leaves_.Close(record());
   *outbox().To(from).mutable_meta_status() = Status(now);
 }
 
@@ -183,6 +183,7 @@ Instant MetaServer::Poll(Instant now) {
   if (restitution_) return restitution_->Poll(now);
   if (replicator_.outcome()) return kNever;
   FollowWrites(now);
+  leaves_.OpenIfOneHasStarted(record());
   if (const auto listed = shards_ ? shards_->ListedNodes() : std::nullopt)
     replicator_.witnesses().NoteListedNodes(*listed);
   replicator_.witnesses().Poll(now, archive_.unremembered());

@@ -8,7 +8,7 @@ import subprocess
 from collections.abc import Callable, Iterator
 
 import pytest
-from harness import KIB, Pool, missing, save, start, wait_until
+from harness import KIB, Pool, free_address, missing, save, start, wait_until
 from harness.program import BINARY, TREE
 
 
@@ -59,6 +59,13 @@ def test_a_hook_waits_while_another_node_is_away(
         else:
             pool.kill("meta-a")
         assert hook.wait(timeout=90) == code
+
+
+def test_a_close_ends_a_hook_whose_addresses_are_stale(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=1, nodes=1)
+    with waiting_hook("store-a", f"{pool.address},{free_address()},{free_address()}") as hook:
+        pool.run("close")
+        assert hook.wait(timeout=90) == 3
 
 
 def test_two_nodes_that_have_died_do_not_wait_for_each_other(make_pool: Callable[..., Pool]) -> None:
@@ -116,3 +123,6 @@ def test_a_closed_pool_serves_and_says_so_until_it_is_opened(make_pool: Callable
     pool.restart("meta-c")
     wait_until(lambda: not pool.status()["closed"], "the new server to open it")
     assert not may_all_stop()
+    pool.wait_healthy()
+    pool.kill("meta-c")
+    assert not may_all_stop() and not pool.status()["closed"]
