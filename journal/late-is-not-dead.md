@@ -40,3 +40,8 @@ Every round waits for every backup. So one server behind a lasting bad link now 
 
 Silence still replaces a server, whatever its cause. [On overloaded machines that dropped packets](sixteen-racks-again.md#what-is-still-wrong), that happened to sound ones. Waiting while a third server
 still hears it might help. That was not built, since it would put a further heartbeat into the 0.35 s that a failover is promised in.
+
+## Too late to be of use
+
+With only that rule, a server whose round trips took 0.7 s kept its shards, and a third of all Puts ended as "unknown" for good (`late_server_fails_puts`). Its claims lapsed before their writers could publish. At 0.4 s none failed.
+So the old rule is back, with its mark at half a claim term. Queues of 200 ms each way stay under that. Deeper ones can still depose a server, which by then stores nothing.

@@ -100,8 +100,11 @@ void Peers::WarnOfSlowness(Peer& peer) {
   peer.next_warning_at = awake_ + kBetweenWarnings;
   KVTARN_LOG(kWarn,
              "a metadata server is slow to answer, and lookups wait for it; check its link and its load",
-             {"server", peer.address},
-             {"round_trip_ms", static_cast<int64_t>(beat_ - peer.echo) * timing_.copy_heartbeat / 1ms});
+             {"server", peer.address}, {"round_trip_ms", RoundTripOf(peer) / 1ms});
+}
+
+Duration Peers::RoundTripOf(const Peer& peer) const {
+  return static_cast<int64_t>(beat_ - peer.echo) * timing_.copy_heartbeat;
 }
 
 Duration Peers::MostPatience() const { return kMostPatience * timing_.copy_silence; }
@@ -140,6 +143,8 @@ bool Peers::Beat(Instant now) {
   const bool one_is_prompt = OneIsPrompt();
   for (auto& [id, peer] : peers_) {
     if (one_is_prompt) peer.lagged_for += timing_.copy_heartbeat;
+    const bool too_late = one_is_prompt && RoundTripOf(peer) > LongestRoundTrip();
+    peer.too_late_for = too_late ? peer.too_late_for + timing_.copy_heartbeat : 0s;
     if (Slow(id) && !Silent(id)) WarnOfSlowness(peer);
     peer.frame_due = true;
     if (beat_ - peer.echo >= kBeatsOfTheSlow) peer.spares_until = awake_ + timing_.copy_silence;
@@ -235,20 +240,23 @@ bool Peers::OneIsPrompt() const {
   });
 }
 
-bool Peers::Slow(Incarnation id) const {
-  return Of(id).lagged_for >= 10 * timing_.copy_silence && OneIsPrompt();
-}
+bool Peers::Slow(Incarnation id) const { return Of(id).lagged_for >= LongTime() && OneIsPrompt(); }
 
 bool Peers::Lags(Incarnation id) const { return Of(id).lagged_for >= timing_.copy_silence && OneIsPrompt(); }
 
 bool Peers::Failed(Incarnation id) const {
-  return Gone(id) || (Silent(id) && !isolated()) || (Slow(id) && KVTARN_MUTANT("slow_server_deposed"));
+  const bool too_late = Of(id).too_late_for >= LongTime() || KVTARN_MUTANT("slow_server_deposed");
+  return Gone(id) || (Silent(id) && !isolated()) || (Slow(id) && too_late);
 }
 
 std::string Peers::WhyFailed(Incarnation id) const {
   const Peer& peer = Of(id);
   if (Gone(id)) return "it has restarted, or has been retired";
   if (peer.failed_connections == kFailuresOfTheDead) return "connections to it fail";
+  if (!Silent(id)) {
+    return absl::StrCat("its round trips have taken over ", LongestRoundTrip() / 1ms, " ms for ",
+                        peer.too_late_for / 1ms, " ms, while another server's have not");
+  }
   return absl::StrCat("silent for ", (awake_ - peer.echoed_at) / 1ms, " ms, of ", patience_ / 1ms,
                       " allowed");
 }

@@ -66,7 +66,7 @@ class Peers {
   bool Silent(Incarnation id) const;
   // It has been slow to answer for a long time, and since another peer is prompt, the fault is not here. It
   // keeps what it has, and gets nothing new. A full queue on the way looks just the same, and moves from one
-  // link to another (journal/late-is-not-dead.md).
+  // link to another (journal/late-is-not-dead.md). It has failed only if it is too late to store a Put.
   bool Slow(Incarnation id) const;
   // The same for a tenth of that time.
   bool Lags(Incarnation id) const;
@@ -123,6 +123,7 @@ class Peers {
     Duration prompt_at{};
     Duration returned_at{};      // From silence.
     Duration lagged_for{};       // Since it was last prompt, but only while another peer was.
+    Duration too_late_for{};     // Likewise, since its round trip was last within the longest.
     Duration next_warning_at{};  // That it is slow.
     Duration lateness{};         // The worst of its recent echoes.
     int failed_connections = 0;  // Since it last echoed.
@@ -151,6 +152,10 @@ class Peers {
   bool OneIsPrompt() const;
   void NoteLateness(Peer& peer);
   void WarnOfSlowness(Peer& peer);
+  Duration RoundTripOf(const Peer& peer) const;
+  // A claim must last through the round that grants it, and the writer's own round trip.
+  Duration LongestRoundTrip() const { return timing_.claim_term / 2; }
+  Duration LongTime() const { return 10 * timing_.copy_silence; }
   void ReviewPatience();
   Duration MostPatience() const;
 

@@ -200,6 +200,21 @@ TEST(Failover, CongestionOfOneLinkAfterAnotherDeposesNobody) {
   EXPECT_TRUE(pool.etcd_value == before);
 }
 
+TEST(Failover, AServerThatIsTooLateToStoreAPutIsLeftOutUntilThatEnds) {
+  TestPool pool(3);
+  ASSERT_TRUE(pool.Settle());
+  for (Duration delay = 20ms; delay <= 600ms; delay += 20ms) {
+    pool[0].extra_delay = delay;
+    pool.Run(30ms);
+  }
+  pool.Run(2s);
+  EXPECT_EQ(pool.Holds(0), 12);
+  pool.Run(2s);
+  EXPECT_EQ(pool.RunUntil([&] { return pool.Holds(0) > 0; }), Duration::max());
+  pool.Heal();
+  EXPECT_TRUE(pool.Settle());
+}
+
 TEST(Failover, AServerBehindACongestedLinkIsReplacedOnTimeWhenItFails) {
   const std::pair<std::string_view, std::function<void(TestPool&)>> faults[] = {
       {"killed", [](TestPool& pool) { pool.Kill(0); }},
