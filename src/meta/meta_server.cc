@@ -175,7 +175,8 @@ void MetaServer::HasUnread(Duration period) {
   if (shards_) shards_->HasUnread(period);
 }
 
-void MetaServer::Join(Instant now) {
+void MetaServer::Join(Instant now, std::vector<Address> held_addresses) {
+  replicator_.HoldAddresses(std::move(held_addresses));
   held_back_ = false;
   rivals_.Listen(now);
 }

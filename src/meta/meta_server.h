@@ -26,7 +26,7 @@ class MetaServer : public Actor {
 
   // Between these two it only says who it is, and leaves etcd alone. Call the first before any turn.
   void HoldBack() { held_back_ = true; }
-  void Join(Instant now);
+  void Join(Instant now, std::vector<Address> held_addresses);  // See predecessors.h.
   Incarnation self() const { return replicator_.self(); }
 
   // Call it before the first turn, and often afterwards.

@@ -13,18 +13,23 @@ constexpr Duration kPatienceForProof = 5s;
 
 }  // namespace
 
-absl::Status CheckPredecessorsHaveStopped(const std::string& record, const ServerRecord& self,
-                                          const net::Identity& identity) {
+absl::StatusOr<std::vector<Address>> CheckPredecessorsHaveStopped(const std::string& record,
+                                                                  const ServerRecord& self,
+                                                                  const net::Identity& identity) {
   wire::Message question;
   question.mutable_status_request();
   const PoolRecord pool = ParseRecord(record).value_or(PoolRecord());
+  std::vector<Address> lead_here;
   for (const ServerRecord& server : pool.servers) {
     const bool same_name = server.name == self.name;
     if (!same_name && server.address != self.address) continue;
     const absl::StatusOr<wire::Message> answer =
         net::AskMeta(server.address, identity, question, same_name ? kPatience : kPatienceForProof);
     const Incarnation there{answer.ok() ? answer->meta_status().incarnation() : 0};
-    if (there == self.id) continue;
+    if (there == self.id) {
+      lead_here.push_back(server.address);
+      continue;
+    }
     if (server.address == self.address && there != Incarnation{}) {
       return absl::InvalidArgumentError(absl::StrCat("the metadata server ", server.name, " is running at ",
                                                      server.address, "; give this one another --advertise"));
@@ -41,7 +46,7 @@ absl::Status CheckPredecessorsHaveStopped(const std::string& record, const Serve
           "take its --name or `kvtarn retire --dead` it"));
     }
   }
-  return absl::OkStatus();
+  return lead_here;
 }
 
 }  // namespace kvtarn::meta

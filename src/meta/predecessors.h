@@ -5,7 +5,7 @@
 // they are dialled first.
 #pragma once
 
-#include <absl/status/status.h>
+#include <absl/status/statusor.h>
 
 #include "meta/control/record.h"
 #include "net/identity.h"
@@ -14,7 +14,9 @@ namespace kvtarn::meta {
 
 // Fails if such a server answers. If one of another name has this one's address, it also fails unless that
 // address leads here. So `self` must be answering requests for its status. `record` is as etcd holds it.
-absl::Status CheckPredecessorsHaveStopped(const std::string& record, const ServerRecord& self,
-                                          const net::Identity& identity);
+// Returns those servers' addresses that lead here, as one does after only `--advertise` has changed.
+absl::StatusOr<std::vector<Address>> CheckPredecessorsHaveStopped(const std::string& record,
+                                                                  const ServerRecord& self,
+                                                                  const net::Identity& identity);
 
 }  // namespace kvtarn::meta

@@ -71,6 +71,7 @@ class Replicator {
   const PoolRecord& record() const { return record_store_.record(); }
   const RecordStore& record_store() const { return record_store_; }
   Incarnation self() const { return peers_.self(); }
+  void HoldAddresses(std::vector<Address> addresses) { membership_.HoldAddresses(std::move(addresses)); }
   // Why it would be a bad time to stop the next server, or nothing.
   std::string Unready() const;
   void ListPeersInTouch(wire::Pong& pong) const;

@@ -92,9 +92,9 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   const ServerRecord self{config.name, config.address, server.self()};
   server.HoldBack();
   auto running = std::async(std::launch::async, [&] { loop.Run(server); });
-  absl::Status vacant = CheckPredecessorsHaveStopped(*record, self, options.identity);
-  loop.Post([&, joins = vacant.ok()](Instant now) { joins ? server.Join(now) : loop.Stop(); });
-  if (!vacant.ok()) return vacant;
+  const auto held = CheckPredecessorsHaveStopped(*record, self, options.identity);
+  loop.Post([&, held](Instant now) { held.ok() ? server.Join(now, *held) : loop.Stop(); });
+  KVTARN_TRY(held.status());
   for (bool stopping = false; running.wait_for(stopping ? 5ms : 0ms) != std::future_status::ready;) {
     stopping = stopping || await_stop(100ms);
     loop.Post([&, stopping](Instant now) {

@@ -1,7 +1,8 @@
 """A metadata server whose answers are 0.7 s late keeps its shards, and every Put of their keys fails.
 
 A relay stands for a queue that grows slowly, so that the server is never silent. Passes if all Puts of a
-batch are stored, within three tries. With `control`, the answers are 0.2 s late.
+batch are stored, within three tries. With `control`, the answers are 0.2 s late. The relay delays only the
+connections that others make, so the servers see half of that. With `later`, they see 0.6 s, and replace it.
 """
 
 import asyncio
@@ -18,7 +19,7 @@ import kvtarn
 from harness import run, start, wait_until
 from verdict import verdict
 
-LATE_S = 0.2 if "control" in sys.argv else 0.7
+LATE_S = 0.2 if "control" in sys.argv else 1.2 if "later" in sys.argv else 0.7
 ADDRESS = "127.0.0.1:7001,127.0.0.1:7002,127.0.0.1:7003"
 BEHIND_RELAY = 7101
 round_trip_s = 0.0

@@ -67,6 +67,10 @@ bool Membership::Sole(const PoolRecord& record) const {
   return record.servers.size() == 1 && record.servers[0].id == peers_.self() && record.servers[0].sole;
 }
 
+bool Membership::Holds(const Address& address) const {
+  return address == config_.address || std::ranges::count(held_addresses_, address) > 0;
+}
+
 void Membership::Enrol(PoolRecord& next) {
   if (next.id == PoolId{}) {
     next.id = random_.NewId<PoolId>();
@@ -75,7 +79,7 @@ void Membership::Enrol(PoolRecord& next) {
   }
   // If a server shares only the name, that may be a mistake.
   for (const ServerRecord& server : next.servers) {
-    if (server.name != config_.name || server.address == config_.address) continue;
+    if (server.name != config_.name || Holds(server.address)) continue;
     if (server.challenged_in == 0 && challenged_.contains(server.id)) {
       dismissal_ = absl::InvalidArgumentError(absl::StrCat("the metadata server at ", server.address,
                                                            " is already called ", config_.name,
@@ -87,7 +91,7 @@ void Membership::Enrol(PoolRecord& next) {
   // Dropping a predecessor fences its shards (R10), so it must really have stopped. It has if this process
   // holds its address. A silent namesake may only be cut off, so it gives up its name and stays, to retire.
   std::erase_if(next.servers, [&](const ServerRecord& server) {
-    return server.address == config_.address || (server.name == config_.name && KVTARN_MUTANT("name_fences"));
+    return Holds(server.address) || (server.name == config_.name && KVTARN_MUTANT("name_fences"));
   });
   for (ServerRecord& server : next.servers) {
     if (server.name != config_.name) continue;

@@ -17,6 +17,8 @@ class Membership {
   Membership(const MetaConfig& config, const Peers& peers, Random& random)
       : config_(config), peers_(peers), random_(random) {}
 
+  // These have been found to lead to this process, so whoever had one has stopped. Call it before enrolment.
+  void HoldAddresses(std::vector<Address> addresses) { held_addresses_ = std::move(addresses); }
   void Follow(const PoolRecord& previous, const PoolRecord& record);
   // Time without etcd does not count against a challenged server, which could not have answered.
   void EtcdFailed();
@@ -52,10 +54,12 @@ class Membership {
   };
 
   void Enrol(PoolRecord& next);
+  bool Holds(const Address& address) const;
 
   const MetaConfig& config_;
   const Peers& peers_;
   Random& random_;
+  std::vector<Address> held_addresses_;
   bool enrolled_ = false;
   std::optional<absl::Status> dismissal_;
   Duration changed_at_{};

@@ -72,7 +72,7 @@ TEST(BesideRoom, OneDriveOfSeveralHangsUnderAStreamOfPuts) {
 }
 
 TEST(BesideRoom, CrowdsReadUnderTheDefaultBudget) {
-  for (uint64_t seed = 1; seed <= kSeeds; ++seed) {
+  for (uint64_t seed = 1; seed <= 10 * kSeeds; ++seed) {
     SCOPED_TRACE(seed);
     World world(seed, DrawBudgetedPool(seed), false);
     for (ClientHost& client : world.clients)
