@@ -412,7 +412,8 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
     KVTARN_LOG(kWarn, "--memory-dir has no room for the coldest replicas", {"replicas", left_out},
                {"folder", folder_.string()}, {"room", FormatSize(room)});
   }
-  if (extents.empty()) return Delete();
+  // A node that a Clear has emptied may be the only witness of that Clear.
+  if (extents.empty() && (kept.notebook.empty() || head_bytes + row_bytes > room)) return Delete();
   std::ranges::sort(extents, {}, &Extent::offset);
   // Others may take the room meanwhile. That must cost only some replicas, and not the table.
   fallocate(table_.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(head_bytes + row_bytes));

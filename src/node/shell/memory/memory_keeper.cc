@@ -197,6 +197,7 @@ bool MemoryKeeper::BeginKeeping() {
 void MemoryKeeper::Keep(KeptMemory kept) {
   if (!next_) return;
   if (!kept.replicas.empty()) on_keeping_();
+  if (kept.replicas.empty() && drives_ > 0) kept.notebook.clear();  // They have it, so no image is needed.
   std::move(*next_).Save({options_.name, signers_.Note(), options_.born}, std::move(kept), arena_->bytes(),
                          options_.keep_memory);
   next_.reset();
