@@ -11,6 +11,7 @@ CHANGES = [
     ["remove", "key-0"],
     ["clear", "default"],
     ["quota", "default", "4KiB"],
+    ["max-age", "default", "1s"],
     ["drain", "store-a"],
     ["drain", "store-a", "--cancel"],
     ["retire", "store-a"],
