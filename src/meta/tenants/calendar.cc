@@ -17,9 +17,8 @@ Date Calendar::DateOf(Duration lead, Instant now) {
 void Calendar::Hear(const wire::Dates& dates) {
   if (KVTARN_MUTANT("calendar_not_shared")) return;
   peers_calendar_ = std::max<uint64_t>(peers_calendar_, dates.calendar());
-  // Servers on one machine share its clock, which may start a calendar but cannot vouch for its own jump.
-  const bool is_another_clock = machine_ == 0 || dates.machine() != machine_;
-  if (is_another_clock || (!lead_ && dates.calendar() == 0))
+  // Servers on one machine share its clock, which cannot vouch for itself.
+  if (machine_ == 0 || dates.machine() != machine_ || KVTARN_MUTANT("shared_clock_counts_twice"))
     peers_wall_clock_ = std::max<uint64_t>(peers_wall_clock_, dates.wall_clock());
 }
 

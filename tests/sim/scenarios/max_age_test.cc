@@ -95,6 +95,24 @@ TEST_F(MaxAge, NorWhenTheServersShareThatClock) {
   ExpectItToExpireOnTime();
 }
 
+TEST_F(MaxAge, NorWhenTwoThatShareItRestartAndMeetFirst) {
+  Boot({});
+  for (MetaHost& server : world().metas) server.machine = 7;
+  Restart(Metas());
+  RunFor(15s);
+  StoreUnderIt();
+  for (MetaHost& server : world().metas) server.wall_clock_error = 24h;
+  MetaHost& survivor = leader();
+  const std::vector<MetaHost*> others = {&backup(0), &backup(1)};
+  for (MetaHost* server : others) server->Kill();
+  RunFor(2s);
+  survivor.Pause();
+  for (MetaHost* server : others) server->Start();
+  RunFor(500ms);
+  survivor.Resume();
+  ExpectItToExpireOnTime();
+}
+
 // As after a suspension of the servers' machines, which their monotonic clocks do not count.
 TEST_F(MaxAge, TwoClocksThatAgreeAreBelieved) {
   Boot({});
