@@ -30,10 +30,11 @@ struct MaxAgeFlags {
   Duration timeout = 5s;
 };
 
-// A number whose unit was forgotten would take all that the tenant has.
+// A number whose unit was forgotten would take all that the tenant has. So would an M that stood for months.
 absl::Status ParseAge(const std::string& text, Duration& age) {
   const std::optional<Duration> parsed = ParseDuration(text);
-  if (!parsed || !absl::ascii_isalpha(text.back()) || *parsed < 1s || *parsed > 365 * 24h) {
+  if (!parsed || !absl::ascii_isalpha(text.back()) || text.back() == 'M' || *parsed < 1s ||
+      *parsed > 365 * 24h) {
     return absl::InvalidArgumentError(
         absl::StrCat("expected a time from 1s to 365d with its unit, such as 24h, not '", text, "'"));
   }

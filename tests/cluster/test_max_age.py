@@ -85,7 +85,7 @@ def test_a_tenant_sees_its_own_ages_and_changes_none(make_pool: Callable[..., Po
     assert ages(pool, env=narrow) == {"*": 3 * 3600, "a/*": 2 * 3600}
 
 
-@pytest.mark.parametrize("age", ["24", "0s", "999ms", "366d", "soon", "1e3s", "h"])
+@pytest.mark.parametrize("age", ["24", "0s", "999ms", "366d", "soon", "1e3s", "h", "6M"])
 def test_a_bad_age_is_refused(pool: Pool, age: str) -> None:
     assert "from 1s to 365d with its unit" in pool.run("max-age", "chat/*", age, code=2).stderr
     assert not ages(pool)
