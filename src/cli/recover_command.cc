@@ -28,7 +28,8 @@ absl::Status Recover(const RecoverFlags& flags) {
   }
   absl::PrintF("Recovered. Every object is held, and misses. Now start the metadata servers.\n");
   absl::PrintF(
-      "Repeat each Remove, Clear and change of a quota since the backup. Then run `kvtarn release`.\n");
+      "Repeat each Remove, Clear and change of a quota or an age since the backup. Then run `kvtarn "
+      "release`.\n");
   return absl::OkStatus();
 }
 

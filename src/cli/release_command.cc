@@ -45,7 +45,7 @@ absl::Status ReleasePool(const ReleaseFlags& flags, const Survey& survey) {
       return absl::FailedPreconditionError(why);
     absl::PrintF("The hold has ended, which releases %s.\n", launch::Count(survey.held_objects, "object"));
     absl::PrintF(
-        "Any Remove, Clear or change of a quota since the backup that you have not repeated may be "
+        "Any Remove, Clear or change of a quota or an age since the backup that you have not repeated may be "
         "undone.\n");
     return absl::OkStatus();
   }

@@ -151,10 +151,11 @@ std::vector<std::string> Problems(const Survey& survey) {
   name(Naming(survey.meta, NeedsDetours),
        "out of reach of some machines, which go through another metadata server. Check the network.");
   if (survey.hold != 0) {
-    problems.push_back(absl::StrCat(
-        "etcd may have lost writes, so what was stored before then is held, and misses: ",
-        Count(survey.held_objects, "object"),
-        ". Repeat each Remove, Clear or change of a quota since the backup, and then run `kvtarn release`."));
+    problems.push_back(
+        absl::StrCat("etcd may have lost writes, so what was stored before then is held, and misses: ",
+                     Count(survey.held_objects, "object"),
+                     ". Repeat each Remove, Clear or change of a quota or an age since the backup, and then "
+                     "run `kvtarn release`."));
   }
   name(Naming(survey.meta, [&](const auto& m) { return std::ranges::count(survey.unfenced, m.name) > 0; }),
        "may still be answering from before etcd was restored, so no Remove or Clear is confirmed. Restart it "
