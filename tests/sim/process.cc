@@ -72,12 +72,14 @@ void Process::Freeze() {
   if (!running()) return;
   scheduler_.Trace(name_, " freezes, clock and all");
   clock_origin_ = Now();
+  clock_set_at_ = scheduler_.now();
   paused_ = frozen_ = true;
 }
 
 void Process::Resume() {
   if (!std::exchange(paused_, false)) return;
-  if (std::exchange(frozen_, false)) clock_set_at_ = scheduler_.now();
+  if (std::exchange(frozen_, false))
+    frozen_for_ += scheduler_.now() - std::exchange(clock_set_at_, scheduler_.now());
   if (!up()) return;
   scheduler_.Trace(name_, " resumes");
   resumed_at_ = scheduler_.now();

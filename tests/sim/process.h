@@ -31,6 +31,8 @@ class Process {
   // A pause that its clock does not notice, as when a virtual machine is suspended.
   void Freeze();
   void Resume();
+  // How much time its clock has missed in freezes that are over.
+  Duration frozen_for() const { return frozen_for_; }
   // From now on its clock does not drift.
   void KeepTrueTime();
 
@@ -88,6 +90,7 @@ class Process {
   Time clock_set_at_{};
   double clock_rate_;
   bool frozen_ = false;
+  Duration frozen_for_{};
 };
 
 }  // namespace kvtarn::sim

@@ -123,6 +123,15 @@ TEST_F(MaxAge, TwoClocksThatAgreeAreBelieved) {
   EXPECT_EQ(Get(item_), StopReason::kMiss);
 }
 
+TEST_F(MaxAge, TheTimeForWhichServersWereSuspendedCountsOnceTheyMeet) {
+  Boot({});
+  StoreUnderIt();
+  for (MetaHost& server : world().metas) server.Freeze();
+  RunFor(10s);
+  for (MetaHost& server : world().metas) server.Resume();
+  ExpectItToExpireOnTime();
+}
+
 TEST_F(MaxAge, WallClocksThatGoBackChangeNothing) {
   Boot({});
   StoreUnderIt();
