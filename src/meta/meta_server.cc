@@ -2,6 +2,7 @@
 
 #include "base/ignored_secrets.h"
 #include "base/log.h"
+#include "base/probe.h"
 #include "base/release.h"
 #include "meta/leader/nodes/fleet.h"
 #include "meta/tenants/namespaces.h"
@@ -68,6 +69,8 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (message.has_replication()) return replicator_.Receive(now, message.replication());
   if (message.has_close_pool()) Close(now, from, message);
   if (message.has_status_request()) AnswerStatus(now, from, message.status_request());
+  if (!shards_ && message.has_map_request() && !KVTARN_MUTANT("early_map_request_dropped"))
+    early_map_requests_[from] = message.map_request();
   if (!shards_) return;
   if (message.pool() != 0 && PoolId{message.pool()} != record().id) {
     *outbox().To(from).mutable_map() = map(now);
@@ -130,7 +133,7 @@ void MetaServer::AnswerStatus(Instant now, const Address& from, const wire::Stat
 // A server that has yet to read etcd cannot tell whose order it is, and obeys.
 void MetaServer::Close(Instant now, const Address& from, const wire::Message& message) {
   if (shards_ && PoolId{message.pool()} != record().id) return;
-  leaves_.set_closed(!message.close_pool().cancel());
+  message.close_pool().cancel() ? leaves_.Open() : leaves_.Close(record());
   *outbox().To(from).mutable_meta_status() = Status(now);
 }
 
@@ -157,6 +160,7 @@ void MetaServer::Disconnected(Instant now, const Address& peer) {
   detoured_at_.erase(peer);
   have_map_from_here_.erase(peer);
   early_clients_.erase(peer);
+  early_map_requests_.erase(peer);
   if (shards_) shards_->Disconnected(now, peer);
 }
 
@@ -183,6 +187,7 @@ Instant MetaServer::Poll(Instant now) {
   if (restitution_) return restitution_->Poll(now);
   if (replicator_.outcome()) return kNever;
   FollowWrites(now);
+  leaves_.OpenIfOneHasStarted(record());
   if (const auto listed = shards_ ? shards_->ListedNodes() : std::nullopt)
     replicator_.witnesses().NoteListedNodes(*listed);
   replicator_.witnesses().Poll(now, archive_.unremembered());
@@ -232,6 +237,8 @@ void MetaServer::FollowWrites(Instant now) {
 // A client that asked for the map in mid-handover would get the old one, and wait before it asked again. So
 // it is sent the new one as soon as there is one.
 void MetaServer::Redirect(Instant now) {
+  for (const auto& [asker, request] : std::exchange(early_map_requests_, {}))
+    AnswerMapRequest(now, asker, request);
   const bool news = std::exchange(redirected_in_, record().version) != record().version;
   // A node or an idle client may be in touch with no server but this one. So it is told of each new address,
   // while the old ones still work.
