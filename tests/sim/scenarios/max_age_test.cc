@@ -95,6 +95,24 @@ TEST_F(MaxAge, NorWhenTheServersShareThatClock) {
   ExpectItToExpireOnTime();
 }
 
+TEST_F(MaxAge, NorWhenTwoThatShareItRestartAndMeetFirst) {
+  Boot({});
+  for (MetaHost& server : world().metas) server.machine = 7;
+  Restart(Metas());
+  RunFor(15s);
+  StoreUnderIt();
+  for (MetaHost& server : world().metas) server.wall_clock_error = 24h;
+  MetaHost& survivor = leader();
+  const std::vector<MetaHost*> others = {&backup(0), &backup(1)};
+  for (MetaHost* server : others) server->Kill();
+  RunFor(2s);
+  survivor.Pause();
+  for (MetaHost* server : others) server->Start();
+  RunFor(500ms);
+  survivor.Resume();
+  ExpectItToExpireOnTime();
+}
+
 // As after a suspension of the servers' machines, which their monotonic clocks do not count.
 TEST_F(MaxAge, TwoClocksThatAgreeAreBelieved) {
   Boot({});
@@ -103,6 +121,15 @@ TEST_F(MaxAge, TwoClocksThatAgreeAreBelieved) {
   world().history.ages().LetClocksRunAhead(kAge);
   RunFor(1s);
   EXPECT_EQ(Get(item_), StopReason::kMiss);
+}
+
+TEST_F(MaxAge, TheTimeForWhichServersWereSuspendedCountsOnceTheyMeet) {
+  Boot({});
+  StoreUnderIt();
+  for (MetaHost& server : world().metas) server.Freeze();
+  RunFor(10s);
+  for (MetaHost& server : world().metas) server.Resume();
+  ExpectItToExpireOnTime();
 }
 
 TEST_F(MaxAge, WallClocksThatGoBackChangeNothing) {
