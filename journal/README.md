@@ -154,3 +154,6 @@ If you read only three, read the first of each of the first three tables.
 - [Asking etcd whether it was restored, and fencing by address](slack-and-fences.md)
 - [Five possible losses on slow links](slow-link-leftovers.md)
 - [What the first fixes for 0.6.0 cost](cost-of-fixes-0.6.md)
+- [An outside check of greatest ages and replacements](ages-and-replacements-checked.md)
+- [An outside check of Removes, restores of etcd and the choice of a pool](check-of-removes-and-restores.md)
+- [An independent check of restarts, hooks and resumed copies](operators-check.md)

@@ -141,3 +141,4 @@ A second reader confirmed that the refusals were right. Two of those histories a
   The server now answers it on joining. `Restarts.AServerAnswersARequestForTheMapThatCameBeforeItJoined` forces that order, which was inferred from the log's times.
 - **`faults.pool-rolled-seed-671388432`** made 838 publishes in 100 s, and its pool never filled. Its servers were dropping each other and shedding requests, with no fault.
   A run of the engines' suite was sharing four cores of the machine, which were those of one of the two blocks. That this pool had that block is an inference.
+- **`cluster.secrets`** waited in vain for a server that had only changed its `--advertise`. That was a bug of the new rule that a name fences nothing, and no matter of chance. The old address led to the newcomer, which now counts.

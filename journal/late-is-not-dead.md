@@ -45,3 +45,6 @@ still hears it might help. That was not built, since it would put a further hear
 
 With only that rule, a server whose round trips took 0.7 s kept its shards, and a third of all Puts ended as "unknown" for good (`late_server_fails_puts`). Its claims lapsed before their writers could publish. At 0.4 s none failed.
 So the old rule is back, with its mark at half a claim term. Queues of 200 ms each way stay under that. Deeper ones can still depose a server, which by then stores nothing.
+
+That mends the case `later`. The first case stays open: its relay delays only the connections that others make, so the peers see 0.36 s and clients 0.7. A mark of 0.3 s would pass it,
+and would depose servers behind queues of 200 ms again.

@@ -474,3 +474,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Packet loss stopped repair](lossy-links-stop-repair.md)
 - [A recovered server believed a late message from the history that etcd had lost](lost-history-overheard.md)
 - [Two nodes on one server starved restores, and a token could gain by lying](two-nodes-starve-restores.md)
+- [A Clear erased its own witnesses](empty-node-drops-notebook.md)
+- [One refused save made the rest of an SGLang conversation useless](sglang_hole_never_filled.md)
+- [A wrong guess at the pool costs more than misses](wrong-guess-outlives-remove.md)
