@@ -70,3 +70,6 @@ No seed of the simulator varies a wall clock or shares a machine. Only scenarios
 ## Not checked
 
 Kept memory across the upgrade, a suspended machine, a full pool under an age, and the sweep of millions of objects.
+
+**Not explained.** In one run, libfaketime set a server's clock back. 49 of 64 objects then missed, and the pool never became healthy. The same jump lost none with a preloaded library that changes only the wall clock.
+So libfaketime's effect on timed waits is suspected, and that is not proved.

@@ -142,3 +142,4 @@ A second reader confirmed that the refusals were right. Two of those histories a
 - **`faults.pool-rolled-seed-671388432`** made 838 publishes in 100 s, and its pool never filled. Its servers were dropping each other and shedding requests, with no fault.
   A run of the engines' suite was sharing four cores of the machine, which were those of one of the two blocks. That this pool had that block is an inference.
 - **`cluster.secrets`** waited in vain for a server that had only changed its `--advertise`. That was a bug of the new rule that a name fences nothing, and no matter of chance. The old address led to the newcomer, which now counts.
+- **The mutant `copies_count_as_puts` survived** once the simulator's worlds drew their numbers differently. Only 5 of its scenario's first 120 shapes of pool catch it, and the scenario tried 12. It now tries 120.
