@@ -1,4 +1,4 @@
-"""A client that took a neighbour while its own pool was silent reads a key after a confirmed Remove and Clear.
+"""A client that took a neighbour while its pool was silent reads a key after a confirmed Remove and Clear.
 
 Of the three addresses that both clients are given, one is stale and the neighbour has it. The first client
 starts while the pool's servers are paused, and stays with the neighbour after they are back. Passes if it
