@@ -14,6 +14,7 @@
 #include "base/status.h"
 #include "launch/certificates.h"
 #include "launch/etcd_members.h"
+#include "launch/etcd_proofs.h"
 #include "launch/etcd_recovery.h"
 #include "launch/launcher.h"
 #include "launch/memory_folder.h"
@@ -213,13 +214,14 @@ bool HasJoined(const Process& process, const Survey& survey) {
 }
 
 // What the pool is still waiting for, if anything. Also says how far its leaders have spread.
-std::string Lack(const PoolFile& pool, Spread& spread) {
+std::string Lack(const PoolFile& pool, EtcdProofs& proofs, Spread& spread) {
   const absl::StatusOr<Survey> survey = TakeSurvey(pool.address(), pool.identity());
   if (!survey.ok()) return std::string(survey.status().message());
   spread = {.map_version = survey->map.version(), .even = LeadersAreEven(*survey)};
   for (const Process& process : pool.processes) {
     if (process.role != Role::kEtcd && !HasJoined(process, *survey)) return process.name + " has not joined";
   }
+  if (const auto name = proofs.Awaited(*survey, pool.identity())) return *name + " has not read etcd";
   return survey->ready() ? "" : "not every shard takes Puts with all its copies in sync";
 }
 
@@ -234,6 +236,7 @@ absl::Status StartAndJoin(Launcher& launcher, Process& server) {
 
 absl::Status StartWhatIsMissing(Launcher& launcher) {
   for (const Process& process : launcher.pool().processes) Signal(process.id, SIGCONT);
+  EtcdProofs proofs(launcher.pool());
   KVTARN_TRY(etcd::BringUp(launcher));
   // The servers may outlive this command, and take objects. Only undoing the launch takes this back.
   launcher.pool().was_ever_ready = true;
@@ -255,7 +258,7 @@ absl::Status StartWhatIsMissing(Launcher& launcher) {
   const absl::Status status = launcher.Await("the pool to be ready", kReadyPatience, [&] {
     if (starts = start_servers(); !starts.ok()) return true;
     const uint64_t previous = spread.map_version;
-    lack = Lack(launcher.pool(), spread);
+    lack = Lack(launcher.pool(), proofs, spread);
     if (!lack.empty() || spread.map_version != previous) calm_since = Now();
     if (lack.empty()) lack = "its shards keep moving";
     return Now() - calm_since >= (spread.even ? kCalm : kCalmIfUneven);

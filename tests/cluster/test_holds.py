@@ -5,7 +5,8 @@ import subprocess
 from collections.abc import Callable
 
 import pytest
-from harness import KIB, Pool, missing, run, save, scrape
+from harness import KIB, Pool, etcd, missing, run, save, scrape
+from harness.races import threads_paused
 
 MakePool = Callable[..., Pool]
 
@@ -72,8 +73,8 @@ def test_recovery_from_a_drive_refuses_an_etcd_that_holds_another_pool(make_pool
     old, new = make_pool(meta=1, nodes=2, ssd="16MiB"), make_pool(meta=1, nodes=2)
     old.down()
     new.kill("meta-a")
-    etcd, drive = f"--etcd=http://{new['etcd-a'].listen}", f"--from-ssd={old['store-a'].dir}"
-    assert "another pool" in run("recover", etcd, drive, code=3).stderr
+    urls, drive = f"--etcd=http://{new['etcd-a'].listen}", f"--from-ssd={old['store-a'].dir}"
+    assert "another pool" in run("recover", urls, drive, code=3).stderr
 
 
 def test_up_on_three_old_disks_holds_the_objects_and_keeps_a_lost_quota(make_pool: MakePool) -> None:
@@ -85,12 +86,18 @@ def test_up_on_three_old_disks_holds_the_objects_and_keeps_a_lost_quota(make_poo
                 ["cp", "-a", "--sparse=always", member.dir / "data", member.dir / "old"], check=True
             )
     pool.run("quota", "chat/*", "1MiB", "--timeout=30s")
-    pool.kill(*pool.names("etcd"))
-    for member in pool.servers("etcd"):
-        shutil.rmtree(member.dir / "data")
-        (member.dir / "old").rename(member.dir / "data")
-
-    pool.up()
+    outlived_etcd = {server.pid for server in pool.servers("meta")}
+    with threads_paused(outlived_etcd, "kvtarn-etcd"):  # So they go on saying that they are ready.
+        pool.kill(*pool.names("etcd"))
+        for member in pool.servers("etcd"):
+            shutil.rmtree(member.dir / "data")
+            (member.dir / "old").rename(member.dir / "data")
+        up = pool.start("up", "--detach")
+        etcd.call(pool["etcd-a"], "kv/range", key="AA==")
+        with pytest.raises(subprocess.TimeoutExpired):
+            up.wait(3)
+    assert up.wait() == 0
+    assert not outlived_etcd & {server.pid for server in pool.servers("meta")}
     assert "chat/*" in pool.run("quota").stdout
     assert missing(pool.client(), objects) == list(objects)
     pool.release()

@@ -19,7 +19,10 @@ GatewayEtcd::GatewayEtcd(EtcdAccess etcd, net::ActorLoop& loop, LastWrite& last_
     : gateway_(std::move(etcd), &last_write),
       loop_(loop),
       last_write_(last_write),
-      thread_([this](std::stop_token stop) { Work(stop); }) {}
+      thread_([this](std::stop_token stop) {
+        pthread_setname_np(pthread_self(), "kvtarn-etcd");
+        Work(stop);
+      }) {}
 
 uint64_t GatewayEtcd::restarts() const { return restarts_ + last_write_.losses(); }
 
