@@ -55,6 +55,8 @@ void AddHealth(const wire::NodeStatus& status, Exposition& out) {
   out.Counter("ssd_scrubbed_bytes", "Payload read back from the SSD to be verified.",
               stats.ssd_bytes_scrubbed());
   out.Counter("ssd_written_bytes", "Payload written to the SSD.", stats.ssd_bytes_written());
+  out.Gauge("ssd_unwiped_bytes", "Space that has been freed, and may still hold what was there.",
+            stats.ssd_unwiped_bytes());
   out.Gauge("ssd_loan_bytes", "What repairs and fan-out have borrowed from the write budget.",
             stats.ssd_loan_bytes());
   out.Gauge("ssd_behind", "1 while its SSD is sound but cannot keep up.", stats.ssd_behind());

@@ -104,6 +104,28 @@ void SimDisk::Erase(ReplicaId replica, Done done) {
   });
 }
 
+void SimDisk::Zero(node::Extents extents, Done done) {
+  Step([=, this](Instant now, bool fails) {
+    if (fails) return done(now, DiskError());
+    const auto corrupt = [this](const node::CatalogueEntry& entry) { return Corrupts(entry.replica); };
+    const auto corrupt_before = std::ranges::count_if(now_.catalogue, corrupt);
+    for (const node::Extent& extent : extents)
+      std::fill_n(&now_.bytes[extent.offset], extent.length, std::byte{});
+    if (std::ranges::count_if(now_.catalogue, corrupt) > corrupt_before)
+      stage_.scheduler.Fail("wiped", owner_.name(), " has wiped a replica that its drive lists");
+    done(now, absl::OkStatus());
+  });
+}
+
+bool SimDisk::IsWiped() const {
+  std::vector<std::byte> rest = now_.bytes;
+  for (const node::CatalogueEntry& entry : now_.catalogue) {
+    for (const node::Extent& extent : entry.extents)
+      std::fill_n(&rest[extent.offset], extent.length, std::byte{});
+  }
+  return rest == std::vector<std::byte>(rest.size());
+}
+
 void SimDisk::Read(ReplicaId, const node::Extents& extents, uint64_t offset, uint64_t length,
                    Fetched fetched) {
   Step([this, stretch = AsConst(Slice(At(extents, offset + length), offset, length)),

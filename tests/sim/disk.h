@@ -19,6 +19,7 @@ class SimDisk final : public node::Disk {
   void StoreNotebook(std::string notebook, Done done) override;
   void Load(node::CatalogueEntry entry, Pieces into, Loaded loaded) override;
   void Erase(ReplicaId replica, Done done) override;
+  void Zero(node::Extents extents, Done done) override;
   void Rewrite(uint64_t, bool, Done done) override {
     Step([this, done](Instant now, bool fails) {
       if (full_ && !fails) return done(now, absl::ResourceExhaustedError("no space left on device"));
@@ -40,6 +41,8 @@ class SimDisk final : public node::Disk {
   void MarkClean() { clean_ = true; }
   // Whether the catalogue lists the replica, and its bytes are wrong.
   bool Corrupts(ReplicaId replica);
+  // Whether it has only zeros, but for the space that the catalogue lists.
+  bool IsWiped() const;
 
   void Damage(ReplicaId replica);
   // From now until the node restarts, this share of operations fail, or never end.

@@ -168,6 +168,11 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
   Require(world, "space stays reserved or pinned",
           [&] { return std::ranges::all_of(world.nodes, &NodeHost::Tidy); });
 
+  Require(world, "freed bytes stay on an SSD", [&] {
+    return std::ranges::all_of(
+        world.nodes, [](NodeHost& node) { return std::ranges::all_of(node.disks(), &SimDisk::IsWiped); });
+  });
+
   // It fits only on a node from which everything else has been evicted.
   if (world.settings.replicas == 0) {
     client.Kill();

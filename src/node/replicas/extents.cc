@@ -54,6 +54,19 @@ bool ExtentAllocator::ClaimRagged(const Extents& extents) {
   return true;
 }
 
+std::optional<Extent> ExtentAllocator::ClaimWithin(Extent range, uint64_t most_bytes) {
+  auto hole = length_by_offset_.upper_bound(range.offset);
+  if (hole != length_by_offset_.begin() && std::prev(hole)->first + std::prev(hole)->second > range.offset)
+    --hole;
+  const uint64_t end = range.offset + range.length;
+  if (hole == length_by_offset_.end() || hole->first >= end) return std::nullopt;
+  const uint64_t begin = std::max(hole->first, range.offset);
+  const Extent free{begin, std::min({hole->first + hole->second, end, begin + most_bytes}) - begin};
+  const bool claimed = Claim({free});
+  KVTARN_CHECK(claimed);
+  return free;
+}
+
 void ExtentAllocator::Free(const Extents& extents) {
   for (Extent hole : extents) {
     const uint64_t end = hole.offset + hole.length;

@@ -30,6 +30,8 @@ class ExtentAllocator {
   bool Claim(const Extents& extents);
   // The same for extents that were given out in a finer granule. Later ones may then be ragged too.
   bool ClaimRagged(const Extents& extents);
+  // Takes the first free stretch of the range, or `most_bytes` of it. Both must be whole granules.
+  std::optional<Extent> ClaimWithin(Extent range, uint64_t most_bytes);
   void Free(const Extents& extents);
 
   uint64_t Footprint(uint64_t size_bytes) const { return (size_bytes + granule_ - 1) / granule_ * granule_; }

@@ -157,14 +157,16 @@ Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& obje
   return &replica;
 }
 
-void ReplicaTable::Uncatalogued(DriveId drive, ReplicaId id) {
+Extents ReplicaTable::Uncatalogued(DriveId drive, ReplicaId id) {
   const auto it = replicas_.find(id);
   // It was never restored from this drive, or has been abandoned.
-  if (it == replicas_.end() || !it->second->IsOn(drive)) return;
+  if (it == replicas_.end() || !it->second->IsOn(drive)) return {};
   Replica& replica = *it->second;
   KVTARN_CHECK(replica.state == ReplicaState::kFreeing && replica.pins == 0);
   replica.catalogued = false;
+  Extents freed = replica.extents;
   Erase(replica);
+  return freed;
 }
 
 void ReplicaTable::AbandonEntry(Replica& replica) {

@@ -124,9 +124,14 @@ class ReplicaTable {
   std::vector<ReplicaId> TakeErasable(DriveId drive) {
     return std::exchange(drives_[Raw(drive)].erasable, {});
   }
-  void Uncatalogued(DriveId drive, ReplicaId id);
+  // Returns the space that this has freed.
+  Extents Uncatalogued(DriveId drive, ReplicaId id);
   // One free granule of a drive, which no replica gets until it has been given back.
   std::optional<Extents> LendGranule(DriveId drive) { return drives_[Raw(drive)].space.Allocate(1); }
+  // Likewise, as ExtentAllocator::ClaimWithin.
+  std::optional<Extent> LendWithin(DriveId drive, Extent range, uint64_t most_bytes) {
+    return drives_[Raw(drive)].space.ClaimWithin(range, most_bytes);
+  }
   void TakeBack(DriveId drive, const Extents& lent) { drives_[Raw(drive)].space.Free(lent); }
   // The replica's drive has failed: its entry will not be erased, nor its space used again. If it had been
   // dropped, the record may be gone after this.

@@ -119,6 +119,8 @@ class Disk {
   virtual void Load(CatalogueEntry entry, Pieces into, Loaded loaded) = 0;
   // Durably deletes an entry, if it exists. Its extents must not be rewritten before this has succeeded.
   virtual void Erase(ReplicaId replica, Done done) = 0;
+  // Makes the extents read as zeros. No entry may list them. A crash may undo it.
+  virtual void Zero(Extents extents, Done done) = 0;
   // Reads the sector at `offset`, writes the same bytes back and makes them durable. Nobody else may write it
   // meanwhile.
   // One that is free is not read, and gets zeros: a drive mends a bad sector only when it is written.

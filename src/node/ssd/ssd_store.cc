@@ -45,6 +45,8 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents,
   if (contents->entries.empty() || contents->opened_whole) MakeHorizonsFinal();
   found_notebook_ = std::move(contents->notebook);
   table_.OpenDrive(drive_, contents->capacity_bytes, kSectorBytes);
+  if (!KVTARN_MUTANT("restart_forgets_wipes"))
+    wiper_.Freed(now, {{0, table_.drive(drive_).space.capacity_bytes()}});
   restoring_ = {
       .contents = *std::move(contents), .standings = std::move(standings), .began = now, .used = now};
   walked_ = ReplicaId{};
@@ -221,10 +223,24 @@ void SsdStore::Check(Replica& replica, bool scrubs) {
 }
 
 void SsdStore::Erase(ReplicaId id) {
-  if (KVTARN_MUTANT("ssd_entry_outlives_space")) return table_.Uncatalogued(drive_, id);
-  disk_.Erase(id, [this, id, operation = health_.Begin()](Instant, const absl::Status& status) {
+  if (KVTARN_MUTANT("ssd_entry_outlives_space")) return wiper_.Freed({}, table_.Uncatalogued(drive_, id));
+  disk_.Erase(id, [this, id, operation = health_.Begin()](Instant now, const absl::Status& status) {
     health_.End(operation, DiskHealth::Kind::kErase, status);
-    status.ok() ? table_.Uncatalogued(drive_, id) : erase_again_.push_back(id);
+    status.ok() ? wiper_.Freed(now, table_.Uncatalogued(drive_, id)) : erase_again_.push_back(id);
+  });
+}
+
+// It does not count toward the drive's health: a fault in free space must not cost replicas that can still be
+// read.
+void SsdStore::WipeSome(Instant now) {
+  const Extents extents = wiper_.Next(now);
+  if (extents.empty()) return;
+  KVTARN_REACHED("free_space_wiped");
+  disk_.Zero(extents, [this, extents](Instant then, const absl::Status& status) {
+    wiper_.Finished(then, extents, status.ok());
+    if (status.ok()) return;
+    KVTARN_LOG(kWarn, "SSD's free space could not be wiped; trying again",
+               {"error", std::string(status.message())});
   });
 }
 
@@ -261,7 +277,8 @@ Instant SsdStore::Poll(Instant now) {
   if (!usable()) return walked_ ? now : kNever;
   if (storing_horizons_ == Storing::kWanted) StoreHorizons(kSpareHorizonsEntry);
   for (Replica* replica : scrubber_.Next(now)) Check(*replica, /*scrubs=*/true);
-  return scrubber_.doubting() ? now : scrubber_.due();
+  WipeSome(now);
+  return scrubber_.doubting() ? now : std::min(scrubber_.due(), wiper_.due());
 }
 
 void SsdStore::KeepNotebook(Instant now, const std::shared_ptr<const std::string>& notebook) {

@@ -14,6 +14,7 @@
 #include "node/ssd/disk_health.h"
 #include "node/ssd/scrubber.h"
 #include "node/ssd/ssd_reads.h"
+#include "node/ssd/wiper.h"
 
 namespace kvtarn::node {
 
@@ -64,6 +65,7 @@ class SsdStore {
   size_t CountStranded() const;
   Duration longest_wait() const { return health_.longest_wait(); }
   uint64_t bytes_scrubbed() const { return scrubber_.bytes_read(); }
+  uint64_t unwiped_bytes() const { return usable() ? wiper_.bytes_left() : 0; }
   // As ReadQueue::Sheds.
   bool Sheds(Duration waited, Party reader) { return reads_.Sheds(waited, reader); }
   const ReadQueue& read_queue() const { return reads_.queue(); }
@@ -128,6 +130,7 @@ class SsdStore {
   void ProbeWrite(Replica* replica);
   void Verified(Replica& replica, bool sound);
   void Erase(ReplicaId id);
+  void WipeSome(Instant now);
   void StoreHorizons(ReplicaId entry);
   void ReviewEvacuation();
   void Fail(const absl::Status& why);
@@ -145,6 +148,7 @@ class SsdStore {
   DiskHealth health_;
   SsdReads reads_;
   Scrubber scrubber_;
+  Wiper wiper_{table_, drive_, timing_};
   absl::btree_map<DiskHealth::Operation, Work> work_;
   std::vector<ReplicaId> erase_again_;
   std::optional<Horizons> horizons_;

@@ -175,6 +175,12 @@ void FileDisk::Load(CatalogueEntry entry, Pieces into, Loaded loaded) {
 
 void FileDisk::Erase(ReplicaId replica, Done done) { committer_->Erase(replica, OnActor(std::move(done))); }
 
+void FileDisk::Zero(Extents extents, Done done) {
+  Enqueue([this, extents = std::move(extents), done = OnActor(std::move(done))](const Buffers& buffers) {
+    done(segments_->Zero(extents, buffers.for_writes));
+  });
+}
+
 void FileDisk::Rewrite(uint64_t offset, bool is_free, Done done) {
   Enqueue([this, offset, is_free, done = OnActor(std::move(done))](const Buffers&) {
     alignas(kSectorBytes) std::byte sector[kSectorBytes]{};

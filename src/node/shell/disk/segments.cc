@@ -13,6 +13,7 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "node/shell/disk/folder.h"
+#include "node/shell/disk/zeroing.h"
 
 namespace kvtarn::node {
 namespace {
@@ -172,6 +173,19 @@ absl::Status Segments::Write(const Extents& extents, uint64_t offset, std::span<
     bytes = bytes.subspan(part.length);
   }
   return absl::OkStatus();
+}
+
+absl::Status Segments::Zero(const Extents& extents, std::span<std::byte> buffer) {
+  absl::Status status;
+  for (const Extent& extent : extents) {
+    for (const Part& part : PartsOf({extent}, 0, extent.length)) {
+      const File& file = files_[part.file];
+      if (const int error = ZeroRange(file.fd.get(), {part.position, part.length}, buffer))
+        status.Update(FileError("wipe", file.path, error));
+      unsynced_[part.file] = true;
+    }
+  }
+  return status;
 }
 
 std::vector<Segments::Part> Segments::PartsOf(const Extents& extents, uint64_t offset, uint64_t bytes) const {

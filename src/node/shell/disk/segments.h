@@ -36,6 +36,8 @@ class Segments {
             std::function<void(absl::Status)> done);
   // Writes as Move does, but on this thread, which saves three wake-ups. Blocks.
   absl::Status Write(const Extents& extents, uint64_t offset, std::span<std::byte> bytes);
+  // As Disk::Zero. `buffer` is fit for direct I/O. Blocks.
+  absl::Status Zero(const Extents& extents, std::span<std::byte> buffer);
   // Makes every finished write durable. Blocks.
   absl::Status Sync();
   // Whether any of the files has lost its name.

@@ -406,7 +406,9 @@ void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::
     if (payload_bytes + head_bytes + row_bytes + bytes > room) break;
     row_bytes += bytes;
     ++count;
-    extents.insert(extents.end(), replica.entry.extents.begin(), replica.entry.extents.end());
+    // Not the rest of its last granule, which has the bytes of whatever was there before.
+    for (const auto& piece : BytesOf(replica.entry, memory))
+      extents.push_back({static_cast<uint64_t>(piece.data() - memory.data()), piece.size()});
   }
   if (const size_t left_out = kept.replicas.size() - count; left_out > 0) {
     KVTARN_LOG(kWarn, "--memory-dir has no room for the coldest replicas", {"replicas", left_out},

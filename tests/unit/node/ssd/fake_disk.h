@@ -70,6 +70,13 @@ class FakeDisk final : public Disk {
     });
   }
 
+  void Zero(Extents extents, Done done) override {
+    Enqueue(done, [this, extents] {
+      for (const Extent& extent : extents) std::fill_n(&bytes[extent.offset], extent.length, std::byte{});
+      return absl::OkStatus();
+    });
+  }
+
   void Rewrite(uint64_t offset, bool /*is_free*/, Done done) override {
     rewritten.push_back(offset);
     Enqueue(done, [] { return absl::OkStatus(); });
