@@ -12,6 +12,7 @@ foreach(part IN LISTS folders)
 endforeach()
 
 add_subdirectory(sim)
+add_subdirectory(upgrades)
 if(KVTARN_SANITIZE MATCHES fuzzer)
   add_subdirectory(fuzz)
 endif()

@@ -89,16 +89,22 @@ Task<bool> Exchange(Stream& stream, const google::protobuf::MessageLite& ours,
   co_return co_await stream.ReadFrame(theirs, kMaxHandshakeBytes);
 }
 
-std::string ProtocolsDiffer(uint32_t of_server, uint32_t of_caller) {
+bool IsOfAClient(const wire::Hello& hello) { return !hello.name_space().empty(); }
+
+uint32_t ProtocolFor(const wire::Hello& hello) {
+  return IsOfAClient(hello) ? wire::kClientProtocolVersion : wire::kProtocolVersion;
+}
+
+std::string ProtocolsDiffer(uint32_t of_server, const wire::Hello& hello) {
   return absl::StrCat("this server speaks protocol version ", of_server, " and the caller version ",
-                      of_caller,
-                      ", but a pool and its clients must all speak the same. A pool cannot roll to another "
-                      "protocol: it must stop and start, as docs/upgrades.md describes");
+                      hello.version(),
+                      IsOfAClient(hello) ? ". Upgrade whichever is older"
+                                         : ". A pool cannot roll to another, but must stop and start",
+                      ", as docs/upgrades.md describes");
 }
 
 std::string ObjectionTo(const wire::Hello& hello, bool pool_has_token) {
-  if (hello.version() != wire::kProtocolVersion)
-    return ProtocolsDiffer(wire::kProtocolVersion, hello.version());
+  if (hello.version() != ProtocolFor(hello)) return ProtocolsDiffer(ProtocolFor(hello), hello);
   if (hello.name_space().size() > kMaxKeyBytes)
     return absl::StrCat("a namespace is at most ", kMaxKeyBytes, " bytes");
   if (pool_has_token && hello.nonce().empty())
@@ -153,9 +159,9 @@ Task<absl::Status> DialOnce(Stream& stream, std::string address, const Identity&
   const std::vector<std::string> tokens = identity.Tokens();
   const Credential credential = Credential::Parse(tokens.empty() ? "" : tokens.front());
   wire::Hello hello;
-  hello.set_version(wire::kProtocolVersion);
   if (!way.relay.empty()) hello.set_forward_to(way.server);
   hello.set_name_space(identity.name_space);
+  hello.set_version(ProtocolFor(hello));
   hello.set_scope(credential.scope);
   hello.set_metadata_server(identity.metadata_server);
   if (!tokens.empty()) {
@@ -165,9 +171,9 @@ Task<absl::Status> DialOnce(Stream& stream, std::string address, const Identity&
   wire::Welcome welcome;
   const bool welcomed = co_await Exchange(stream, hello, welcome);
   if (!welcomed) co_return silence();
-  if (welcome.version() != wire::kProtocolVersion) {
+  if (welcome.version() != hello.version() && welcome.rejection() != kTlsWanted) {
     co_return absl::Status(kOtherProtocol,
-                           absl::StrCat(address, ": ", ProtocolsDiffer(welcome.version(), hello.version())));
+                           absl::StrCat(address, ": ", ProtocolsDiffer(welcome.version(), hello)));
   }
   if (!welcome.rejection().empty()) co_return refusal(welcome.rejection());
   if (tokens.empty()) co_return absl::OkStatus();
@@ -222,7 +228,7 @@ Task<std::optional<Rights>> Admit(Stream& stream, const Identity& identity, Inst
 
   const std::vector<std::string> tokens = identity.Tokens();
   wire::Welcome welcome;
-  welcome.set_version(wire::kProtocolVersion);
+  welcome.set_version(ProtocolFor(hello));
   welcome.set_rejection(ObjectionTo(hello, !tokens.empty()));
   if (!tokens.empty() && !KVTARN_MUTANT("login_has_no_challenge")) welcome.set_nonce(RandomSecret());
   if (!tokens.empty() && hello.nonce().empty()) ++rejections.connections;

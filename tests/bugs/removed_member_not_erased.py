@@ -21,4 +21,6 @@ wait_until(lambda: marks_in(pool.dir) >= {"3", "plain"}, "both to reach the driv
 assert client.remove(keys[3])
 assert client.remove("plain")
 wait_until(lambda: "plain" not in marks_in(pool.dir), "the plain key to be erased")
-verdict("3" in marks_in(pool.dir), "the files were searched for a removed member, after a later Remove was erased")
+verdict(
+    "3" in marks_in(pool.dir), "the files were searched for a removed member, after a later Remove was erased"
+)

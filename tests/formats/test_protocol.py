@@ -11,17 +11,21 @@ RELEASED = Path(__file__).parent / "fixtures/protocol.json"
 HANDSHAKE = ("kvtarn.wire.Hello.version", "kvtarn.wire.Welcome.version", "kvtarn.wire.Welcome.rejection")
 
 
+def field_members(field: Any, seen: set[str]) -> Iterator[tuple[str, str]]:
+    """The field, each field and enum value that can be sent within it, and how they are encoded."""
+    inner = field.message_type or field.enum_type
+    kind = inner.full_name if inner else f"type {field.type}"
+    yield field.full_name, f"{field.number}: {'repeated ' * field.is_repeated}{kind}"
+    if field.enum_type:
+        yield from ((f"{kind}.{value.name}", str(value.number)) for value in inner.values)
+    elif inner and kind not in seen:
+        yield from members(inner, seen)
+
+
 def members(message: Any, seen: set[str]) -> Iterator[tuple[str, str]]:
-    """Each field and enum value that can be sent within the message, and how it is encoded."""
     seen.add(message.full_name)
     for field in message.fields:
-        inner = field.message_type or field.enum_type
-        kind = inner.full_name if inner else f"type {field.type}"
-        yield field.full_name, f"{field.number}: {'repeated ' * field.is_repeated}{kind}"
-        if field.enum_type:
-            yield from ((f"{kind}.{value.name}", str(value.number)) for value in inner.values)
-        elif inner and kind not in seen:
-            yield from members(inner, seen)
+        yield from field_members(field, seen)
 
 
 def present() -> dict[str, str]:

@@ -23,7 +23,9 @@ from google.protobuf import descriptor_pb2, descriptor_pool, message_factory, te
 
 from harness.program import TREE
 
-PROTOCOL = int(re.findall(r"kProtocolVersion = (\d+)", (TREE / "src/wire/version.h").read_text())[0])
+PROTOCOL, CLIENT_PROTOCOL = map(
+    int, re.findall(r"Version = (\d+)", (TREE / "src/wire/version.h").read_text())
+)
 # The first field of a Hello or a Welcome.
 VERSION = bytes([0x08, PROTOCOL])
 
@@ -159,7 +161,8 @@ class Line:
     def _log_in(self, address: str, token: str, greeting: dict[str, object]) -> str:
         """Returns the server's rejection, if any."""
         scope, secret = split_token(token)
-        fields: dict[str, object] = {"version": PROTOCOL, "scope": scope}
+        version = CLIENT_PROTOCOL if greeting.get("name_space") else PROTOCOL
+        fields: dict[str, object] = {"version": version, "scope": scope}
         if token:
             theirs, ours = (
                 f"{end[0]}:{end[1]}" for end in (self.socket.getpeername(), self.socket.getsockname())

@@ -26,7 +26,7 @@ BUILDS = {
     "wheel": "install_tested_wheel",
     "chart": "need_chart_tools",
 }
-NEEDS = {"python": ("wheel",), "deploy": ("chart",)}
+NEEDS = {"python": ("wheel",), "deploy": ("chart",), "upgrades": ("check",)}
 
 
 def pytest_files(suite: str) -> Iterator[Test]:
