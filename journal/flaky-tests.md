@@ -143,3 +143,5 @@ A second reader confirmed that the refusals were right. Two of those histories a
   A run of the engines' suite was sharing four cores of the machine, which were those of one of the two blocks. That this pool had that block is an inference.
 - **`cluster.secrets`** waited in vain for a server that had only changed its `--advertise`. That was a bug of the new rule that a name fences nothing, and no matter of chance. The old address led to the newcomer, which now counts.
 - **The mutant `copies_count_as_puts` survived** once the simulator's worlds drew their numbers differently. Only 5 of its scenario's first 120 shapes of pool catch it, and the scenario tried 12. It now tries 120.
+- **`cluster.holds`** failed at 6028a78c with "the pool is down", just after `up` had returned. The system: a metadata server that outlives etcd's members says that it is ready until its next call, up to 0.9 s later, and exits then if their disks went back.
+  Eighteen plain repeats passed. The test now stops those servers' threads for etcd, and so failed every time. `up` now waits until each has gone through etcd's log.
