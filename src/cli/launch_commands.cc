@@ -27,6 +27,7 @@ struct UpFlags {
   std::string dir;
   launch::PoolSpec spec;
   bool detach = false;
+  bool near_copies = true;
   std::string from_ssd;
   std::vector<const Option*> shape;  // The options that only a new pool takes.
 };
@@ -125,6 +126,8 @@ void AddUp(Command& kvtarn) {
       &up.Add("--nodes", spec.nodes, "Storage nodes", 0, 1024),
       &up.AddSize("--memory", spec.memory_bytes, "Memory of each node", 1),
       &up.AddSize("--ssd", spec.ssd_bytes, "SSD space of each node"),
+      &up.Add("--near-copies", flags.near_copies,
+              "Have a node keep what this machine's clients restore and store; on unless =false"),
       &up.Add("--meta-flag", spec.meta_flags, "Passed to each metadata server, as in --meta-flag=--shards=16")
            .Shown("FLAG"),
       &up.Add("--node-flag", spec.node_flags, "Passed to each node; both may be repeated").Shown("FLAG"),
@@ -135,7 +138,11 @@ void AddUp(Command& kvtarn) {
   up.Add("--tls", spec.tls, "Encrypt every connection, with certificates that it makes in DIR/tls");
   AddFromSsdFlag(up, flags.from_ssd);
   up.Add("--detach", flags.detach, "Return once the pool is ready, and leave it running");
-  up.Run([&flags] { return Up(flags); });
+  up.Run([&flags, &up] {
+    if (up.Given("--near-copies"))
+      flags.spec.node_flags.emplace_back(flags.near_copies ? "--near-copies=true" : "--near-copies=false");
+    return Up(flags);
+  });
 }
 
 absl::Status Announce(launch::Process& process) {

@@ -135,6 +135,8 @@ void AddNodeCommand(Command& kvtarn) {
   node.Add("--memory-dir", flags.options.memory_folder,
            "Where they wait: a folder on a tmpfs, for this node alone (default: one in /dev/shm)")
       .Shown("DIR");
+  node.Add("--near-copies", flags.options.near_copies,
+           "Keep what this server's clients restore and store, within --memory; on unless =false");
   // A cap keeps the link from filling. While a crowd read one prompt, other reads had a p99 two to six times
   // shorter with it (on different machines and builds); the gain to an inference server was not measured.
   // Off, since the right cap depends on the link, and the crowd was slower. Set it where the node shares its

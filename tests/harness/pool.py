@@ -193,6 +193,8 @@ class Pool:
         sizes = ["--memory", self.settings["memory"], "--ssd-writes-per-day", 0]
         if "token" in self.settings and "--token-file" not in flags:
             where += ["--token-file", self.dir / "token"]
+        if self.settings.get("near_copies"):
+            sizes.append("--near-copies")
         if "tls" in self.settings:
             where += ["--tls-dir", self.dir / "tls"]
         with open(self.dir / name / "log", "a") as log:

@@ -31,6 +31,7 @@ struct NodeOptions {
   uint64_t ssd_bytes = 0;                // In all. It is split evenly between the folders.
   std::vector<std::string> ssd_folders;  // One on each drive.
   SsdPolicy ssd_policy;
+  bool near_copies = true;
   int threads = 0;  // The most that move bytes. Zero means one for each core, and 16 at most.
 };
 
