@@ -63,7 +63,7 @@ ChunkRead::Ranges ChunkRead::Offers(Instant now) const {
     if (first == end) continue;
     offers.push_back({ReplicaId{source->location.replica()}, source->node, source->location.relay(),
                       source->location.local(), source->location.tier() == wire::SSD, piece, first,
-                      end - first, source->location.relay() && !source->location.for_one_server()});
+                      end - first});
   }
   return offers;
 }

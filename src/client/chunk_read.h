@@ -64,7 +64,6 @@ class ChunkRead {
     uint32_t piece;
     uint32_t first_block;
     uint32_t blocks;
-    bool crowd = false;  // The relay has readers who are too many for the holders.
   };
   using Ranges = absl::InlinedVector<Range, kMaxDataPieces>;
 

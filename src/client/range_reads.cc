@@ -117,7 +117,7 @@ void RangeReads::Watch(Instant now) {
   for (Request& request : requests_) {
     if (request.transfer.cancelled) continue;
     Watch(now, request, link);
-    may_soon_be_late |= !request.in_a_crowd() && request.transfer.history.quiet_since != kNever;
+    may_soon_be_late |= !request.relayed() && request.transfer.history.quiet_since != kNever;
   }
   watch_at_ = now + WatchPeriod(link) * (may_soon_be_late ? 1 : 2);
 }
@@ -137,11 +137,11 @@ void RangeReads::Watch(Instant now, Request& request, const InboundLink& link) {
       own_relay ? 1 : static_cast<double>(history.bytes) / static_cast<double>(lacking_bytes());
   const Instant share_ends = now + std::chrono::duration_cast<Duration>((job_.deadline - now) * share);
   const double patience = request.relayed() ? PatienceAfter(relays_given_up_) : 1;
-  const Lateness lateness = Judge(now, history, {link, share_ends, patience, request.in_a_crowd()}, timing());
+  const Lateness lateness = Judge(now, history, {link, share_ends, patience, request.relayed()}, timing());
 
   // A relay's pace is that of its own source, which it judges for itself. A crowd can keep a server's
   // node off its cores for a while, and readers that left it would each need the whole link.
-  const bool bears_silence = own_relay && request.in_a_crowd() && lateness == Lateness::kSilent;
+  const bool bears_silence = own_relay && lateness == Lateness::kSilent;
   request.relay_stalled = request.relayed() && lateness >= Lateness::kHopeless && !bears_silence;
   // A connection can hang by itself, on a node that is well.
   if (request.relay_stalled || lateness == Lateness::kDead) return transfer.Cancel(context_.mover);

@@ -46,7 +46,6 @@ class RangeReads {
   struct Request {
     KnownNode& node() const { return *parts.front().range.node; }
     bool relayed() const { return parts.front().range.relay; }
-    bool in_a_crowd() const { return parts.front().range.crowd; }
 
     WatchedTransfer transfer;
     std::vector<Part> parts;

@@ -304,6 +304,7 @@ wire::ShardMap MapOf(const PoolRecord& record) {
   for (const auto& [node, order] : record.orders) {
     if (order.kind == NodeOrder::Kind::kDrain) map.add_draining(node);
   }
+  map.set_has_quotas(!record.quotas.empty());
   return map;
 }
 

@@ -22,7 +22,6 @@ std::optional<CopyPlan> PlanOf(const wire::Read& read, Instant now, uint64_t sta
                 .tenant = plan.tenant(),
                 .charged = plan.charged(),
                 .passes_on = own->passes_on(),
-                .crowd = !plan.for_one_server(),
                 .bytes_per_s = plan.bytes_per_s(),
                 .expires = now + FromMicros(plan.term_us() - age_us)};
   const auto add = [&](const wire::Plan::Place& place, bool relay) {

@@ -16,7 +16,6 @@ struct CopyPlan {
   uint64_t tenant = 0;  // These three are as in wire::Plan.
   bool charged = false;
   bool passes_on = false;
-  bool crowd = false;        // It is not only for one server.
   uint64_t bytes_per_s = 0;  // As in wire::Plan.
   Instant expires;
 };

@@ -121,15 +121,15 @@ void RelayFetch::Watch(Instant now) {
                        static_cast<double>(std::max(bytes, cause_.job().lacking_bytes() / kPiecesAtOnce));
   // A crowd goes only by a rate that is proven, since a wrong move overloads the next source.
   InboundLink link = context_.mover.inbound();
-  if (plan_.crowd) link.bytes_per_s = context_.link_bytes_per_s;
+  link.bytes_per_s = context_.link_bytes_per_s;
   const Expectation expected{link, now + std::chrono::duration_cast<Duration>(time_left * share),
-                             PatienceAfter(context_.shunned.size()), plan_.crowd};
+                             PatienceAfter(context_.shunned.size()), /*crowd=*/true};
   const Lateness lateness = Judge(now, transfer_->history, expected, timing);
 
   // Its readers can do without a holder if there is parity. A crowd's sources feed several at once, and so
   // trickle as a matter of course.
   const bool has_choice = next_source_ + 1 < plan_.sources.size() || plan_.object.data_pieces() > 1;
-  const bool late = lateness != Lateness::kOnTime && !(plan_.crowd && lateness == Lateness::kTrickling);
+  const bool late = lateness != Lateness::kOnTime && lateness != Lateness::kTrickling;
   if (transfer_->cancelled || !(lateness == Lateness::kDead || (late && has_choice))) return;
   transfer_->Cancel(context_.mover);
   const bool slow = lateness < Lateness::kSilent;
@@ -152,9 +152,8 @@ void RelayFetch::Answered(Instant now, const PartResult& result) {
   const bool lost = result.status == wire::NO_REPLICA || result.status == wire::DAMAGED;
   if (lost && source().relay()) return void(status_ = wire::NO_REPLICA);
   if (lost) Complain();
-  // For a crowd, long enough for the leaders to have found out if it is dead. Others leave on less evidence.
-  const Duration term = plan_.crowd ? 2 * context_.timing.node_absent : context_.timing.node_heartbeat;
-  if (result.status == wire::BROKEN) context_.shunned[source().node()] = now + term;
+  // Long enough for the leaders to have found out if it is dead.
+  if (result.status == wire::BROKEN) context_.shunned[source().node()] = now + 2 * context_.timing.node_absent;
   one_source_ = fetched_bytes_ == 0;
   ++next_source_;
 }

@@ -121,7 +121,6 @@ class RestoreCallTest : public testing::Test, private Mover {
   std::map<std::string, uint64_t> pace_;
   std::string relay_;  // A node that is listed as a relay, until the client says that it has failed.
   std::set<std::string> next_relays_;  // The first of these then takes its place.
-  bool for_one_server_ = false;
   bool only_for_renewals_ = false;  // The relay is listed.
   bool holders_absent_ = false;
   std::map<std::string, PartResult> refusals_;  // How the transfers with these nodes end.
@@ -175,7 +174,6 @@ class RestoreCallTest : public testing::Test, private Mover {
         for (const auto& [node, pace] : pace_) {
           if (node == relay_ && only_for_renewals_ && !lookup.without_relays()) continue;
           wire::Location& location = *answer.add_locations();
-          location.set_for_one_server(for_one_server_);
           location.set_node(node);
           location.set_replica(node.front());
           location.set_relay(node == relay_);
@@ -395,15 +393,6 @@ TEST_F(RestoreCallTest, SmallChunksShareTransfersAndBecomeReadyInOrder) {
   EXPECT_LT(looks_, 5 * started_) << "transfers are watched by the clock, and not at each wake";
   EXPECT_GT(outcome.ready.size(), 100u);
   EXPECT_TRUE(std::ranges::is_sorted(outcome.ready));
-}
-
-TEST_F(RestoreCallTest, LeavesASilentRelayAsSoonAsAHolderIfThereIsNoCrowd) {
-  pace_ = {{"a", 0}, {"b", kMiB}};
-  relay_ = "a";
-  for_one_server_ = true;
-  const Outcome& outcome = Restore(6 * kMiB);
-  Pass(60ms);
-  EXPECT_TRUE(IsWhole(outcome.result));
 }
 
 TEST_F(RestoreCallTest, LeavesACrowdsSilentRelayLaterButBeforeItCountsAsDead) {

@@ -176,18 +176,10 @@ TEST_F(FanOutTest, AReaderWithAnAddressOfItsOwnIsFoundByItsMachineUnlessSeveralN
   }
 }
 
-TEST_F(FanOutTest, WithoutACrowdNoServerDependsOnAnothersCopy) {
+TEST_F(FanOutTest, OneServersReadersAreNoCrowd) {
   SetLinks(50'000'000'000);
-  const auto holders = Readable(1);
-  const std::vector<std::string> servers = NonHolders();
-  for (const std::string& server : std::span(servers).first(8)) {
-    Read(1, server);
-    const wire::Location relay = Read(1, server).locations(0);
-    EXPECT_TRUE(relay.for_one_server());
-    EXPECT_TRUE(holders.contains(copies_.at(relay.replica()).sources.at(0).node()));
-    EXPECT_FALSE(Read(1, server, relay.replica()).has_plan());
-  }
-  EXPECT_EQ(copies_.size(), 8);
+  const std::string server = NonHolders().front();
+  for (int i = 0; i < 8; ++i) EXPECT_FALSE(Read(1, server).has_plan());
 }
 
 TEST_F(FanOutTest, ANodeWithALowCapRelaysNothingEvenToItsOwnServer) {
@@ -209,7 +201,7 @@ TEST_F(FanOutTest, ARenewalJoinsACrowdButNeverMakesOne) {
   for (int i = 0; i < 20; ++i) Read(1);
   renewing_ = true;
   const wire::Location first = Read(1, server).locations(0);
-  EXPECT_TRUE(first.relay() && first.local() && !first.for_one_server());
+  EXPECT_TRUE(first.relay() && first.local());
   EXPECT_FALSE(Read(1).has_plan()) << "a reader without a node shares no copy";
 }
 

@@ -124,14 +124,11 @@ TEST_F(RelayTest, ASilentParentIsReplacedByItsOwnAndNotWaitedForAgain) {
   EXPECT_EQ(Latest().transfer.node, "grandparent");
 }
 
-TEST_F(RelayTest, ASilentSourceIsLeftLongBeforeItCountsAsDeadAndSoonerWithoutACrowd) {
+TEST_F(RelayTest, ASilentSourceIsLeftLongBeforeItCountsAsDead) {
   Plan(1);
-  Plan(2, [](wire::Plan& plan) { plan.set_for_one_server(true); });
   const auto in_a_crowd = Ask(1);
-  const auto alone = Ask(2);
   Pass(350ms);
   EXPECT_FALSE(mover_.started.at(0).cancelled);
-  EXPECT_TRUE(mover_.started.at(1).cancelled);
   Pass(250ms);
   EXPECT_TRUE(mover_.started.at(0).cancelled);
 }

@@ -5,8 +5,6 @@ namespace {
 
 // A copy displaces cached objects, so none is made to save a reader less than this.
 constexpr Duration kTolerableWait = 100ms;
-// For less than this, a relay would cost more than the bytes do.
-constexpr uint64_t kLeastRelayedBytes = 128 << 10;
 // How long past demand goes on counting.
 constexpr Duration kMemory = 1s;
 // While no node of the pool has measured its link: 10 Mbit/s. A guess that is too low costs some needless
@@ -30,13 +28,8 @@ uint64_t CrowdBytesPerSecond(const Fleet& fleet) {
   return std::max(fleet.usual_link_bytes_per_s(), kSlowestBytesPerSecond) / 2;
 }
 
-Demand::Need Demand::Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
-                           uint32_t piece_bytes, std::optional<NodeId> readers_node) {
-  // Several readers on one server swamp their own link, whatever the replicas could do.
-  const bool same_server = readers_node && readers_node == last_readers_node &&
-                           shared_state.now - last_read_at < kTolerableWait &&
-                           uint64_t{piece_bytes} * record.object.data_pieces >= kLeastRelayedBytes;
-  last_readers_node = readers_node;
+bool Demand::Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
+                   uint32_t piece_bytes) {
   last_read_at = shared_state.now;
   const bool replicas_swamped = SwampsReplicas(shared_state, sessions, record, piece_bytes);
   const std::lock_guard lock(shared_state.server.demand_mutex);
@@ -51,12 +44,11 @@ Demand::Need Demand::Count(SharedState& shared_state, const Sessions& sessions, 
     uneven |= shared_state.server.holder_loads.Add(shared_state.now, sessions.NodeIdOf(replica.slot), bytes,
                                                    shared_state.fleet.heard());
   }
-  if (swamped && uneven) return Need::kCrowd;
-  return same_server ? Need::kServer : Need::kNone;
+  return swamped && uneven;
 }
 
 bool Demand::IsSpent(Instant now) const {
-  return now >= std::max({busy_until, group_busy_until, last_read_at + kTolerableWait});
+  return now >= std::max(busy_until, group_busy_until);
 }
 
 bool Demand::SwampsReplicas(SharedState& shared_state, const Sessions& sessions, const Record& record,

@@ -14,12 +14,8 @@ uint64_t CrowdBytesPerSecond(const Fleet& fleet);
 
 // Of one object.
 struct Demand {
-  // Whose link a copy would spare.
-  enum class Need { kNone, kServer, kCrowd };
-
-  // Counts a reader that is about to read so many bytes of each piece.
-  Need Count(SharedState& shared_state, const Sessions& sessions, const Record& record, uint32_t piece_bytes,
-             std::optional<NodeId> readers_node);
+  // Counts a reader that is about to read so many bytes of each piece. Returns whether it is one of a crowd.
+  bool Count(SharedState& shared_state, const Sessions& sessions, const Record& record, uint32_t piece_bytes);
   // Whether the next reader would be treated just as the first was.
   bool IsSpent(Instant now) const;
 
@@ -30,7 +26,6 @@ struct Demand {
   // How many readers have come, each while its group was still busy with the one before.
   uint32_t overlapping = 0;
   Instant group_busy_until = {};
-  std::optional<NodeId> last_readers_node = {};
   Instant last_read_at = {};
 
  private:

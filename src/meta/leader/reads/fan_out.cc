@@ -60,17 +60,16 @@ FanOut::HotObject* FanOut::CountReader(const Record& record, const wire::Lookup&
   if (!object.has_parity()) Alternate(demand, record, answer);
   // A reader takes no more of a run than it has asked for.
   const auto keys = static_cast<uint32_t>(std::min<size_t>(object.key_count(), KeysIn(request)));
-  const Demand::Need need =
-      demand.Count(leadership_.shared_state(), sessions_, record, keys * object.stride(), readers_node);
+  const bool crowd = demand.Count(leadership_.shared_state(), sessions_, record, keys * object.stride());
   if (!leadership_.shared_state().fan_out) return nullptr;
 
-  if (need != Demand::Need::kCrowd) {
+  if (!crowd) {
     // The readers of a branch that has broken come back together, however long after the crowd began.
     if (request.failed_relay() != 0) return CrowdOf(object);
     if (!readers_node || !CanRelay(leadership_.fleet(), *readers_node)) return nullptr;
     const auto has_copy_at_home = [&](const Tree& tree) { return tree.members.contains(*readers_node); };
     const bool at_home = found != hot_.end() && std::ranges::any_of(found->second.trees, has_copy_at_home);
-    if (need == Demand::Need::kNone && !at_home) return nullptr;
+    return at_home ? CrowdOf(object) : nullptr;
   }
   if (found == hot_.end()) {
     if (!hot_shares_.HasPlaceFor(request.tenant())) return nullptr;
@@ -79,7 +78,7 @@ FanOut::HotObject* FanOut::CountReader(const Record& record, const wire::Lookup&
     hot_shares_.Take(request.tenant());
     found->second.trees.resize(object.piece_count());
   }
-  if (need == Demand::Need::kCrowd) found->second.crowd_until = now + leadership_.timing().max_lease;
+  found->second.crowd_until = now + leadership_.timing().max_lease;
   return &found->second;
 }
 
@@ -93,12 +92,9 @@ void FanOut::SendThroughRelays(const Record& record, const wire::Lookup& request
   const Roster& roster = RosterOf(object);
   wire::Plan& plan = leadership_.shared_state().plan;
   BeginPlan(object, request, answer, plan);
-  plan.set_for_one_server(leadership_.now() >= hot.crowd_until);
-  if (!plan.for_one_server()) {
-    plan.set_bytes_per_s(CrowdBytesPerSecond(leadership_.fleet()));
-    if (std::ranges::count(answer.locations(), wire::SSD, &wire::Location::tier) > 0)
-      hot.reads_ssd_until = leadership_.now() + FromMicros(plan.term_us());
-  }
+  plan.set_bytes_per_s(CrowdBytesPerSecond(leadership_.fleet()));
+  if (std::ranges::count(answer.locations(), wire::SSD, &wire::Location::tier) > 0)
+    hot.reads_ssd_until = leadership_.now() + FromMicros(plan.term_us());
   const auto& replicas = plan.holders();
   const auto piece_of = [&](const wire::Plan::Place& each) {
     return object.PieceOf(ReplicaId{each.replica()});
@@ -172,14 +168,11 @@ const Roster& FanOut::RosterOf(const Object& object) const {
 // Puts the relay that the reader is to use ahead of the other locations of its piece.
 void FanOut::Send(const Way& way, std::optional<NodeId> readers_node, wire::LookupAnswer& answer) {
   Relay relay = readers_node;
-  const bool crowd = !way.readers_plan.for_one_server();
   if (!readers_node || !CanCopyTo(way, *readers_node)) {
-    relay = crowd ? AtOrAbove(way, ParentOfNewLeaf(way)) : Relay();
+    relay = AtOrAbove(way, ParentOfNewLeaf(way));
   } else if (!way.tree.members.contains(*readers_node)) {
-    // One server's readers need nobody between them and the replica.
     const TreePlan::Place place = way.plan.InnerPlaceOf(*readers_node);
-    const Relay parent =
-        !crowd ? Relay() : AtOrAbove(way, place ? way.plan.ParentOf(*place) : ParentOfNewLeaf(way));
+    const Relay parent = AtOrAbove(way, place ? way.plan.ParentOf(*place) : ParentOfNewLeaf(way));
     relay = Add(way, *readers_node, parent);
   }
   if (!relay) return;
@@ -192,7 +185,6 @@ void FanOut::Send(const Way& way, std::optional<NodeId> readers_node, wire::Look
   location.set_node(way.readers_plan.relays(first).node());
   location.set_replica(way.readers_plan.relays(first).replica());
   location.set_relay(true);
-  location.set_for_one_server(!crowd);
   location.set_local(relay == readers_node);
   const auto of_piece = [&](auto* each) {
     return way.object.PieceOf(ReplicaId{each->replica()}) == way.piece;
@@ -289,7 +281,7 @@ void FanOut::AddToPlan(const Way& way, NodeId first) {
     place.set_node(node.address);
     place.set_replica(Raw(member.copy));
     place.set_stamp(node.stamp);
-    place.set_passes_on(id != first || (!way.readers_plan.for_one_server() && way.plan.InnerPlaceOf(id)));
+    place.set_passes_on(id != first || way.plan.InnerPlaceOf(id));
   }
 }
 
