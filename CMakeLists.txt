@@ -32,8 +32,9 @@ kvtarn_part(net kvtarn_wire absl::statusor OpenSSL::SSL Threads::Threads ${IPSEC
 # Asio then allocates with `new`, whose failures a client can handle (src/base/memory_reserve.h).
 target_compile_definitions(kvtarn_net PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 kvtarn_part(peer kvtarn_net)
-kvtarn_part(client kvtarn_peer)
-kvtarn_part(node kvtarn_peer PkgConfig::uring SQLite::SQLite3)
+kvtarn_part(near kvtarn_net)
+kvtarn_part(client kvtarn_near kvtarn_peer)
+kvtarn_part(node kvtarn_near kvtarn_peer PkgConfig::uring SQLite::SQLite3)
 kvtarn_part(meta kvtarn_net CURL::libcurl nlohmann_json::nlohmann_json)
 kvtarn_part(launch kvtarn_meta nlohmann_json::nlohmann_json)
 kvtarn_part(monitor kvtarn_launch Boost::headers PkgConfig::prometheus)
