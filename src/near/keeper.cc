@@ -1,0 +1,258 @@
+#include "near/keeper.h"
+
+#include "base/probe.h"
+
+namespace kvtarn::near {
+namespace {
+
+// A call that outlasts so many later ones of its rank counts as a new one.
+constexpr size_t kMostUses = 256;
+
+void Tell(const std::function<void(const Item&)>& hook, const Item& item) {
+  if (hook) hook(item);
+}
+
+}  // namespace
+
+Keeper::Keeper(const Region& region, const Timing& timing, Hooks hooks)
+    : capacity_(region.slots.size()),
+      board_(region.board),
+      patience_(Patience(timing)),
+      hooks_(std::move(hooks)) {}
+
+void Keeper::Receive(Instant now, RankId rank, std::span<const Note> notes) {
+  ranks_[rank].heard_at = now;
+  ranks_[rank].silent = false;
+  NoticeSilence(now);
+  for (const Note& note : notes) {
+    const PinId pin{rank, note.want};
+    switch (note.kind) {
+      case Note::Kind::kWant:
+      case Note::Kind::kOffer:
+        if (ranks_[rank].pins.contains(note.want)) break;
+        if (note.kind == Note::Kind::kOffer) Tell(hooks_.offered, note.item);
+        if (note.kind == Note::Kind::kWant)
+          Tell(named_.contains(note.item) ? hooks_.hit : hooks_.missed, note.item);
+        Want(rank, note);
+        break;
+      case Note::Kind::kFilled:
+        Filled(pin);
+        break;
+      case Note::Kind::kRelease:
+      case Note::Kind::kDamaged:
+        Release(pin, note.kind == Note::Kind::kDamaged);
+        break;
+      case Note::Kind::kPing:
+        Answer(rank, {Note::Kind::kPong});
+        break;
+      default:
+        break;
+    }
+  }
+  Finish();
+}
+
+void Keeper::Forget(RankId rank) {
+  const auto known = ranks_.find(rank);
+  if (known == ranks_.end()) return;
+  while (!known->second.pins.empty()) Release({rank, known->second.pins.begin()->first});
+  ranks_.erase(known);
+  Finish();
+}
+
+// Only now do those who have lost their filler want again, so that none is chosen whose release came with it.
+void Keeper::Finish() {
+  std::vector<std::pair<RankId, Note>> again;
+  for (const PinId& orphan : std::exchange(orphans_, {})) {
+    const auto rank = ranks_.find(orphan.first);
+    if (rank == ranks_.end() || !rank->second.pins.contains(orphan.second)) continue;
+    const Note want = rank->second.pins.at(orphan.second).want;
+    Release(orphan);
+    again.emplace_back(orphan.first, want);
+  }
+  for (const auto& [rank, want] : again) Want(rank, want);
+  for (auto& [id, rank] : ranks_) {
+    if (!rank.unsent.empty()) hooks_.send(id, std::exchange(rank.unsent, {}));
+  }
+}
+
+// ---- Pins ----
+
+void Keeper::Want(RankId rank, const Note& want) {
+  const auto named = named_.find(want.item);
+  if (ranks_.at(rank).pins.size() >= kMostWants || (named != named_.end() && want.kind == Note::Kind::kOffer))
+    return Answer(rank, {Note::Kind::kNoSlot, want.want});
+  if (named == named_.end()) return Fill(rank, want);
+  const Offset offset = named->second;
+  AddPin(rank, want, offset);
+  Slot& slot = slots_.at(offset);
+  if (!slot.filler || KVTARN_MUTANT("slot_ready_before_it_is_filled"))
+    return Answer(rank, {.kind = Note::Kind::kReady, .want = want.want, .offset = offset});
+  slot.waiters.emplace_back(rank, want.want);
+  const Note& fillers = ranks_.at(slot.filler->first).pins.at(slot.filler->second).want;
+  Answer(rank, {.kind = Note::Kind::kWait, .want = want.want, .job_bytes = fillers.job_bytes});
+}
+
+// A rank that is paused keeps the slots that it fills, so it gets half of the room at most.
+void Keeper::Fill(RankId rank, const Note& want) {
+  const uint64_t bytes = IsObjectSize(want.item.size_bytes) ? SlotBytes(want.item.size_bytes) : 0;
+  uint64_t& filling_bytes = ranks_.at(rank).filling_bytes;
+  const auto room = bytes > 0 && filling_bytes + bytes <= limit_ / 2 ? MakeRoom(bytes) : std::nullopt;
+  if (!room) {
+    if (bytes > 0) Tell(hooks_.left, want.item);
+    return Answer(rank, {Note::Kind::kNoSlot, want.want});
+  }
+  slots_.emplace(*room, Slot{.item = want.item, .filler = PinId{rank, want.want}});
+  empty_.Take(*room, *room + bytes);
+  used_bytes_ += bytes;
+  filling_bytes += bytes;
+  named_.emplace(want.item, *room);
+  AddPin(rank, want, *room);
+  Answer(rank, {.kind = Note::Kind::kFill, .want = want.want, .offset = *room});
+}
+
+void Keeper::AddPin(RankId rank, const Note& want, Offset offset) {
+  Slot& slot = slots_.at(offset);
+  if (slot.pins++ == 0) {
+    ++pinned_slots_;
+    unpinned_.erase(slot.age);
+    unheld_.Take(offset, EndOf(offset));
+  }
+  slot.age = std::max(slot.age, AgeOf(ranks_.at(rank), want));
+  board_.Post(slot.item.key);
+  ranks_.at(rank).pins.emplace(want.want, Pin{offset, want});
+}
+
+Keeper::Age Keeper::AgeOf(Rank& rank, const Note& want) {
+  const uint64_t use = rank.uses.try_emplace(want.want.call, ++clock_).first->second;
+  if (rank.uses.size() > kMostUses) rank.uses.erase(rank.uses.begin());
+  return {use, KVTARN_MUTANT("near_heads_go_first") ? want.depth : ~want.depth, clock_};
+}
+
+void Keeper::Filled(PinId pin) {
+  Rank& rank = ranks_.at(pin.first);
+  const auto held = rank.pins.find(pin.second);
+  if (held == rank.pins.end()) return;
+  const Offset offset = held->second.offset;
+  Slot& slot = slots_.at(offset);
+  if (slot.filler != pin) return;
+  slot.filler.reset();
+  rank.filling_bytes -= SlotBytes(slot.item.size_bytes);
+  for (const auto& [waiter, want] : std::exchange(slot.waiters, {}))
+    Answer(waiter, {.kind = Note::Kind::kReady, .want = want, .offset = offset});
+}
+
+void Keeper::Release(PinId pin, bool damaged) {
+  Rank& rank = ranks_.at(pin.first);
+  const auto held = rank.pins.extract(pin.second);
+  if (!held) return;
+  const Offset offset = held.mapped().offset;
+  Slot& slot = slots_.at(offset);
+  std::erase(slot.waiters, pin);
+  if (slot.filler == pin) {
+    slot.filler.reset();
+    rank.filling_bytes -= SlotBytes(slot.item.size_bytes);
+    if (!KVTARN_MUTANT("abandoned_fill_stays_named")) Unname(slot);
+  } else if (damaged && !slot.filler && slot.named) {
+    Tell(hooks_.damaged, slot.item);
+    if (!KVTARN_MUTANT("damaged_slot_stays")) Unname(slot);
+  }
+  if (--slot.pins > 0) return;
+  --pinned_slots_;
+  unheld_.GiveBack(offset, std::min(EndOf(offset), limit_));
+  if (!slot.named) return Erase(offset);
+  if (EndOf(offset) > limit_) return Evict(offset);
+  unpinned_.emplace(slot.age, offset);
+}
+
+// Those who wait for a silent rank's fill ping, so this needs no timer.
+void Keeper::NoticeSilence(Instant now) {
+  if (now < watched_at_ + patience_ / 8 || KVTARN_MUTANT("silent_filler_is_awaited")) return;
+  // If the keeper has heard nobody, it may be the one that was paused.
+  const bool heard_nobody = now > std::exchange(watched_at_, now) + patience_;
+  for (auto& [id, rank] : ranks_) {
+    if (heard_nobody) rank.heard_at = std::max(rank.heard_at, now - patience_ / 2);
+    if (now < rank.heard_at + patience_ || std::exchange(rank.silent, true)) continue;
+    for (auto next = rank.pins.begin(); next != rank.pins.end();) {
+      const PinId pin{id, next->first};
+      Slot& slot = slots_.at((next++)->second.offset);
+      KVTARN_REACHED("keeper_did_without_a_silent_rank");
+      if (slot.filler == pin && !KVTARN_MUTANT("slot_reused_under_its_filler")) {
+        Unname(slot);
+      } else {
+        if (slot.filler) Answer(id, {Note::Kind::kNoSlot, pin.second});
+        Release(pin);
+      }
+    }
+  }
+}
+
+// ---- Room ----
+
+// The least recently used go, until the empty room is enough but for its lying in scraps. Then the oldest
+// takes its neighbours with it.
+std::optional<Keeper::Offset> Keeper::MakeRoom(uint64_t bytes) {
+  if (!unheld_.BestFit(bytes)) return std::nullopt;
+  while (!empty_.BestFit(bytes)) {
+    const Offset oldest = unpinned_.begin()->second;
+    if (empty_.total_bytes() < bytes + limit_ / 32) {
+      Evict(oldest);
+      continue;
+    }
+    KVTARN_REACHED("keeper_cleared_a_stretch");
+    const Offset begin = *unheld_.FitAround(oldest, bytes);
+    auto slot = slots_.lower_bound(begin);
+    if (slot != slots_.begin() && EndOf(std::prev(slot)->first) > begin) --slot;
+    while (slot != slots_.end() && slot->first < begin + bytes) Evict((slot++)->first);
+  }
+  return empty_.BestFit(bytes);
+}
+
+void Keeper::Evict(Offset offset) {
+  Slot& slot = slots_.at(offset);
+  Tell(hooks_.left, slot.item);
+  unpinned_.erase(slot.age);
+  Unname(slot);
+  Erase(offset);
+}
+
+void Keeper::Unname(Slot& slot) {
+  if (!std::exchange(slot.named, false)) return;
+  named_.erase(slot.item);
+  board_.TakeDown(slot.item.key);
+  for (const PinId& waiter : std::exchange(slot.waiters, {})) orphans_.push_back(waiter);
+}
+
+void Keeper::Erase(Offset offset) {
+  KVTARN_INVARIANT(slots_.at(offset).pins == 0 && !slots_.at(offset).named);
+  const Offset end = EndOf(offset);
+  empty_.GiveBack(offset, std::min(end, limit_));
+  used_bytes_ -= end - offset;
+  slots_.erase(offset);
+}
+
+void Keeper::SetLimit(uint64_t bytes) {
+  const uint64_t old = std::exchange(limit_, std::min(bytes, capacity_) / SlotBytes(1) * SlotBytes(1));
+  board_.PostLimit(limit_);
+  for (Stretches* stretches : {&empty_, &unheld_}) {
+    stretches->Take(limit_, old);
+    stretches->GiveBack(old, limit_);
+  }
+  const Offset lower = std::min(old, limit_);
+  auto next = slots_.lower_bound(lower);
+  if (next != slots_.begin() && EndOf(std::prev(next)->first) > lower) --next;
+  while (next != slots_.end()) {
+    const auto& [offset, slot] = *next++;
+    if (slot.pins == 0) {
+      Evict(offset);
+    } else {
+      for (Stretches* stretches : {&empty_, &unheld_}) stretches->Take(offset, EndOf(offset));
+    }
+  }
+}
+
+uint64_t Keeper::reach() const {
+  return slots_.empty() ? limit_ : std::max(limit_, EndOf(slots_.rbegin()->first));
+}
+
+}  // namespace kvtarn::near

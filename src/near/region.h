@@ -1,0 +1,46 @@
+// The memory that a keeper and its ranks all map. Any of them can write any of it, so nobody trusts it.
+#pragma once
+
+#include <atomic>
+#include <span>
+
+#include "base/key.h"
+
+namespace kvtarn::near {
+
+// What the keeper posts for ranks to read without asking. These are only hints.
+class Board {
+ public:
+  Board() = default;
+  // At least two words, which begin as zeros.
+  explicit Board(std::span<uint32_t> words) : words_(words) {}
+
+  void PostLimit(uint64_t bytes) { Store(words_[0], (bytes + kLimitUnit - 1) / kLimitUnit); }
+  uint64_t limit_bytes() const { return Load(words_[0]) * kLimitUnit; }
+
+  void Post(const Key& key) { Store(PlaceOf(key), MarkOf(key)); }
+  void TakeDown(const Key& key) {
+    if (Shows(key)) Store(PlaceOf(key), 0);
+  }
+  // Whether the key probably has a slot, for any of its objects.
+  bool Shows(const Key& key) const { return Load(PlaceOf(key)) == MarkOf(key); }
+
+ private:
+  static constexpr uint64_t kLimitUnit = 4096;
+
+  static uint64_t Load(uint32_t& word) { return std::atomic_ref(word).load(std::memory_order_relaxed); }
+  static void Store(uint32_t& word, uint64_t value) {
+    std::atomic_ref(word).store(static_cast<uint32_t>(value), std::memory_order_relaxed);
+  }
+  static uint32_t MarkOf(const Key& key) { return static_cast<uint32_t>(key.high >> 32) | 1; }
+  uint32_t& PlaceOf(const Key& key) const { return words_[1 + key.low % (words_.size() - 1)]; }
+
+  std::span<uint32_t> words_;
+};
+
+struct Region {
+  std::span<std::byte> slots;  // Only those below the keeper's limit are given out.
+  Board board;
+};
+
+}  // namespace kvtarn::near

@@ -1,0 +1,85 @@
+#include "near/shared_memory.h"
+
+#include <absl/strings/str_cat.h>
+#include <fcntl.h>
+#include <linux/mman.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/memory_limits.h"
+#include "base/units.h"
+
+namespace kvtarn::near {
+namespace {
+
+constexpr uint64_t kBoardBytes = 1 << 20;
+constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::Create(uint64_t slot_bytes) {
+  net::Fd file(memfd_create("kvtarn-shared-buffers", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  const uint64_t size_bytes = slot_bytes - slot_bytes % sizeof(uint32_t) + kBoardBytes;
+  if (file.get() < 0 || ftruncate(file.get(), size_bytes) != 0 || fcntl(file.get(), F_ADD_SEALS, kSeals) != 0)
+    return absl::ErrnoToStatus(errno, "memfd");
+  return Open(std::move(file));
+}
+
+absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::Open(net::Fd file) {
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) return absl::ErrnoToStatus(errno, "fstat");
+  const uint64_t size_bytes = status.st_size;
+  const int seals = fcntl(file.get(), F_GET_SEALS);
+  if (seals < 0 || (seals & kSeals) != kSeals || size_bytes < kBoardBytes ||
+      size_bytes % sizeof(uint32_t) != 0)
+    return absl::InvalidArgumentError("the file is no region");
+
+  const uint64_t mapped_bytes = size_bytes + kHugePageBytes;
+  void* address = mmap(nullptr, mapped_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) return absl::ErrnoToStatus(errno, "mmap");
+  const std::span mapping(static_cast<std::byte*>(address), mapped_bytes);
+  std::unique_ptr<SharedMemory> memory(new SharedMemory(std::move(file), mapping));
+
+  const auto bytes = mapping.subspan(-reinterpret_cast<uintptr_t>(address) % kHugePageBytes, size_bytes);
+  if (mmap(bytes.data(), size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, memory->file_.get(),
+           0) == MAP_FAILED)
+    return absl::ErrnoToStatus(errno, "mmap");
+  // These keep users' data out of core dumps and child processes.
+  madvise(address, mapped_bytes, MADV_DONTDUMP);
+  madvise(address, mapped_bytes, MADV_DONTFORK);
+  auto* words = reinterpret_cast<uint32_t*>(bytes.last(kBoardBytes).data());
+  memory->region_ = {bytes.first(size_bytes - kBoardBytes), Board({words, kBoardBytes / sizeof(uint32_t)})};
+  return memory;
+}
+
+SharedMemory::~SharedMemory() { munmap(mapping_.data(), mapping_.size()); }
+
+absl::Status SharedMemory::CheckRoom() const {
+  struct stat status {};
+  if (fstat(file_.get(), &status) != 0) return absl::ErrnoToStatus(errno, "fstat");
+  const uint64_t size_bytes = region_.slots.size();
+  const uint64_t taken_bytes = status.st_blocks * S_BLKSIZE;
+  if (taken_bytes >= size_bytes) return absl::OkStatus();
+  for (const MemoryLimit& limit : MemoryLimits()) {
+    const uint64_t available_bytes = limit.available_bytes + taken_bytes;
+    if (size_bytes <= available_bytes / 2) continue;
+    return absl::ResourceExhaustedError(
+        absl::StrCat("buffers of ", FormatSize(size_bytes), " would take over half of the ",
+                     FormatSize(available_bytes), " that ", limit.owner, " has available"));
+  }
+  return absl::OkStatus();
+}
+
+// Most hosts give shared memory no huge pages by themselves. A collapse does, if the range has a page.
+void SharedMemory::MakeHuge(uint64_t offset) {
+  const std::span<std::byte> rest = region_.slots.subspan(offset);
+  madvise(rest.data(), 1, MADV_POPULATE_WRITE);
+  madvise(rest.data(), std::min(kHugePageBytes, rest.size()), MADV_COLLAPSE);
+}
+
+void SharedMemory::GiveBack(uint64_t offset, uint64_t bytes) {
+  fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes);
+}
+
+}  // namespace kvtarn::near

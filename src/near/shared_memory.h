@@ -1,0 +1,43 @@
+// A region's memory: a file with no name, which only those who are handed its descriptor can map. It is
+// sealed, so that nobody can shorten it under the others.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+
+#include "near/region.h"
+#include "net/socket.h"
+
+namespace kvtarn::near {
+
+class SharedMemory {
+ public:
+  static constexpr uint64_t kHugePageBytes = 2 << 20;
+
+  // For the keeper: room for so many bytes of slots, and the board after them. It takes no pages until they
+  // are written.
+  static absl::StatusOr<std::unique_ptr<SharedMemory>> Create(uint64_t slot_bytes);
+  // For a rank.
+  static absl::StatusOr<std::unique_ptr<SharedMemory>> Open(net::Fd file);
+  ~SharedMemory();
+
+  // Whether it has all its pages, or all of them would be at most half of the available memory.
+  absl::Status CheckRoom() const;
+  // Asks for one huge page at this offset. Its bytes stay, and may be written meanwhile.
+  void MakeHuge(uint64_t offset);
+  // Frees these pages of the slots. They then read as zeros.
+  void GiveBack(uint64_t offset, uint64_t bytes);
+
+  const Region& region() const { return region_; }
+  const net::Fd& file() const { return file_; }
+
+ private:
+  SharedMemory(net::Fd file, std::span<std::byte> mapping) : file_(std::move(file)), mapping_(mapping) {}
+
+  const net::Fd file_;
+  const std::span<std::byte> mapping_;
+  Region region_;  // Begins at a huge page.
+};
+
+}  // namespace kvtarn::near

@@ -1,0 +1,52 @@
+#include "near/stretches.h"
+
+namespace kvtarn::near {
+
+std::optional<uint64_t> Stretches::BestFit(uint64_t bytes) const {
+  const auto fit = by_length_.lower_bound({bytes, 0});
+  return fit == by_length_.end() ? std::nullopt : std::optional(fit->second);
+}
+
+std::optional<uint64_t> Stretches::FitAround(uint64_t offset, uint64_t bytes) const {
+  const auto around = begin_by_end_.upper_bound(offset);
+  if (around == begin_by_end_.end() || around->second > offset || around->first - around->second < bytes)
+    return BestFit(bytes);
+  return std::min(offset, around->first - bytes);
+}
+
+void Stretches::Take(uint64_t begin, uint64_t end) {
+  while (begin < end) {
+    const auto next = begin_by_end_.upper_bound(begin);
+    if (next == begin_by_end_.end() || next->second >= end) return;
+    const uint64_t to = next->first;
+    Insert(Erase(to), begin);
+    Insert(end, to);
+    begin = to;
+  }
+}
+
+void Stretches::GiveBack(uint64_t begin, uint64_t end) {
+  if (begin >= end) return;
+  if (begin_by_end_.contains(begin)) begin = Erase(begin);
+  if (const auto next = begin_by_end_.upper_bound(end); next != begin_by_end_.end() && next->second == end) {
+    end = next->first;
+    Erase(end);
+  }
+  Insert(begin, end);
+}
+
+void Stretches::Insert(uint64_t from, uint64_t to) {
+  if (from >= to) return;
+  begin_by_end_.emplace(to, from);
+  by_length_.emplace(to - from, from);
+  total_bytes_ += to - from;
+}
+
+uint64_t Stretches::Erase(uint64_t end) {
+  const uint64_t begin = begin_by_end_.extract(end).mapped();
+  by_length_.erase({end - begin, begin});
+  total_bytes_ -= end - begin;
+  return begin;
+}
+
+}  // namespace kvtarn::near
