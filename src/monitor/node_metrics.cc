@@ -19,6 +19,16 @@ void AddSpace(const wire::NodeStats& stats, Exposition& out) {
             stats.eviction_age_us() / 1e6);
 }
 
+void AddNearCopies(const wire::NodeStats& stats, Exposition& out) {
+  out.Gauge("near_bytes", "Near copies: what this server's clients last restored or stored.", stats.near_bytes());
+  out.Gauge("near_limit_bytes", "The memory that near copies have just now.", stats.near_limit_bytes());
+  out.Gauge("near_earned_bytes", "The part of that which counts as in use. The rest is given back on demand.",
+            stats.near_earned_bytes());
+  out.Counter("near_hits", "Chunks that restores found among the near copies.", stats.near_hits());
+  out.Counter("near_hit_bytes", "Their size, as stored.", stats.near_hit_bytes());
+  out.Counter("near_misses", "Chunks that this server's restores had to fetch.", stats.near_misses());
+}
+
 void AddTraffic(const wire::NodeStatus& status, Exposition& out) {
   const wire::NodeStats& stats = status.stats();
   out.Counter("reads", "Clients' reads. A large object is read in several ranges, and each counts.", "tier",
@@ -73,6 +83,7 @@ void AddHealth(const wire::NodeStatus& status, Exposition& out) {
 std::string Metrics(const wire::NodeStatus& status) {
   Exposition out("kvtarn_node_");
   AddSpace(status.stats(), out);
+  AddNearCopies(status.stats(), out);
   AddTraffic(status, out);
   AddHealth(status, out);
   return out.ToText();

@@ -93,7 +93,9 @@ void StorageNode::Join(Instant now, PoolId pool) {
 // The drives open only after the last step, so no inventory is given before then either.
 void StorageNode::TakeUpKept(Instant now) {
   TakeUpSome(kept_.replicas, table_, evictor_, now);
-  if (kept_.replicas.empty()) ssd_.Open(pool_, std::exchange(kept_, {}).on_ssd);
+  if (!kept_.replicas.empty()) return;
+  ssd_.Open(pool_, std::exchange(kept_, {}).on_ssd);
+  if (ready_) ready_();
 }
 
 KeptMemory StorageNode::KeepMemory(Instant now) const {
@@ -177,6 +179,7 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
       replica->object.members = std::move(members);
     table_.Publish(*replica);
     ssd_.Published(*replica, now);
+    if (replica->counterpart == ReplicaId{}) near_loan_.Arrived(replica->object);
   }
 
   if (verdict.outcome() == wire::Verdict::PUBLISHED) {
@@ -196,7 +199,9 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
     drainer_.Kept(*replica, verdict, now);
     ssd_.Kept(*replica, now);
   } else if (verdict.outcome() == wire::Verdict::PREFETCH || verdict.outcome() == wire::Verdict::READ_AHEAD) {
-    if (replica != nullptr) ssd_.Prefetch(*replica, verdict.outcome() == wire::Verdict::READ_AHEAD, now);
+    // The restore that follows a lookup will most likely read near copies, if those have earned any memory.
+    const bool guess = verdict.outcome() == wire::Verdict::READ_AHEAD;
+    if (replica != nullptr && !(guess && near_loan_.earned_bytes() > 0)) ssd_.Prefetch(*replica, guess, now);
   } else if (verdict.outcome() == wire::Verdict::RECHECK) {
     const bool checkable = replica != nullptr && replica->state >= ReplicaState::kSealed && !replica->damaged;
     if (!checkable) return ReportOn(key, id);
@@ -217,7 +222,10 @@ void StorageNode::ReviewWrite(const wire::Verdict& verdict, Replica& replica) {
 void StorageNode::Free(Replica& replica) {
   if (replica.state < ReplicaState::kSealed) return ReservationQueueOf(replica).Cancel(replica);
   if (replica.state == ReplicaState::kPublished) {
-    if (table_.Find(replica.counterpart) == nullptr) counters_.set_evictions(counters_.evictions() + 1);
+    if (table_.Find(replica.counterpart) == nullptr) {
+      counters_.set_evictions(counters_.evictions() + 1);
+      near_loan_.Left(replica.object);
+    }
     EvictorOf(replica).Forget(replica);
     ssd_.Freeing(replica);
   }
@@ -329,6 +337,7 @@ Instant StorageNode::Poll(Instant now) {
   // Until a kept replica is taken up, its memory looks free, and a loan would wipe it.
   if (!taking_up()) table_.SettleLoan();
   reservation_queue_.Grant(now);
+  near_loan_.Poll();
   if (now >= next_tick_) {
     next_tick_ = now + config_.timing.resend / 2;
     reservation_queue_.Tick(now);
@@ -427,8 +436,15 @@ void StorageNode::SendHeartbeats(Instant now) {
 wire::NodeStats StorageNode::Stats(Instant now) const {
   const ExtentAllocator& memory = table_.memory();
   wire::NodeStats stats = counters_;
-  stats.set_memory_bytes(memory.capacity_bytes());
-  stats.set_memory_used_bytes(memory.capacity_bytes() - memory.free_bytes());
+  const uint64_t used_bytes = memory.capacity_bytes() - memory.free_bytes();
+  stats.set_memory_bytes(memory.whole_bytes());
+  stats.set_memory_used_bytes(used_bytes + memory.ceded_bytes());
+  stats.set_near_bytes(near_counts_.bytes);
+  stats.set_near_limit_bytes(table_.near_pages() * kLoanBytes);
+  stats.set_near_earned_bytes(near_loan_.earned_bytes());
+  stats.set_near_hits(near_counts_.hits);
+  stats.set_near_hit_bytes(near_counts_.hit_bytes);
+  stats.set_near_misses(near_counts_.misses);
   stats.set_reserved_bytes(table_.reserved_bytes());
   stats.set_relay_sources_failed(relays_.sources_failed());
   stats.set_payload_bytes_received(stats.payload_bytes_received() + copier_.bytes_received() +
@@ -436,7 +452,7 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   stats.set_replicas(table_.size());
   stats.set_withheld_replicas(vetting_.withheld());
   stats.set_unconfirmed_repairs(copier_.unconfirmed_repairs());
-  stats.set_eviction_age_us(evictor_.ReportedAge(now, stats.memory_used_bytes(), stats.memory_bytes()));
+  stats.set_eviction_age_us(evictor_.ReportedAge(now, used_bytes, memory.capacity_bytes()));
   stats.set_ssd_failed(config_.drives_failed_at_start);
   ssd_.FillStats(now, stats);
   stats.set_link_bytes_per_s(config_.link_bytes_per_s);

@@ -15,6 +15,7 @@
 #include "node/eviction/eviction_rule.h"
 #include "node/eviction/evictor.h"
 #include "node/eviction/headroom.h"
+#include "node/near/near_loan.h"
 #include "node/replicas/rechecker.h"
 #include "node/replicas/warm_restart.h"
 #include "node/rest.h"
@@ -45,6 +46,14 @@ struct NodeConfig {
   uint64_t seed = 0;
 };
 
+// As in wire::NodeStats.
+struct NearCounts {
+  uint64_t bytes = 0;
+  uint64_t hits = 0;
+  uint64_t hit_bytes = 0;
+  uint64_t misses = 0;
+};
+
 class StorageNode final : public Actor, private Store {
  public:
   // One disk for each of its SSDs.
@@ -60,7 +69,7 @@ class StorageNode final : public Actor, private Store {
   // that the node is polled if it needs_poll.
   bool needs_poll() const {
     return next_heartbeat_ == Instant{} || headroom_.Outdated() || tickets_.has_questions() ||
-           relays_.needs_poll() || rest_.broken();
+           relays_.needs_poll() || near_loan_.needs_poll() || rest_.broken();
   }
 
   Store& store() { return *this; }
@@ -75,6 +84,14 @@ class StorageNode final : public Actor, private Store {
   }
   // Told whenever the restart gate asks for fresh evidence.
   void OnProbe(std::function<void()> probed) { probed_ = std::move(probed); }
+
+  // For whoever keeps its near copies. Nothing may be borrowed until the node has a pool and has taken up its
+  // kept memory, which is when `ready` is told.
+  void OnReady(std::function<void()> ready) { ready_ = std::move(ready); }
+  PoolId PoolOnceReady() const { return taking_up() ? PoolId{} : pool_; }
+  bool pool_has_quotas() const { return leaders_.map().has_quotas(); }
+  NearLoan& near_loan() { return near_loan_; }
+  void NoteNearCopies(const NearCounts& counts) { near_counts_ = counts; }
 
   // A warm restart. Call the first before it joins a pool, with the bytes in place; and the second last of
   // all.
@@ -181,6 +198,7 @@ class StorageNode final : public Actor, private Store {
   EvictionRule eviction_rule_{reservation_queue_, ssd_};
   Drainer drainer_;
   Headroom headroom_;
+  NearLoan near_loan_{table_, reservation_queue_, headroom_, ssd_, config_.seed};
   Rechecker rechecker_;
   Copier copier_;
   Vetting vetting_{ssd_};
@@ -197,10 +215,12 @@ class StorageNode final : public Actor, private Store {
   Instant on_leave_until_{};
   bool drives_opening_ = false;  // As of the last Poll.
   wire::NodeStats counters_;
+  NearCounts near_counts_;
   wire::Histogram write_latency_;
   Instant next_heartbeat_{};  // Cleared when there is news, so that one goes at once.
   Instant next_tick_{};
   std::function<void()> probed_;
+  std::function<void()> ready_;
   std::function<bool(PoolId)> may_join_;
   Rest rest_{config_.timing};
 };

@@ -24,10 +24,9 @@ class Headroom {
   // Whether so much has changed since the last measure that eviction, or a writer, should not wait for a
   // tick.
   bool Outdated() const;
-
- private:
   uint64_t WantedBytes() const;
 
+ private:
   const ExtentAllocator& memory_;
   const ReservationQueue& writers_;
   const SsdTier& ssd_;

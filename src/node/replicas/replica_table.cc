@@ -10,7 +10,7 @@ namespace {
 
 static_assert(kRecordBytes * 1000 / 15 < kLargestGranuleBytes);  // See LimitsFor.
 
-constexpr uint64_t kLoanBytes = 2 << 20;
+constexpr uint64_t kSystemPageBytes = 4096;
 constexpr int kLoansAtOnce = 64;
 
 // The deliberate bugs that reuse space from under a reader or a writer.
@@ -209,17 +209,52 @@ uint64_t ReplicaTable::RecordsOnLoan() const {
 void ReplicaTable::SettleLoan() {
   const uint64_t records = RecordsOnLoan();
   const uint64_t wanted = records * kRecordBytes / kLoanBytes;
-  const bool was_lending = !loans_.empty();
   // One is kept over, so that a count which wavers does not cost page faults.
-  for (; loans_.size() > wanted + (records > 0 ? 1 : 0); loans_.pop_back()) allocator_.Free(loans_.back());
-  if (was_lending && loans_.empty()) lending_(false);
+  while (loans_.size() > wanted + (records > 0 ? 1 : 0)) TakeBackLast(loans_);
   for (int i = 0; i < kLoansAtOnce && loans_.size() < wanted; ++i) {
     std::optional<Extents> loan = allocator_.Allocate(kLoanBytes);
     if (!loan) return;
-    if (loans_.empty()) lending_(true);
-    for (const Extent& extent : *loan) replace_(memory_.subspan(extent.offset, extent.length));
-    loans_.push_back(*std::move(loan));
+    Lend(*std::move(loan), loans_);
   }
+}
+
+void ReplicaTable::Lend(Extents extents, std::vector<Extents>& loans) {
+  if (!lends()) lending_(true);
+  for (const Extent& extent : extents) replace_(memory_.subspan(extent.offset, extent.length));
+  loans.push_back(std::move(extents));
+}
+
+void ReplicaTable::TakeBackLast(std::vector<Extents>& loans) {
+  allocator_.Free(loans.back());
+  loans.pop_back();
+  if (!lends()) lending_(false);
+}
+
+// Only the whole pages of an extent can be discarded, so ragged ones are made up for.
+bool ReplicaTable::LendNearPage() {
+  constexpr int kMostTries = 4;
+  Extents loan;
+  uint64_t freed = 0;
+  for (int i = 0; i < kMostTries && freed < kLoanBytes; ++i) {
+    for (const Extent& extent :
+         allocator_.Allocate(kLoanBytes - freed + (i > 0 ? kSystemPageBytes << 2 * i : 0)).value_or(Extents())) {
+      const uint64_t first = (extent.offset + kSystemPageBytes - 1) / kSystemPageBytes;
+      freed += (std::max(first, (extent.offset + extent.length) / kSystemPageBytes) - first) * kSystemPageBytes;
+      loan.push_back(extent);
+    }
+  }
+  if (freed < kLoanBytes) {
+    allocator_.Free(loan);
+    return false;
+  }
+  Lend(std::move(loan), near_loans_);
+  CedeMemory(allocator_.ceded_bytes());
+  return true;
+}
+
+void ReplicaTable::TakeBackNearPage() {
+  TakeBackLast(near_loans_);
+  CedeMemory(allocator_.ceded_bytes());
 }
 
 uint64_t ReplicaTable::UnusedRoomOfADrive() const {

@@ -55,6 +55,8 @@ class [[nodiscard]] Pin {
   Replica* replica_;
 };
 
+// Memory is lent in units of this size, which is a huge page's.
+inline constexpr uint64_t kLoanBytes = 2 << 20;
 // A record with its share of every index, and of the allocator's and malloc's own tables.
 inline constexpr uint64_t kRecordBytes = 320;
 // At a stop, so many replicas on SSD need as much again. So does one in memory.
@@ -108,6 +110,11 @@ class ReplicaTable {
   void Drop(Replica& replica);
   // Takes free memory out of use, or puts it back, as the records need. It takes a little in each call.
   void SettleLoan();
+  // The same for near copies, one unit at a time (node/near/near_loan.h). False if too little is unused.
+  bool LendNearPage();
+  void TakeBackNearPage();
+  uint64_t near_pages() const { return near_loans_.size(); }
+  void CedeMemory(uint64_t bytes) { allocator_.SetLoan(near_pages() * kLoanBytes, bytes); }
   // For a replica on SSD. One that is dropped stays unchecked for as long as a restart could bring it back.
   void SetUnchecked(Replica& replica, bool unchecked);
 
@@ -193,6 +200,9 @@ class ReplicaTable {
   uint64_t RecordsOnLoan() const;
   void CountRecords(const Replica& replica, int64_t count);
   void Erase(Replica& replica);
+  bool lends() const { return !loans_.empty() || !near_loans_.empty(); }
+  void Lend(Extents extents, std::vector<Extents>& loans);
+  void TakeBackLast(std::vector<Extents>& loans);
 
   KeyHasher hasher_;
   std::span<std::byte> memory_;
@@ -212,6 +222,7 @@ class ReplicaTable {
   uint64_t replicas_in_memory_ = 0;
   uint64_t lists_in_memory_ = 0;  // As so many records.
   std::vector<Extents> loans_;
+  std::vector<Extents> near_loans_;
 };
 
 }  // namespace kvtarn::node

@@ -93,6 +93,10 @@ class ReservationQueue {
     return !line_.empty() && line_.begin()->first.first != Urgency::kBackground;
   }
   uint64_t waiting_bytes() const { return waiting_bytes_; }
+  // The size of the first in line, or zero.
+  uint64_t next_bytes() const {
+    return line_.empty() ? 0 : line_.begin()->second->replica().object.piece_bytes();
+  }
   size_t size() const { return reservations_.size(); }
 
  private:

@@ -16,6 +16,7 @@
 #include "node/shell/memory/arena.h"
 #include "node/shell/memory/image_folder.h"
 #include "node/shell/memory/memory_keeper.h"
+#include "node/shell/near/near_server.h"
 
 namespace kvtarn::node {
 namespace {
@@ -231,6 +232,8 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Driv
   {
     const std::jthread room_watcher(WatchRoomForImage, std::cref(options), disks.size(), std::ref(node));
     const std::jthread token_watcher(WatchTokens, std::ref(keeper.signers()));
+    std::optional<NearServer> near;
+    if (options.near_copies) near.emplace(node, options.identity, options.name, memory.size());
     const auto open = window.Open(loop, ViewOf(node));
     back_within = WaitForStop(options, hooks, keeper);
   }

@@ -54,6 +54,8 @@ void Arena::KeepHoles(bool keep) {
 
 void Arena::ReplacePages(std::span<std::byte> bytes) {
   const auto pages = net::WholePages(bytes);
+  // This splits a huge page that they are part of. Otherwise all of it stays until the machine is short.
+  madvise(pages.data(), pages.size(), MADV_COLD);
   KVTARN_CHECK(madvise(pages.data(), pages.size(), MADV_DONTNEED) == 0 || pages.empty());
 }
 

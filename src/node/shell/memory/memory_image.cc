@@ -230,7 +230,7 @@ uint64_t ImageBytes(const ReplicaTable& table, size_t drives) {
   uint64_t on_ssd = 0;
   for (size_t i = 0; i < drives; ++i) on_ssd += table.drive(static_cast<DriveId>(i)).replicas;
   const uint64_t in_memory = table.size() - on_ssd;
-  return std::min(used + in_memory * 2 * kSectorBytes, capacity) +
+  return std::min(used + in_memory * 2 * kSectorBytes, table.memory().whole_bytes()) +
          (in_memory + table.records_of_lists_in_memory()) * kRowBytes + on_ssd * kStandingBytes + kHeadBytes;
 }
 

@@ -1,0 +1,66 @@
+#include "node/near/shares.h"
+
+#include <numeric>
+
+#include "base/fan_out_room.h"
+
+namespace kvtarn::node {
+namespace {
+
+// A restore of a copy that has lately left earns one part in so many of its size.
+constexpr uint64_t kGainShare = 2;
+// A miss in the pool costs so many times as much as a read over the link.
+constexpr uint64_t kPriceOfAMiss = 8;
+// A burst of Puts may be so large a share of the memory before it takes any from copies that are being read.
+constexpr uint64_t kSlackShare = 16;
+
+// Raises `shares` toward `wanted` evenly, by so much in all. Returns what is left of that.
+uint64_t Level(uint64_t pages, const std::vector<uint64_t>& wanted, std::vector<uint64_t>& shares) {
+  std::vector<size_t> order(shares.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](size_t i) { return wanted[i] - shares[i]; });
+  size_t others = order.size();
+  for (const size_t i : order) {
+    const uint64_t more = std::min(wanted[i] - shares[i], pages / others--);
+    shares[i] += more;
+    pages -= more;
+  }
+  return pages;
+}
+
+}  // namespace
+
+uint64_t MostToEarn(Scope::Level level, bool pool_has_quotas, uint64_t memory_bytes) {
+  if (level == Scope::Level::kPool) return memory_bytes;
+  if (pool_has_quotas) return 0;
+  return level == Scope::Level::kWrite ? memory_bytes : FanOutRoom(memory_bytes, /*tenant=*/1);
+}
+
+void Earnings::Hit(Instant now, uint64_t bytes) {
+  read_at_ = now;
+  credit_ = std::min(credit_ + std::min(bytes, memory_bytes_), worth_ + memory_bytes_ / kSlackShare);
+}
+
+void Earnings::Missed(Instant now, const Key& key, uint64_t bytes) {
+  if (!left_.Has(key)) return;
+  worth_ = std::min(worth_ + bytes / kGainShare, memory_bytes_);
+  Hit(now, bytes);
+}
+
+void Earnings::Charge(const NearLoan::Evidence& evidence) {
+  worth_ -= std::min(worth_, evidence.returned_bytes * kPriceOfAMiss / kGainShare);
+  credit_ -= std::min(credit_, evidence.arrived_bytes);
+}
+
+std::vector<uint64_t> Divide(NearLoan::Pages given, std::span<const NearLoan::Pages> wanted) {
+  std::vector<uint64_t> shares(wanted.size()), earned, all;
+  for (const NearLoan::Pages& each : wanted) {
+    earned.push_back(std::min(each.earned, each.all));
+    all.push_back(each.all);
+  }
+  const uint64_t first = std::min(given.earned, given.all);
+  Level(given.all - first + Level(first, earned, shares), all, shares);
+  return shares;
+}
+
+}  // namespace kvtarn::node

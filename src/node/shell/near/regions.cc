@@ -1,0 +1,258 @@
+#include "node/shell/near/regions.h"
+
+#include "base/log.h"
+
+namespace kvtarn::node {
+namespace {
+
+static_assert(kLoanBytes == near::SharedMemory::kHugePageBytes);
+
+// What these take beside their pages must fit in the node's allowance of memory.
+constexpr size_t kMostRegions = 16;
+constexpr size_t kMostRanksOfARegion = 256;
+// A region wants room ahead of its copies: as much again, since a rank fills half of it at most, but within
+// these bounds.
+constexpr uint64_t kLeastAhead = 4 << 20;
+constexpr uint64_t kMostAhead = 512 << 20;
+// The room that ranks which share their fetches get without having earned it, as a share of the memory.
+constexpr uint64_t kLeastShare = 16;
+// What a keeper's records of one slot take. They are paid for with pages that are borrowed and left empty.
+constexpr uint64_t kSlotRecordBytes = 512;
+// In each step, between which the keepers get a turn.
+constexpr uint64_t kPagesFreedAtOnce = 8;
+
+constexpr Duration kReviewPeriod = 250ms;
+constexpr Duration kIdlePeriod = 1h;  // Until the first client comes.
+// Writers may be waiting for a page that is pinned. Its reader then finds that its bytes do not verify.
+constexpr Duration kLongestRecall = 250ms;
+constexpr Duration kRecallPause = 2ms;
+
+uint64_t PagesFor(uint64_t bytes) { return (bytes + kLoanBytes - 1) / kLoanBytes; }
+
+}  // namespace
+
+struct Regions::Region {
+  struct Rank {
+    std::shared_ptr<near::Link> link;
+    uint64_t least_bytes;
+  };
+
+  std::string pool_token;
+  std::string scope;
+  Scope::Level level;
+  std::unique_ptr<near::SharedMemory> memory;
+  Earnings earnings;
+  std::optional<near::Keeper> keeper = {};
+  std::map<near::RankId, Rank> ranks = {};
+  Instant asked_at = Instant::min();  // By a restore.
+  uint64_t wanted_pages = 0;
+  uint64_t due_pages = 0;
+  uint64_t pages = 0;  // That it has, from its start.
+  uint64_t record_pages = 0;
+  Instant recalled_at = kNever;
+  bool closed = false;
+};
+
+// Clients may outlive the node, and would keep the pages.
+Regions::~Regions() {
+  for (const auto& region : regions_) Close(*region);
+}
+
+void Regions::Close(Region& region) {
+  region.closed = true;
+  for (const auto& [id, rank] : region.ranks) rank.link->HangUp();
+  region.memory->GiveBack(0, region.memory->region().slots.size());
+  node_.With([&](StorageNode& node, Instant) { node.near_loan().Return(std::exchange(region.pages, 0)); });
+}
+
+bool Regions::KeepOnly(const std::vector<std::string>& pool_tokens) {
+  return 0 < std::erase_if(regions_, [&](const auto& region) {
+    const bool stays = pool_tokens.empty() ? region->pool_token.empty()
+                                           : std::ranges::count(pool_tokens, region->pool_token) > 0;
+    if (!stays) Close(*region);
+    return !stays;
+  });
+}
+
+std::shared_ptr<Regions::Region> Regions::RegionFor(const near::Guest& guest) {
+  const std::optional<Scope> scope = Scope::FromText(guest.credential.scope);
+  if (!scope || scope->level == Scope::Level::kMonitor) return nullptr;
+  // Ranks that could not count on any room here do better with buffers of their own.
+  pool_has_quotas_ = node_.With([](StorageNode& node, Instant) { return node.pool_has_quotas(); });
+  if (guest.least_bytes > 0 && MostToEarn(scope->level, pool_has_quotas_, memory_bytes_) == 0) return nullptr;
+  for (const auto& region : regions_) {
+    if (region->pool_token == guest.pool_token && region->scope == guest.credential.scope)
+      return region->ranks.size() < kMostRanksOfARegion ? region : nullptr;
+  }
+  if (regions_.size() == kMostRegions) {
+    const auto idlest = std::ranges::min_element(
+        regions_, {}, [](const auto& each) { return std::pair(!each->ranks.empty(), each->asked_at); });
+    if (!(*idlest)->ranks.empty()) return nullptr;
+    Close(**idlest);
+    regions_.erase(idlest);
+  }
+  auto memory = near::SharedMemory::Create(memory_bytes_ / kLoanBytes * kLoanBytes);
+  if (!memory.ok()) {
+    KVTARN_LOG(kWarn, "cannot make a region for near copies", {"error", memory.status().ToString()});
+    return nullptr;
+  }
+  Region& region = *regions_.emplace_back(new Region{guest.pool_token, guest.credential.scope, scope->level,
+                                                     *std::move(memory), {memory_bytes_, FreshSeed()}});
+  near::Keeper::Hooks hooks;
+  hooks.send = [&region](near::RankId rank, std::span<const near::Note> notes) {
+    region.ranks.at(rank).link->Send(notes);
+  };
+  hooks.hit = [this, &region](const near::Item& item) {
+    ++counts_.hits;
+    counts_.hit_bytes += item.size_bytes;
+    region.earnings.Hit(region.asked_at = Now(), item.size_bytes);
+  };
+  hooks.missed = [this, &region](const near::Item& item) {
+    ++counts_.misses;
+    if (IsObjectSize(item.size_bytes))
+      region.earnings.Missed(region.asked_at = Now(), item.key, item.size_bytes);
+  };
+  hooks.left = [&region](const near::Item& item) { region.earnings.Left(item.key, item.size_bytes); };
+  region.keeper.emplace(region.memory->region(), Timing(), std::move(hooks));
+  region.wanted_pages = PagesFor(kLeastAhead);
+  return regions_.back();
+}
+
+net::Task<void> Regions::Serve(near::Guest guest, std::function<void()> stir) {
+  const std::shared_ptr<Region> region = RegionFor(guest);
+  const near::RankId rank{++last_rank_};
+  if (region) BalanceNow();  // Its first restore then finds a limit on the board.
+  if (!guest.Answer(region ? &region->memory->file() : nullptr)) co_return;
+  region->ranks[rank] = {guest.link, guest.least_bytes};
+  stir();
+  const auto deliver = [&](std::span<const near::Note> notes) {
+    if (region->closed) return;
+    if (Expect(*region, notes)) {
+      BalanceNow();
+      stir();
+    }
+    region->keeper->Receive(Now(), rank, notes);
+  };
+  co_await guest.link->ReceiveAll(deliver);
+  region->keeper->Forget(rank);
+  region->ranks.erase(rank);
+}
+
+bool Regions::Expect(Region& region, std::span<const near::Note> notes) const {
+  const near::Board& board = region.memory->region().board;
+  uint64_t bytes = region.keeper->used_bytes();
+  for (const near::Note& note : notes) {
+    const bool asks = note.kind == near::Note::Kind::kWant || note.kind == near::Note::Kind::kOffer;
+    if (asks && IsObjectSize(note.item.size_bytes) && !board.Shows(note.item.key))
+      bytes += near::SlotBytes(note.item.size_bytes);
+  }
+  const uint64_t pages = PagesFor(std::min(bytes + std::clamp(bytes, kLeastAhead, kMostAhead), memory_bytes_));
+  if (pages <= region.wanted_pages) return false;
+  return std::exchange(region.wanted_pages, pages) <= region.due_pages;  // Or it would get none.
+}
+
+NearLoan::Pages Regions::WantOf(const Region& region, Instant now) const {
+  uint64_t earned = region.earnings.Bytes(now);
+  if (now < region.asked_at + Earnings::kMemory) {
+    for (const auto& [id, rank] : region.ranks)
+      earned = std::max(earned, std::min(rank.least_bytes, memory_bytes_ / kLeastShare));
+  }
+  earned = std::min(earned, MostToEarn(region.level, pool_has_quotas_, memory_bytes_)) / kLoanBytes;
+  return {std::max(region.wanted_pages + region.record_pages, earned), earned};
+}
+
+void Regions::Plan(Instant now) {
+  counts_.bytes = 0;
+  for (const auto& region : regions_) {
+    counts_.bytes += region->keeper->used_bytes();
+    const uint64_t records = region->keeper->slot_count() * kSlotRecordBytes;
+    region->record_pages = std::clamp(region->record_pages, records / kLoanBytes, PagesFor(records));
+  }
+  std::vector<NearLoan::Pages> wanted;
+  const NearLoan::Pages given = node_.With([&](StorageNode& node, Instant) {
+    node.NoteNearCopies(counts_);
+    pool_has_quotas_ = node.pool_has_quotas();
+    const NearLoan::Evidence evidence = node.near_loan().TakeEvidence();
+    double earned_bytes = 0;
+    for (const auto& region : regions_) earned_bytes += static_cast<double>(region->earnings.Bytes(now));
+    NearLoan::Pages sum;
+    for (const auto& region : regions_) {
+      const double part =
+          earned_bytes > 0 ? static_cast<double>(region->earnings.Bytes(now)) / earned_bytes : 1;
+      const auto of = [&](uint64_t bytes) { return static_cast<uint64_t>(part * static_cast<double>(bytes)); };
+      region->earnings.Charge({of(evidence.arrived_bytes), of(evidence.returned_bytes)});
+      wanted.push_back(WantOf(*region, now));
+      sum.all += wanted.back().all;
+      sum.earned += wanted.back().earned;
+    }
+    return node.near_loan().Ask(sum);
+  });
+  const std::vector<uint64_t> shares = Divide(given, wanted);
+  auto share = shares.begin();
+  due_empty_pages_ = 0;
+  for (const auto& region : regions_) {
+    const uint64_t empty = std::min(*share, region->record_pages);
+    due_empty_pages_ += empty;
+    region->due_pages = std::min(*share++ - empty, memory_bytes_ / kLoanBytes);
+  }
+}
+
+void Regions::PayForRecords() {
+  if (empty_pages_ == due_empty_pages_) return;
+  node_.With([&](StorageNode& node, Instant) {
+    for (; empty_pages_ > due_empty_pages_; --empty_pages_) node.near_loan().Return(1);
+    while (empty_pages_ < due_empty_pages_ && node.near_loan().Borrow()) ++empty_pages_;
+  });
+}
+
+// Returns whether it has freed any.
+bool Regions::Shrink(Region& region, Instant now) {
+  const uint64_t limit = std::min(region.due_pages, region.pages) * kLoanBytes;
+  if (limit != region.keeper->limit_bytes()) region.keeper->SetLimit(limit);
+  region.recalled_at = region.due_pages < region.pages ? std::min(region.recalled_at, now) : kNever;
+  if (region.recalled_at == kNever) return false;
+  const uint64_t kept = now < region.recalled_at + kLongestRecall ? PagesFor(region.keeper->reach()) : 0;
+  const uint64_t freed = std::min(
+      region.pages - std::min(region.pages, std::max(kept, region.due_pages)), kPagesFreedAtOnce);
+  if (freed == 0) return false;
+  region.pages -= freed;
+  region.memory->GiveBack(region.pages * kLoanBytes, freed * kLoanBytes);
+  node_.With([&](StorageNode& node, Instant) { node.near_loan().Return(freed); });
+  return true;
+}
+
+bool Regions::Grow(Region& region) {
+  if (region.pages >= region.due_pages ||
+      !node_.With([](StorageNode& node, Instant) { return node.near_loan().Borrow(); }))
+    return false;
+  region.memory->MakeHuge(region.pages++ * kLoanBytes);
+  region.keeper->SetLimit(region.pages * kLoanBytes);
+  return true;
+}
+
+// Making a page takes far less time than fetching its bytes again would, so restores may wait for this.
+void Regions::BalanceNow() {
+  const Instant until = Now() + near::Patience(Timing()) / 4;
+  while (Balance() == 0s && Now() < until) continue;
+}
+
+Duration Regions::Balance() {
+  if (last_rank_ == 0) return kIdlePeriod;
+  const Instant now = Now();
+  Plan(now);
+  bool moved = false;
+  for (const auto& region : regions_) moved |= Shrink(*region, now);
+  PayForRecords();
+  for (const auto& region : regions_) moved |= Grow(*region);
+  if (moved) return 0s;
+  bool recalling = false;
+  for (const auto& region : regions_) {
+    recalling |= region->recalled_at != kNever;
+    // A client that was late, or means harm, may have touched pages that the region does not have.
+    const uint64_t end = region->pages * kLoanBytes, size = region->memory->region().slots.size();
+    if (end < size) region->memory->GiveBack(end, size - end);
+  }
+  return recalling ? kRecallPause : kReviewPeriod;
+}
+
+}  // namespace kvtarn::node
