@@ -5,7 +5,7 @@
 namespace kvtarn::near {
 namespace {
 
-// A call that outlasts so many later ones of its rank counts as a new one.
+// A use that outlasts so many later ones of its rank counts as a new one.
 constexpr size_t kMostUses = 256;
 
 void Tell(const std::function<void(const Item&)>& hook, const Item& item) {
@@ -124,7 +124,7 @@ void Keeper::AddPin(RankId rank, const Note& want, Offset offset) {
 }
 
 Keeper::Age Keeper::AgeOf(Rank& rank, const Note& want) {
-  const uint64_t use = rank.uses.try_emplace(want.want.call, ++clock_).first->second;
+  const uint64_t use = rank.uses.try_emplace(want.use, ++clock_).first->second;
   if (rank.uses.size() > kMostUses) rank.uses.erase(rank.uses.begin());
   return {use, KVTARN_MUTANT("near_heads_go_first") ? want.depth : ~want.depth, clock_};
 }

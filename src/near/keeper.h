@@ -52,7 +52,7 @@ class Keeper {
  private:
   using Offset = uint64_t;
   using PinId = std::pair<RankId, WantId>;
-  // The least goes first: by the call that last used it, the deepest of a call's, and then the oldest.
+  // The least goes first: by its last use, the deepest of one use, and then the oldest.
   using Age = std::tuple<uint64_t, uint64_t, uint64_t>;
 
   struct Slot {
@@ -73,7 +73,7 @@ class Keeper {
     Instant heard_at{};
     std::map<WantId, Pin> pins;
     uint64_t filling_bytes = 0;
-    absl::btree_map<uint64_t, uint64_t> uses;  // The place of each of its latest calls among all ranks'.
+    absl::btree_map<uint64_t, uint64_t> uses;  // The place of each of its latest uses among all ranks'.
     bool silent = false;
     std::vector<Note> unsent;
   };

@@ -56,7 +56,8 @@ struct Note {
   WantId want = {};
   // With kWant and kOffer.
   Item item = {};
-  uint64_t depth = 0;      // Of one call's slots, the deepest are the first to go.
+  uint64_t use = 0;        // The slots of one use count as used together,
+  uint64_t depth = 0;      // and the deepest are the first to go.
   uint64_t job_bytes = 0;  // The size of the whole call. With kWait, that of the filler's.
   uint64_t offset = 0;
 };

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <span>
 
-#include "base/key.h"
+#include "near/notes.h"
 
 namespace kvtarn::near {
 
@@ -15,8 +15,8 @@ class Board {
   // At least two words, which begin as zeros.
   explicit Board(std::span<uint32_t> words) : words_(words) {}
 
-  void PostLimit(uint64_t bytes) { Store(words_[0], (bytes + kLimitUnit - 1) / kLimitUnit); }
-  uint64_t limit_bytes() const { return Load(words_[0]) * kLimitUnit; }
+  void PostLimit(uint64_t bytes) { Store(words_[0], bytes / SlotBytes(1)); }
+  uint64_t limit_bytes() const { return Load(words_[0]) * SlotBytes(1); }
 
   void Post(const Key& key) { Store(PlaceOf(key), MarkOf(key)); }
   void TakeDown(const Key& key) {
@@ -26,8 +26,6 @@ class Board {
   bool Shows(const Key& key) const { return Load(PlaceOf(key)) == MarkOf(key); }
 
  private:
-  static constexpr uint64_t kLimitUnit = 4096;
-
   static uint64_t Load(uint32_t& word) { return std::atomic_ref(word).load(std::memory_order_relaxed); }
   static void Store(uint32_t& word, uint64_t value) {
     std::atomic_ref(word).store(static_cast<uint32_t>(value), std::memory_order_relaxed);

@@ -55,11 +55,12 @@ absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::Open(net::Fd file) {
 
 SharedMemory::~SharedMemory() { munmap(mapping_.data(), mapping_.size()); }
 
-absl::Status SharedMemory::CheckRoom() const {
+uint64_t SharedMemory::taken_bytes() const {
   struct stat status {};
-  if (fstat(file_.get(), &status) != 0) return absl::ErrnoToStatus(errno, "fstat");
-  const uint64_t size_bytes = region_.slots.size();
-  const uint64_t taken_bytes = status.st_blocks * S_BLKSIZE;
+  return fstat(file_.get(), &status) == 0 ? status.st_blocks * S_BLKSIZE : 0;
+}
+
+absl::Status SharedMemory::CheckRoom(uint64_t size_bytes, uint64_t taken_bytes) {
   if (taken_bytes >= size_bytes) return absl::OkStatus();
   for (const MemoryLimit& limit : MemoryLimits()) {
     const uint64_t available_bytes = limit.available_bytes + taken_bytes;

@@ -22,8 +22,9 @@ class SharedMemory {
   static absl::StatusOr<std::unique_ptr<SharedMemory>> Open(net::Fd file);
   ~SharedMemory();
 
-  // Whether it has all its pages, or all of them would be at most half of the available memory.
-  absl::Status CheckRoom() const;
+  // OK if all of so many bytes are taken already, or would be at most half of the available memory.
+  static absl::Status CheckRoom(uint64_t size_bytes, uint64_t taken_bytes);
+  uint64_t taken_bytes() const;
   // Asks for one huge page at this offset. Its bytes stay, and may be written meanwhile.
   void MakeHuge(uint64_t offset);
   // Frees these pages of the slots. They then read as zeros.
