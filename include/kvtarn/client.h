@@ -25,6 +25,7 @@
 #include <vector>
 
 #include "kvtarn/keys.h"
+#include "kvtarn/layout.h"
 #include "kvtarn/limits.h"
 
 namespace kvtarn {
@@ -109,6 +110,13 @@ struct ClientOptions {
   std::string share_with;
   // The size of those buffers, if this client is the one that keeps them.
   size_t shared_bytes = size_t{1} << 30;
+  // Says how the state that this client publishes is laid out, so that it can be packed without loss into
+  // 23/32 of its size, on links and in the pool. Buffers keep their raw size, and a reader needs no layout. A
+  // buffer that does not fit the layout, or will not pack, is stored as it is. Unset, since only the caller
+  // knows it. Set it for bfloat16. See docs/packing.md and journal/packed-objects.md.
+  std::optional<Layout> layout = {};
+  // Whether to keep near copies in the node of this server, if it has one, and to restore from them.
+  bool near_copies = true;
 };
 
 struct CallOptions {

@@ -36,6 +36,9 @@ struct HashedKey {
   // (base/parity.h), so even two keys with one digest cannot pass for each other.
   Checksum binding;
   bool grouped = false;
+
+  // Object::unpacked_bytes go into the checksum too. So raw bytes never pass for packed ones, nor the reverse.
+  Checksum BindingFor(uint32_t unpacked_bytes) const { return binding + Checksum{.low = unpacked_bytes}; }
 };
 
 // The bits of `high` that the keys of one group share.

@@ -64,6 +64,9 @@ struct Object {
   GroupId group{};
   Checksum checksum;          // Zero in a ticket, and on a node until it hears that the object is published.
   uint32_t member_count = 0;  // Zero unless it is a run.
+  // Zero unless it is packed (pack/format.h). It is then the length of each key's raw bytes. All other sizes
+  // and sums are of the stored bytes.
+  uint32_t unpacked_bytes = 0;
   RunMembers members = {};    // Readers and relays are not given this.
 
   bool operator==(const Object&) const = default;
@@ -79,6 +82,9 @@ struct Object {
   Key KeyAt(uint32_t place) const { return is_run() ? members.list()[place].KeyIn(key.name_space) : key; }
   // The length of one key's bytes, and of their share of each replica.
   uint32_t member_bytes() const { return size_bytes / key_count(); }
+  bool is_packed() const { return unpacked_bytes > 0; }
+  // The length of one key's bytes in a caller's buffer.
+  uint32_t raw_bytes() const { return is_packed() ? unpacked_bytes : member_bytes(); }
   uint32_t stride() const { return PieceBytes(member_bytes(), data_pieces); }
   BlockGrid grid() const { return is_run() ? BlockGrid(stride()) : BlockGrid(); }
   // The length of each of its replicas.
@@ -96,7 +102,7 @@ struct Object {
   bool HasValidSize() const {
     return IsObjectSize(size_bytes) && data_pieces >= 1 && data_pieces <= kMaxDataPieces &&
            member_count != 1 && member_count <= kMaxRunMembers && size_bytes % key_count() == 0 &&
-           (members.list().empty() || has_list());
+           (members.list().empty() || has_list()) && IsObjectSize(raw_bytes()) && raw_bytes() >= member_bytes();
   }
   bool IsValid() const {
     return HasValidSize() && wanted_replicas >= 1 && wanted_replicas <= kMaxWantedReplicas &&

@@ -4,6 +4,7 @@
 #include "base/probe.h"
 #include "client/backlog.h"
 #include "client/counters.h"
+#include "client/deliveries.h"
 #include "client/known_nodes.h"
 #include "client/pending_requests.h"
 #include "peer/watched_transfer.h"
@@ -19,6 +20,10 @@ struct Settings {
   Timing timing;
   // A run is evicted and relayed whole, so its size is bounded (journal/runs-of-bytes.md).
   uint64_t most_run_bytes = 8 << 20;
+  std::optional<Layout> layout = {};  // Of what it publishes.
+  // For restores, and as much again for publishes. It is twice what a call keeps on a link of 25 Gbit/s.
+  uint64_t staging_bytes = 128 << 20;
+  Staging::Hook before_staging_is_reused = {};  // For the simulator.
 };
 
 struct Context {
@@ -31,6 +36,11 @@ struct Context {
   absl::flat_hash_map<Key, size_t> open_puts = {};  // How many each key has.
   Backlog::Total offered = {};                      // By all publishes.
   bool woken = false;                               // Some call has been, since the actor last looked.
+  // Apart, so that a restore never does without because of publishes that it has itself held up.
+  Staging read_staging{settings.staging_bytes, settings.before_staging_is_reused};
+  Staging write_staging{settings.staging_bytes, settings.before_staging_is_reused};
+  size_t staging_waiters = 0;  // Publishes that wait for room there.
+  Deliveries deliveries{mover, read_staging};
 };
 
 // A call's events (answers, finished transfers) only record what happened and Wake it. Advance then decides.
@@ -54,6 +64,9 @@ class Call {
     given_up_ = !KVTARN_MUTANT("cancel_ignored");
     Wake();
   }
+
+  // Something that it may be waiting for has changed.
+  void Nudge() { Wake(); }
 
   // It has reported its result, and has no request or transfer left.
   bool ended() const { return ended_; }

@@ -81,6 +81,33 @@ void ChunkRead::Admit(const Chunk& chunk) {
     Mark(chunk, Block::kWanted);
 }
 
+void ChunkRead::FoundIn(Chunk& chunk, std::span<std::byte> slot) {
+  KVTARN_INVARIANT(!chunk.outcome && chunk.memory.empty());
+  Fail(chunk, StopReason::kNone);
+  chunk.slot = slot;
+  chunk.undelivered = true;
+}
+
+void ChunkRead::ReadAgain(Chunk& chunk) {
+  KVTARN_INVARIANT(chunk.undelivered);
+  if (open_chunks_++ == 0) {
+    for (Source& source : sources_) source.bytes_given = 0, source.sum_given = {};
+  }
+  chunk.outcome.reset();
+  chunk.undelivered = false;
+  Reset(chunk);
+}
+
+StoredForm ChunkRead::FormOf(const Chunk& chunk) const {
+  return {.object = object_->id,
+          .size_bytes = object_->member_bytes(),
+          .data_pieces = object_->data_pieces,
+          .member = chunk.member,
+          .unpacked_bytes = object_->unpacked_bytes,
+          .checksum = chunk.checksum,
+          .binding = chunk.key.BindingFor(object_->unpacked_bytes)};
+}
+
 void ChunkRead::Fail(Chunk& chunk, StopReason why) {
   if (chunk.outcome) return;
   chunk.outcome = why;
@@ -143,10 +170,16 @@ void ChunkRead::Join(Chunk& chunk, const wire::LookupAnswer& answer) {
   chunk.member = answer.member();
   chunks_.push_back(members_[chunk.member] = &chunk);
   ++open_chunks_;
-  chunk.memory = chunk.buffer_for(object_->member_bytes());
-  if (SizeOf(chunk.memory) != object_->member_bytes()) return Fail(chunk, StopReason::kSize);
-  if (object_->member_bytes() % object_->data_pieces != 0) chunk.memory.emplace_back(chunk.padding);
+  chunk.buffer = chunk.buffer_for(object_->raw_bytes());
+  if (SizeOf(chunk.buffer) != object_->raw_bytes()) return Fail(chunk, StopReason::kSize);
   chunk.checksum = object_->is_run() ? FromWire(answer.member_checksum()) : object_->checksum;
+  Reset(chunk);
+}
+
+void ChunkRead::Reset(Chunk& chunk) {
+  chunk.slot = {};
+  chunk.staging.reset();
+  chunk.memory.clear();
   chunk.sums = {};
   chunk.spoiled = false;
   Mark(chunk, Block::kDeferred);
@@ -180,12 +213,25 @@ void ChunkRead::Mark(const Chunk& chunk, Block state) {
   }
 }
 
-Pieces ChunkRead::MemoryOf(uint32_t piece, uint64_t offset, uint64_t length) const {
+// A read never waits for the staging, which a restore that is last in the link's order may have filled.
+// Packed bytes then land in the caller's buffer, at the price of one more copy.
+void ChunkRead::ChooseMemory(Chunk& chunk) {
+  const uint32_t bytes = object_->member_bytes();
+  if (object_->is_packed() && chunk.slot.empty() && context_.read_staging.has_room())
+    chunk.staging = context_.read_staging.Take(bytes);
+  const std::span<std::byte> elsewhere = chunk.staging ? *chunk.staging : chunk.slot;
+  chunk.memory = elsewhere.empty() ? Slice(chunk.buffer, 0, bytes) : Pieces{elsewhere};
+  KVTARN_CHECK(SizeOf(chunk.memory) == bytes);
+  if (bytes % object_->data_pieces != 0) chunk.memory.emplace_back(chunk.padding);
+}
+
+Pieces ChunkRead::MemoryOf(uint32_t piece, uint64_t offset, uint64_t length) {
   const uint64_t stride = grid_.stride();
   Pieces memory;
   memory.reserve(length / stride + 1);
   for (uint64_t member = offset / stride, within = offset % stride; length > 0; ++member, within = 0) {
     const uint64_t bytes = std::min(length, stride - within);
+    if (members_[member]->memory.empty()) ChooseMemory(*members_[member]);
     AppendSlice(members_[member]->memory, piece * stride + within, bytes, memory);
     length -= bytes;
   }
@@ -280,7 +326,7 @@ void ChunkRead::Verify(Chunk& chunk) {
   if (!std::ranges::all_of(pieces_, landed)) return;
   const bool unchecked =
       KVTARN_MUTANT("no_checksum") || (chunk.member > 0 && KVTARN_MUTANT("only_first_member_checked"));
-  if (ChecksumOf(std::span(chunk.sums).first(pieces_.size()), chunk.key.binding) != chunk.checksum &&
+  if (ChecksumOf(std::span(chunk.sums).first(pieces_.size()), FormOf(chunk).binding) != chunk.checksum &&
       !unchecked) {
     KVTARN_REACHED("client_checksum_failed");
     ++context_.counters.checksum_failures;
@@ -289,6 +335,8 @@ void ChunkRead::Verify(Chunk& chunk) {
   }
   chunk.outcome = StopReason::kNone;
   --open_chunks_;
+  chunk.undelivered = object_->is_packed() || !chunk.slot.empty();
+  if (chunk.undelivered) return;
   ++context_.counters.chunks_restored;
   context_.counters.bytes_restored += object_->member_bytes();
 }
@@ -420,7 +468,7 @@ void ChunkRead::Complain(Instant now, const Source& source, bool does_not_add_up
   if (!does_not_add_up) return;
   const Chunk& failed = **std::ranges::find_if(chunks_, &Chunk::spoiled);
   complaint.set_member(failed.member);
-  if (!object_->has_parity()) ToWire(failed.key.binding, complaint.mutable_binding());
+  if (!object_->has_parity()) ToWire(FormOf(failed).binding, complaint.mutable_binding());
 }
 
 // Whether the sources that are left can supply every block that has not landed.

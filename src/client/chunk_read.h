@@ -1,6 +1,7 @@
 // Reading the chunks that one object holds, which are several if it is a run: which bytes are still wanted,
 // which replicas to ask, and whether what came adds up to each chunk's checksum. This is the client's only
-// way from a replica to a caller's buffer (R4).
+// way from a replica to a caller's buffer (R4). Bytes that are packed, or are for a slot, land elsewhere, and
+// the restore then has them delivered (deliveries.h).
 //
 // The object is k data pieces (base/parity.h), of which a whole copy is the case k = 1, and each piece is a
 // row of blocks. A block can come from any replica of its piece. If there is parity, it can also come
@@ -39,12 +40,18 @@ struct Chunk {
   std::optional<StopReason> outcome = {};  // kNone once it is verified.
   bool found = false;
   bool shared = false;  // It is to come from the shared buffers, and so is not admitted.
+  // If set before it is admitted, its stored bytes land here, in memory that other processes can write to.
+  std::span<std::byte> slot = {};
+  // Its outcome is kNone, but its stored bytes have yet to be delivered. Whoever does that clears this.
+  bool undelivered = false;
+  Staging::Buffer staging = {};  // Where they land otherwise, if they are packed and there was room.
 
   // The rest belong to its ChunkRead.
   uint32_t member = 0;
   Checksum checksum = {};
   wire::Pass pass = {};  // From its own latest hit. A neighbour's may be from after its Remove.
-  Pieces memory = {};    // Its buffer, and then its padding.
+  Pieces buffer = {};    // The caller's, for the raw bytes.
+  Pieces memory = {};    // Where its stored bytes land, and then its padding. Empty until some are asked for.
   Padding padding = {};
   std::array<Checksum, kMaxDataPieces> sums = {};  // Of the blocks that have landed, by piece.
   bool spoiled = false;                            // All have, and they do not add up.
@@ -80,6 +87,10 @@ class ChunkRead {
   void Admit(const Chunk& chunk);
   // Its buffer has been filled from the shared buffers, where another ChunkRead has verified it.
   void Copied(Chunk& chunk) { Fail(chunk, StopReason::kNone); }
+  // This slot is said to have its stored bytes, so that they need only be delivered. It has not been admitted.
+  void FoundIn(Chunk& chunk, std::span<std::byte> slot);
+  // Its slot did not deliver. It is as it was before it had one, and must be admitted again.
+  void ReadAgain(Chunk& chunk);
   void Fail(Chunk& chunk, StopReason why);
   void Fail(StopReason why);
   // Fails the chunks that the leader no longer offers. Returns whether there were any.
@@ -115,11 +126,13 @@ class ChunkRead {
 
   // Once a chunk has been found.
   const Object& object() const { return *object_; }
+  StoredForm FormOf(const Chunk& chunk) const;
   // Those that have been found, in that order.
   std::span<Chunk* const> chunks() const { return chunks_; }
   // None of them lacks its outcome.
   bool ended() const { return open_chunks_ == 0; }
-  bool has_unneeded_ranges() const { return ended() && ranges_out_ > 0; }
+  bool has_ranges_out() const { return ranges_out_ > 0; }
+  bool has_unneeded_ranges() const { return ended() && has_ranges_out(); }
   // Not yet asked for.
   uint64_t wanted_bytes() const { return wanted_bytes_; }
 
@@ -164,11 +177,13 @@ class ChunkRead {
   void Mark(const Chunk& chunk, Block state);
   void Set(Block& block, uint64_t bytes, Block state);
   static bool IsLacking(Block block) { return block != Block::kUnneeded && block != Block::kLanded; }
-  Pieces MemoryOf(uint32_t piece, uint64_t offset, uint64_t length) const;
+  void ChooseMemory(Chunk& chunk);
+  Pieces MemoryOf(uint32_t piece, uint64_t offset, uint64_t length);
   void AddPasses(wire::Read& request) const;
 
   void Begin(const Object& object);
   void Join(Chunk& chunk, const wire::LookupAnswer& answer);
+  void Reset(Chunk& chunk);
   void AddSums(const Range& range, const StrideSums& sums);
   void NoteFailure(Instant now);
   void Blame(Instant now, Source& source, const PartResult& result);

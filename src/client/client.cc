@@ -17,6 +17,7 @@
 #include "client/sharing/sharing_thread.h"
 #include "net/machine.h"
 #include "net/thread.h"
+#include "pack/format.h"
 
 namespace kvtarn {
 namespace {
@@ -42,11 +43,14 @@ client::Settings Checked(const ClientOptions& options, client::Whereabouts pool)
   Require(options.max_connections >= 0, "max_connections must be positive, or zero for the default");
   Require(options.shared_bytes >= size_t{1} << 20 && options.shared_bytes <= size_t{64} << 30,
           "shared_bytes must be from 1 MiB to 64 GiB");
+  Require(!options.layout || pack::IsValid(*options.layout),
+          "a layout's planes, block_tokens and row must be at least 1, and a block at most ", kMaxObjectBytes >> 20, " MiB");
   return {.seeds = *seeds,
           .pool = std::move(pool),
           .replicas = options.replicas,
           .local_node = options.local_node,
-          .machine = net::MachineId()};
+          .machine = net::MachineId(),
+          .layout = options.layout};
 }
 
 net::Identity CheckedIdentity(const ClientOptions& options, const net::Identity* inherited) {

@@ -237,6 +237,11 @@ Instant ClientActor::Poll(Instant now) {
     }
   }
   if (calls_.empty()) context_.nodes.Trim();
+  // Publishes share the staging. So each must hear when another begins to wait, and when there is room.
+  const bool waiting = context_.staging_waiters > 0;
+  if ((!std::exchange(short_of_staging_, waiting) || context_.write_staging.has_room()) && waiting) {
+    for (auto& [id, open] : calls_) open.call->Nudge();
+  }
   wake = std::min(wake, rank_.Poll(now));
   wake = std::min(wake, lookup_line_.Poll(now));
   wake = std::min(wake, prober_.Poll(now));

@@ -98,6 +98,7 @@ class ClientActor final : public Actor {
   Load own_;
   Load fetches_;
   Load lone_wishes_;
+  bool short_of_staging_ = false;  // Some publish was, in the last turn.
 };
 
 }  // namespace kvtarn::client

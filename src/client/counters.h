@@ -22,6 +22,10 @@ struct Counters {
   Counter chunks_restored = 0;
   Counter bytes_restored = 0;
   Counter bytes_from_shared_buffers = 0;
+  Counter bytes_from_near_copies = 0;
+  Counter bytes_packed = 0;
+  Counter bytes_overflowed = 0;
+  Counter bytes_unpacked = 0;
   Counter bytes_rebuilt = 0;
   Counter bytes_written = 0;
   Counter missing_replicas = 0;

@@ -1,6 +1,7 @@
 #include "client/publish_call.h"
 
 #include "base/check.h"
+#include "pack/codec.h"
 
 namespace kvtarn::client {
 namespace {
@@ -14,6 +15,11 @@ constexpr Duration kOfferedAhead = 16ms;
 // Small replicas for one node share a transfer, up to these bounds.
 constexpr uint64_t kMostSharedBytes = 1 << 20;
 constexpr size_t kMostSharedParts = 128;
+// It packs until so much waits to be offered. That gives every thread a part, and much of it is still in the
+// cache when it is sent.
+constexpr uint64_t kPackedAheadBytes = 16 << 20;
+// A restore's work is due when it began, so this lets the latest restores go first too.
+constexpr Duration kPackingYields = 20ms;
 
 }  // namespace
 
@@ -34,21 +40,28 @@ PublishCall::PublishCall(Context& context, PromptMemory& prompts, Instant now, I
   keys_.reserve(request.keys.size());
   for (uint32_t i = 0; i < request.keys.size(); ++i)
     keys_.push_back({request.keys[i], std::move(request.buffers[i]), request.position.depth + i});
+  if (const std::optional<Layout>& layout = context.settings.layout) {
+    for (PutKey& key : keys_) {
+      const std::optional<uint64_t> packed_bytes = pack::StoredBytes(*layout, SizeOf(key.bytes));
+      key.fits_layout = packed_bytes.has_value();
+      if (packed_bytes && pack::LooksLikeState(*layout, key.bytes)) key.packed_bytes = static_cast<uint32_t>(*packed_bytes);
+    }
+  }
   backlog_.FitToLink(context.mover.inbound().bytes_per_s);
   for (Put::Keys& run : FormRuns()) Add(std::move(run), nullptr);
 }
 
-// A run's keys are of one group and one size, and all different. Any other key is alone in its list.
+// A run's keys are of one group, one size and one form, and all different. Any other key is alone in its list.
 std::vector<Put::Keys> PublishCall::FormRuns() {
   std::vector<Put::Keys> runs;
-  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, size_t> latest;
+  absl::flat_hash_map<std::tuple<uint64_t, uint64_t, uint32_t>, size_t> latest;
   for (PutKey& key : keys_) {
     size_t run = runs.size();
     if (key.key.grouped) {
       const uint64_t bytes = SizeOf(key.bytes);
       const uint64_t most = std::min<uint64_t>(kMaxRunMembers, context_.settings.most_run_bytes / bytes);
       const auto same = [&](const PutKey* other) { return other->key.key == key.key.key; };
-      size_t& open = latest.try_emplace({key.key.key.high & kShardBits, bytes}, run).first->second;
+      size_t& open = latest.try_emplace({key.key.key.high & kShardBits, bytes, key.packed_bytes}, run).first->second;
       if (open < run && runs[open].size() >= most) open = run;
       if (open < run && (std::ranges::none_of(runs[open], same) || KVTARN_MUTANT("key_twice_in_a_run")))
         run = open;
@@ -94,16 +107,23 @@ Instant PublishCall::Advance(Instant now) {
     account.opened = account.counted = true;
   }
   MakeOffers(now);
-  if (std::exchange(advancing_, live_offers_ > 0) != (live_offers_ > 0)) {
+  PackMore(now);
+  const bool advancing = live_offers_ > 0 || borrowed_ > 0 || awaits_staging_;
+  // A Put holds its packed bytes until it is published, so it does not put that off while others need the room.
+  const bool hurry = context_.staging_waiters > 0;
+  const Instant publish_by = hurry ? now : deadline() - timing().claim_term;
+  const bool newly_short = !std::exchange(short_of_staging_, hurry) && hurry;
+  if (std::exchange(advancing_, advancing) != advancing || newly_short) {
     changed.clear();
     for (auto it = accounts_.lower_bound(settled_); it != accounts_.end(); ++it) changed.push_back(it->first);
   }
   for (const size_t put : changed) {
     Account& account = accounts_.at(put);
-    if (account.opened) agenda_.Add(put, account.put.Poll(now, advancing_, deadline() - timing().claim_term));
+    if (account.opened) agenda_.Add(put, account.put.Poll(now, advancing_, publish_by));
   }
 
-  if (settled_ == keys_.size() && offers_.empty()) {
+  if (settled_ == keys_.size() && offers_.empty() &&
+      (borrowed_ == 0 || KVTARN_MUTANT("publish_ends_while_it_packs"))) {
     std::vector<PutResult> results;
     results.reserve(keys_.size());
     for (const PutKey& key : keys_) results.push_back(*key.result);
@@ -136,12 +156,56 @@ void PublishCall::Review(size_t put) {
   for (Offer* offer : account.offers) {
     if (std::ranges::none_of(offer->parts, wanted)) Cancel(*offer);
   }
+  for (const StoredChunk& chunk : account.put.TakeStored()) OnStored(chunk);
+  const std::optional<uint64_t> unpacked = account.put.unpacked_attempt();
+  if (account.packing && account.packing->attempt() != unpacked) account.packing->Cancel();
+  if (!account.packing && !account.put.packed()) packed_ahead_bytes_ -= std::exchange(account.ahead_bytes, 0);
+  unpacked && !account.packing ? void(to_pack_.insert(put)) : void(to_pack_.erase(put));
   if (!account.put.UnsentCopies().empty()) offering_.insert(put);
   const uint64_t left = std::min(account.unoffered_bytes, account.put.size_bytes());
   unoffered_bytes_ -= std::exchange(account.unoffered_bytes, left) - left;
   if (!account.put.ended() || std::exchange(account.ended, true)) return;
   open_count_ -= std::exchange(account.counted, false);
   unopened_.erase(put);
+}
+
+// Where a near copy is made of what has been stored.
+void PublishCall::OnStored(const StoredChunk& /*chunk*/) {}
+
+void PublishCall::PackMore(Instant now) {
+  Staging& staging = context_.write_staging;
+  const auto wants_more = [&] { return !to_pack_.empty() && packed_ahead_bytes_ < kPackedAheadBytes; };
+  while (wants_more() && staging.has_room()) {
+    const size_t put = to_pack_.extract(to_pack_.begin()).value();
+    Account& account = accounts_.at(put);
+    if (!account.put.unpacked_attempt()) continue;
+    Staging::Buffer memory = staging.Take(account.put.size_bytes());
+    if (!memory) {
+      account.put.StayRaw(now);
+      agenda_.Add(put);
+      continue;
+    }
+    ++borrowed_;
+    packed_ahead_bytes_ += account.ahead_bytes = account.put.size_bytes();
+    account.packing = std::make_unique<Packing>(context_, account.put, std::move(memory), now + kPackingYields,
+                                                [this, put](Instant then) { OnPacked(then, put); });
+  }
+  AwaitStaging(wants_more());
+}
+
+void PublishCall::AwaitStaging(bool awaits) {
+  if (awaits) KVTARN_REACHED("publish_waits_for_staging");
+  context_.staging_waiters = context_.staging_waiters + awaits - std::exchange(awaits_staging_, awaits);
+}
+
+void PublishCall::OnPacked(Instant now, size_t put) {
+  Account& account = accounts_.at(put);
+  const std::unique_ptr<Packing> packing = std::move(account.packing);
+  --borrowed_;
+  if (packing->attempt() == account.put.unpacked_attempt())
+    account.put.Packed(now, packing->memory(), packing->overflowed());
+  agenda_.Add(put);
+  Wake();
 }
 
 void PublishCall::Settle() {
@@ -225,12 +289,13 @@ void PublishCall::TakeCopies(size_t put, Draft& draft) {
     if (offer == nullptr || offer->transfer.history.bytes + bytes > kMostSharedBytes ||
         offer->parts.size() == kMostSharedParts)
       offer = &draft.offers.emplace_back(Offer{node});
-    offer->parts.push_back({put, copy, bytes});
+    offer->parts.push_back({put, copy, bytes, PutAt(put).packed()});
     offer->unstarted.push_back(std::move(part));
     offer->transfer.history.bytes += bytes;
     backlog_.Add(bytes);
     accounts_.at(put).offers.push_back(offer);
     unoffered_bytes_ -= std::exchange(accounts_.at(put).unoffered_bytes, 0);
+    packed_ahead_bytes_ -= std::exchange(accounts_.at(put).ahead_bytes, 0);
   }
 }
 

@@ -1,5 +1,5 @@
 // Publish: a batch of Puts, whose replicas are offered to their nodes in order and well ahead. A Put that has
-// its ticket never waits for another's.
+// its ticket never waits for another's. Those that are to be packed are packed a little ahead of their offers.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -9,6 +9,7 @@
 
 #include "client/agenda.h"
 #include "client/backlog.h"
+#include "client/packing.h"
 #include "client/prompt_group.h"
 #include "client/put.h"
 
@@ -27,12 +28,14 @@ class PublishCall final : public Call {
  public:
   PublishCall(Context& context, PromptMemory& prompts, Instant now, Instant deadline, PublishRequest request,
               std::function<void(std::vector<PutResult>)> done);
+  ~PublishCall() override { AwaitStaging(false); }
 
  private:
   struct Part {
     size_t put;
     Put::Copy copy;
     uint64_t bytes;
+    Staging::Buffer packed;
   };
 
   // One transfer: a replica, or several small ones for one node.
@@ -55,6 +58,8 @@ class PublishCall final : public Call {
     Put put;
     uint64_t unoffered_bytes = 0;  // Its size, until it is first offered or ends.
     std::vector<Offer*> offers = {};
+    std::unique_ptr<Packing> packing = {};  // While it is under way.
+    uint64_t ahead_bytes = 0;               // In `packed_ahead_bytes_`.
     bool opened = false;   // It may claim its keys.
     bool counted = false;  // In `open_count_`.
     bool ended = false;
@@ -68,6 +73,10 @@ class PublishCall final : public Call {
   Put& PutAt(size_t put) { return accounts_.at(put).put; }
   void Watch(Instant now);
   void Review(size_t put);
+  void OnStored(const StoredChunk& chunk);
+  void PackMore(Instant now);
+  void AwaitStaging(bool awaits);
+  void OnPacked(Instant now, size_t put);
   void Settle();
   void TouchPrompt();
   void Cancel(Offer& offer);
@@ -90,10 +99,16 @@ class PublishCall final : public Call {
   size_t unanswered_in_a_row_ = 0;  // Of the last that were settled.
   size_t shed_from_;                // The pool had no time for this one.
 
+  absl::btree_set<size_t> to_pack_;  // The Puts that may have a ticket and no packed bytes.
+  uint64_t packed_ahead_bytes_ = 0;  // Of the Puts that are being packed, or have been and are not yet offered.
+  size_t borrowed_ = 0;              // How much work of the mover's reads the caller's buffers.
+  bool short_of_staging_ = false;    // Some publish was, when the Puts were last told.
+  bool awaits_staging_ = false;      // This one is.
+
   absl::btree_set<size_t> offering_;  // The Puts that may have copies to send.
   Offers offers_;
   size_t live_offers_ = 0;  // Those that have not been cancelled.
-  bool advancing_ = false;  // There were some, when the Puts were last told.
+  bool advancing_ = false;  // There were some, or Puts to pack, when the Puts were last told.
   Backlog backlog_{context_.offered};
   uint64_t unoffered_bytes_ = 0;
   uint64_t written_bytes_ = 0;

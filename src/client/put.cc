@@ -16,7 +16,6 @@ Put::Put(Context& context, Keys keys, const std::optional<GroupId>& group, std::
     : context_(context),
       keys_(std::move(keys)),
       group_(group),
-      member_bytes_(SizeOf(keys_.front()->bytes)),
       wake_(std::move(wake)) {
   for (const PutKey* key : keys_) ++context_.open_puts[key->key.key];
 }
@@ -25,7 +24,6 @@ Put::Put(const Put& parent, Keys keys, std::function<void()> wake)
     : context_(parent.context_),
       keys_(std::move(keys)),
       group_(parent.group_),
-      member_bytes_(parent.member_bytes_),
       wake_(std::move(wake)),
       attempts_(parent.attempts_),
       avoid_(parent.avoid_),
@@ -68,6 +66,7 @@ void Put::AskForClaim(Instant now, bool renewal) {
     ToWire(key_, claim.mutable_key());
     claim.set_attempt(attempt_);
     claim.set_size_bytes(size_bytes());
+    claim.set_unpacked_bytes(unpacked_bytes());
     if (is_run()) claim.set_members(MembersToWire(Members()));
     claim.set_replicas(context_.settings.replicas);
     if (!renewal) ListFailedNodes(claim);
@@ -95,7 +94,7 @@ RunMembers Put::Members(std::span<const Checksum> stride_sums) const {
     absl::InlinedVector<Checksum, kMaxDataPieces> sums;
     for (size_t i = members.size(); i < stride_sums.size(); i += keys_.size()) sums.push_back(stride_sums[i]);
     members.push_back({key->key.key.high, key->key.key.low,
-                       sums.empty() ? Checksum{} : ChecksumOf(sums, key->key.binding)});
+                       sums.empty() ? Checksum{} : ChecksumOf(sums, key->key.BindingFor(unpacked_bytes()))});
   }
   return RunMembers(std::move(members));
 }
@@ -104,6 +103,7 @@ RunMembers Put::Members(std::span<const Checksum> stride_sums) const {
 bool Put::IsOwnTicket(const wire::ClaimAnswer& answer) const {
   const Object object = FromWire(answer.object());
   bool sound = object.IsValid() && object.size_bytes == size_bytes() && object.key_count() == keys_.size() &&
+               object.unpacked_bytes == unpacked_bytes() &&
                std::cmp_equal(answer.targets_size(), object.wanted_replicas);
   for (int i = 0; sound && i < answer.targets_size(); ++i) {
     sound = object.PieceOf(ReplicaId{answer.targets(i).replica()}) == i % object.piece_count();
@@ -173,9 +173,9 @@ void Put::OnRefusal(Instant now) {
   ClaimAnew(now, {keys_.begin(), middle});
 }
 
-// This costs no attempt, since there are fewer keys each time.
+// This costs no attempt, since there are fewer keys each time, or fewer to pack.
 void Put::ClaimAnew(Instant now, Keys keys) {
-  KVTARN_INVARIANT(!keys.empty() && keys.size() < keys_.size());
+  KVTARN_INVARIANT(!keys.empty() && (keys.size() < keys_.size() || unpacked_bytes() != object_.unpacked_bytes()));
   DropAttempt();
   keys_ = std::move(keys);
   --attempts_;
@@ -191,8 +191,36 @@ void Put::RefreshTargets(const wire::ClaimAnswer& answer) {
   }
 }
 
+uint32_t Put::unpacked_bytes() const {
+  return keys_.front()->packed_bytes > 0 ? static_cast<uint32_t>(SizeOf(keys_.front()->bytes)) : 0;
+}
+
+std::optional<uint64_t> Put::unpacked_attempt() const {
+  const bool waits = phase_ == Phase::kCopying && keys_.front()->packed_bytes > 0 && !packed_;
+  return waits ? std::optional(attempt_) : std::nullopt;
+}
+
+void Put::Packed(Instant now, Staging::Buffer bytes, MemberSet overflowed) {
+  KVTARN_INVARIANT(unpacked_attempt());
+  if (overflowed == 0 || KVTARN_MUTANT("overflow_is_stored_packed")) return void(packed_ = std::move(bytes));
+  KVTARN_REACHED("client_stores_an_overflow_raw");
+  Keys raw;
+  Keys others;
+  for (size_t i = 0; i < keys_.size(); ++i) ((overflowed & OnlyMember(i)) != 0 ? raw : others).push_back(keys_[i]);
+  for (PutKey* key : raw) key->packed_bytes = 0;
+  if ((overflowed & OnlyMember(0)) == 0) std::swap(raw, others);
+  if (!others.empty()) parted_.push_back(std::move(others));
+  ClaimAnew(now, std::move(raw));
+}
+
+ConstPieces Put::StoredBytesOf(size_t member) const {
+  const PutKey& key = *keys_[member];
+  return packed_ ? ConstPieces{packed_->subspan(member * key.packed_bytes, key.packed_bytes)} : key.bytes;
+}
+
 std::vector<std::pair<Address, Put::Copy>> Put::UnsentCopies() const {
   std::vector<std::pair<Address, Copy>> copies;
+  if (unpacked_attempt()) return copies;
   for (size_t i = 0; i < targets_.size(); ++i) {
     if (!targets_[i].taken) copies.emplace_back(targets_[i].target.node(), Copy{attempt_, i});
   }
@@ -203,7 +231,7 @@ std::vector<std::pair<Address, Put::Copy>> Put::UnsentCopies() const {
 ConstPieces Put::BytesOf(uint32_t piece, uint32_t data_pieces) const {
   ConstPieces bytes;
   bytes.reserve(keys_.size());
-  for (const PutKey* key : keys_) AppendPiece(key->bytes, data_pieces, piece, bytes);
+  for (size_t i = 0; i < keys_.size(); ++i) AppendPiece(StoredBytesOf(i), data_pieces, piece, bytes);
   return bytes;
 }
 
@@ -246,7 +274,7 @@ void Put::Finish(Instant now, const Copy& copy, const PartResult& result, bool m
       return GiveUp();
     }
   }
-  ToWire(ChecksumOf(sums, is_run() ? kRunBinding : keys_.front()->key.binding), object_.mutable_checksum());
+  ToWire(ChecksumOf(sums, is_run() ? kRunBinding : keys_.front()->key.BindingFor(unpacked_bytes())), object_.mutable_checksum());
   // The last target has the parity or a whole copy, so its write has summed every byte.
   if (is_run()) object_.set_members(MembersToWire(Members(targets_.back().seal->stride_sums)));
   if (!unhurried_ || pending_request_ != Tag{}) return AskToPublish(now);
@@ -283,13 +311,33 @@ void Put::AskToPublish(Instant now) {
 }
 
 void Put::OnPublishAnswer(Instant now, const wire::PublishAnswer& answer) {
-  if (answer.outcome() == wire::PublishAnswer::STORED) return End(PutResult::kStored);
+  if (answer.outcome() == wire::PublishAnswer::STORED) {
+    NoteStored();
+    return End(PutResult::kStored);
+  }
   if (answer.outcome() != wire::PublishAnswer::REJECTED) return End(PutResult::kUnknown);
   if (!answer.never_published() && !KVTARN_MUTANT("rejected_means_refused")) {
     KVTARN_REACHED("client_cannot_tell_if_published");
     if (!in_doubt_) in_doubt_ = object_;
   }
   StartOver(now);
+}
+
+void Put::NoteStored() {
+  const Object object = FromWire(object_);
+  for (uint32_t i = 0; i < keys_.size(); ++i) {
+    const PutKey& key = *keys_[i];
+    const StoredForm form{.object = object.id,
+                          .size_bytes = object.member_bytes(),
+                          .data_pieces = object.data_pieces,
+                          .member = i,
+                          .unpacked_bytes = object.unpacked_bytes,
+                          .checksum = is_run() ? object.members.list()[i].checksum : object.checksum,
+                          .binding = key.key.BindingFor(object.unpacked_bytes)};
+    stored_.push_back({key.key, key.depth, form, StoredBytesOf(i), packed_});
+    context_.counters.bytes_packed += object.unpacked_bytes;
+    if (key.fits_layout && !object.is_packed()) context_.counters.bytes_overflowed += object.member_bytes();
+  }
 }
 
 void Put::StartOver(Instant now) {
@@ -325,6 +373,7 @@ void Put::DropAttempt() {
   }
   context_.pending_requests.Withdraw(pending_request_);
   targets_.clear();
+  packed_.reset();
   phase_ = Phase::kResting;
 }
 
@@ -340,6 +389,7 @@ void Put::End(PutResult result) {
   for (PutKey* key : std::exchange(keys_, {})) Settle(*key, result);
   context_.pending_requests.Withdraw(pending_request_);
   targets_.clear();
+  packed_.reset();
   phase_ = Phase::kEnded;
   result_ = result;
 }

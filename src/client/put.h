@@ -1,5 +1,8 @@
 // One object of a publish, which is a key or a run of them: claim, copy, publish, and start over if an
 // attempt fails. A run that cannot be had whole falls apart into smaller Puts.
+//
+// A packed size is known beforehand. So keys are claimed first, and packed only when they have a ticket and
+// the link is near: none is packed only to be told that it exists. One that overflows is claimed again, raw.
 #pragma once
 
 #include <optional>
@@ -14,13 +17,26 @@ struct PutKey {
   HashedKey key;
   ConstPieces bytes;
   uint32_t depth;
+  uint32_t packed_bytes = 0;  // Its stored size, while it is to be packed.
+  bool fits_layout = false;   // It has a size that could be packed.
   std::optional<PutResult> result = {};
   bool under_quota = false;  // As in wire::ClaimAnswer. A Put tells only its first key.
+
+  uint64_t stored_bytes() const { return packed_bytes > 0 ? packed_bytes : SizeOf(bytes); }
+};
+
+// A key whose Put has been stored.
+struct StoredChunk {
+  HashedKey key;
+  uint32_t depth;
+  StoredForm form;
+  ConstPieces bytes;           // The stored ones: in the staging if it is packed, and otherwise the caller's.
+  Staging::Buffer keep_alive;  // Of the staging.
 };
 
 class Put {
  public:
-  // Of one size. They must outlive the Put.
+  // Of one size, and all to be packed or none. They must outlive the Put.
   using Keys = std::vector<PutKey*>;
 
   // One replica of one attempt.
@@ -49,6 +65,18 @@ class Put {
   // The node has fallen silent. An attempt that still needs it starts over, rather than find that out anew.
   void Avoid(Instant now, const Address& node);
 
+  // The attempt whose ticket waits for packed bytes, if there is one.
+  std::optional<uint64_t> unpacked_attempt() const;
+  const Keys& keys() const { return keys_; }
+  // Those bytes, end to end, and the places of the keys that have overflowed.
+  void Packed(Instant now, Staging::Buffer bytes, MemberSet overflowed);
+  // For a Put that there is no memory to pack.
+  void StayRaw(Instant now) { Packed(now, nullptr, FirstMembers(keys_.size())); }
+  // Null unless it has a ticket. Whoever uses a copy that it has taken must hold this.
+  const Staging::Buffer& packed() const { return packed_; }
+  // Once, if it has ended as stored.
+  std::vector<StoredChunk> TakeStored() { return std::exchange(stored_, {}); }
+
   // The targets that wait for their bytes.
   std::vector<std::pair<Address, Copy>> UnsentCopies() const;
   // Every copy taken must come back through Finish.
@@ -58,7 +86,7 @@ class Put {
   bool Wants(const Copy& copy) const { return phase_ == Phase::kCopying && copy.attempt == attempt_; }
 
   // Of the keys that it has yet to settle.
-  uint64_t size_bytes() const { return member_bytes_ * keys_.size(); }
+  uint64_t size_bytes() const { return keys_.empty() ? 0 : keys_.front()->stored_bytes() * keys_.size(); }
   // It was refused because the pool had no time for it.
   bool shed() const { return turned_away_ && result_ == PutResult::kRefused; }
   // Whether it ended because its claim could not be asked for.
@@ -82,6 +110,9 @@ class Put {
   void ClaimAnew(Instant now, Keys keys);
   bool IsOwnTicket(const wire::ClaimAnswer& answer) const;
   RunMembers Members(std::span<const Checksum> stride_sums = {}) const;
+  uint32_t unpacked_bytes() const;
+  ConstPieces StoredBytesOf(size_t member) const;
+  void NoteStored();
   ConstPieces BytesOf(uint32_t piece, uint32_t data_pieces) const;
   void Settle(PutKey& key, PutResult result);
   bool is_run() const { return keys_.size() > 1; }
@@ -96,7 +127,6 @@ class Put {
   Keys keys_;
   std::vector<Keys> parted_;
   const std::optional<GroupId>& group_;
-  uint64_t member_bytes_;
   std::function<void()> wake_;
 
   Phase phase_ = Phase::kResting;
@@ -112,6 +142,8 @@ class Put {
   bool turned_away_ = false;  // By a node whose line was too long.
   wire::Object object_;
   std::vector<Target> targets_;
+  Staging::Buffer packed_;
+  std::vector<StoredChunk> stored_;
   std::shared_ptr<StripeSums> stripe_;    // Of this attempt. Null if the object has no parity.
   std::optional<wire::Object> in_doubt_;  // Of the first attempt that may have been published.
   std::optional<PutResult> result_;

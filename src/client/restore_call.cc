@@ -102,6 +102,7 @@ void RestoreCall::ReviewOne(Instant now, size_t chunk) {
   Lookup& lookup = lookups_[chunk];
   if (const std::optional<StopReason> outcome = chunks_[chunk].outcome) {
     context_.pending_requests.Withdraw(lookup.unanswered);
+    if (chunks_[chunk].undelivered) return Deliver(chunk);
     if (on_outcomes_ && !std::exchange(lookup.told, true)) untold_.emplace_back(chunk, *outcome);
     if (outcome != StopReason::kNone && !past_gaps_) FailFrom(chunk, *outcome);
   } else if (lookup.handed_back && chunks_[chunk].shared) {
@@ -112,10 +113,51 @@ void RestoreCall::ReviewOne(Instant now, size_t chunk) {
   }
 }
 
+void RestoreCall::Deliver(size_t chunk) {
+  if (deliveries_.contains(chunk)) return;
+  const Chunk& each = chunks_[chunk];
+  deliveries_[chunk] =
+      context_.deliveries.Start({.form = ReadOf(chunk).FormOf(each),
+                                 .from = each.staging ? *each.staging : each.slot,
+                                 .into = each.buffer,
+                                 .landed_privately = each.slot.empty(),
+                                 .due = job_.began_at},
+                                [this, chunk](Instant, Delivered result) { OnDelivered(chunk, result); });
+}
+
+void RestoreCall::OnDelivered(size_t chunk, Delivered result) {
+  Chunk& each = chunks_[chunk];
+  deliveries_.erase(chunk);
+  each.staging.reset();
+  context_.counters.checksum_failures += result == Delivered::kBad;
+  if (result == Delivered::kGood) {
+    ++context_.counters.chunks_restored;
+    context_.counters.bytes_restored += SizeOf(each.buffer);
+    if (ReadOf(chunk).object().is_packed()) context_.counters.bytes_unpacked += SizeOf(each.buffer);
+  } else if (chunk >= failed_from_) {
+    each.outcome = why_cut_short_;
+  } else if (!each.slot.empty()) {
+    ReadOf(chunk).ReadAgain(each);
+    Admit(chunk);
+  } else {
+    // The stored bytes are what their writer gave, so no replica would do better.
+    each.outcome = result == Delivered::kBad ? StopReason::kCorrupt : StopReason::kOverloaded;
+  }
+  each.undelivered = false;
+  agenda_.Add(lookups_[chunk].read);
+  Wake();
+}
+
 void RestoreCall::FailFrom(size_t first, StopReason why) {
   if (slot_reads_) slot_reads_->DropFrom(first);
   while (failed_from_ > first) {
     Chunk& chunk = chunks_[--failed_from_];
+    why_cut_short_ = why;
+    if (const auto delivery = deliveries_.find(failed_from_); delivery != deliveries_.end()) {
+      context_.deliveries.Cancel(delivery->second);
+    } else if (std::exchange(chunk.undelivered, false)) {
+      chunk.outcome = why;
+    }
     if (chunk.found && !chunk.outcome) agenda_.Add(lookups_[failed_from_].read);
     ReadOf(failed_from_).Fail(chunk, why);
     context_.pending_requests.Withdraw(lookups_[failed_from_].unanswered);
@@ -133,7 +175,9 @@ void RestoreCall::EndIfTurnedAway(Instant now) {
 void RestoreCall::Settle() {
   for (; readable_ < chunks_.size() && (past_gaps_ || chunks_[readable_].found); ++readable_)
     Admit(readable_);
-  while (settled_ < chunks_.size() && chunks_[settled_].outcome) ++settled_;
+  while (settled_ < chunks_.size() && chunks_[settled_].outcome &&
+         (!chunks_[settled_].undelivered || KVTARN_MUTANT("ready_before_delivered")))
+    ++settled_;
   const size_t announced = ready_;
   while (ready_ < settled_ && chunks_[ready_].outcome == StopReason::kNone) ++ready_;
   if (ready_ > announced && on_ready_) on_ready_(ready_);
@@ -149,8 +193,8 @@ void RestoreCall::Admit(size_t chunk) {
     admitted_ = std::max(admitted_, chunk + 1);
   } else if (!each.outcome) {
     const Object& object = ReadOf(chunk).object();
-    slot_reads_->Add(chunk, {each.key.key, each.key.binding, object.id, object.member_bytes()},
-                     Slice(each.memory, 0, object.member_bytes()));
+    slot_reads_->Add(chunk, {each.key.key, each.key.binding, object.id, object.raw_bytes()},
+                     each.buffer);
   }
 }
 
@@ -161,7 +205,7 @@ void RestoreCall::OnShared(size_t chunk, sharing::SlotReads::Fate fate) {
   each.shared = fate == kHandedBack;  // Until TakeBack.
   switch (fate) {
     case kCopied:
-      context_.counters.bytes_from_shared_buffers += ReadOf(chunk).object().member_bytes();
+      context_.counters.bytes_from_shared_buffers += SizeOf(each.buffer);
       ReadOf(chunk).Copied(each);
       break;
     case kHandedBack:

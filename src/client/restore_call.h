@@ -1,8 +1,9 @@
 // Restore: look up a prompt's chunks, keep them leased, have the cached prefix read (range_reads.h) or
-// copied from the shared buffers (sharing/slot_reads.h), and report the chunks as they become ready, in
-// order.
+// copied from the shared buffers (sharing/slot_reads.h), have what is packed delivered (deliveries.h), and
+// report the chunks as they become ready, in order.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "client/range_reads.h"
@@ -61,6 +62,8 @@ class RestoreCall final : public Call {
   void TakeBack(Instant now, size_t chunk);
   ChunkRead& ReadOf(size_t chunk) { return chunk_reads_[lookups_[chunk].read]; }
   void Found(size_t chunk, const wire::LookupAnswer& hit, Instant asked_at, Duration term);
+  void Deliver(size_t chunk);
+  void OnDelivered(size_t chunk, Delivered result);
   void FailFrom(size_t first, StopReason why);
   void EndIfTurnedAway(Instant now);
   void Settle();
@@ -95,6 +98,8 @@ class RestoreCall final : public Call {
   Agenda agenda_;                                    // Whoever changes a read adds it here.
   RangeReads reads_;
   std::optional<sharing::SlotReads> slot_reads_;
+  absl::btree_map<size_t, DeliveryId> deliveries_;  // By chunk.
+  StopReason why_cut_short_ = StopReason::kTimeout;  // Of the chunk at `failed_from_`.
 
   size_t ready_ = 0;                     // The chunks before this one are verified.
   size_t settled_ = 0;                   // The chunks before this one have their outcome.

@@ -11,6 +11,7 @@ void SharedMover::RunReports(Instant now) {
 
 void SharedMover::EndTurn() {
   followed_tokens_ = false;
+  if (std::exchange(added_work_, false)) carrier_.loops().WakeForWork();
   const SocketCarrier::Turn turn(carrier_);
 }
 
@@ -30,6 +31,13 @@ void SharedMover::Cancel(TransferId transfer) {
 TransferProgress SharedMover::ProgressOf(TransferId transfer) const {
   const std::lock_guard lock(carrier_.mutex());
   return endpoint_.ProgressOf(transfer);
+}
+
+WorkId SharedMover::StartWork(Work work, WorkDone done) {
+  added_work_ = true;
+  return carrier_.loops().work().Add(std::move(work), [this, done = std::move(done)](bool whole) mutable {
+    actor_.Post([done = std::move(done), whole](Instant now) { done(now, whole); });
+  });
 }
 
 InboundLink SharedMover::inbound() const {

@@ -10,7 +10,7 @@ class SharedMover final : public Mover {
  public:
   SharedMover(const EndpointSettings& settings, const net::Identity& identity, int threads,
               net::ActorLoop& actor)
-      : carrier_(settings, identity, threads, actor, [] { return false; }) {}
+      : actor_(actor), carrier_(settings, identity, threads, actor, [] { return false; }) {}
 
   // These two begin and end the actor's Poll.
   void RunReports(Instant now);
@@ -21,11 +21,15 @@ class SharedMover final : public Mover {
   void Cancel(TransferId transfer) override;
   TransferProgress ProgressOf(TransferId transfer) const override;
   InboundLink inbound() const override;
+  WorkId StartWork(Work work, WorkDone done) override;
+  void CancelWork(WorkId work) override { carrier_.loops().work().Cancel(work); }
 
  private:
+  net::ActorLoop& actor_;
   SocketCarrier carrier_;
   Endpoint& endpoint_ = carrier_.endpoint();
   bool followed_tokens_ = false;  // In this turn.
+  bool added_work_ = false;       // Likewise.
 };
 
 }  // namespace kvtarn::client

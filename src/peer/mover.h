@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/check.h"
 #include "base/checksum.h"
 #include "base/pieces.h"
 #include "base/time.h"
@@ -16,6 +17,7 @@
 namespace kvtarn {
 
 enum class TransferId : uint64_t {};
+enum class WorkId : uint64_t {};
 
 // Whose work it is. Both are zero for the pool's own token, and for this process.
 struct Party {
@@ -129,6 +131,16 @@ struct InboundLink {
   Duration round_trip = {};    // The least of the last few pings, which soon shows a longer path.
 };
 
+// Work on bytes in memory, such as a copy, that would hold up the actor's thread.
+struct Work {
+  size_t parts = 1;    // Each should take about as long as a copy of a MiB, at most.
+  uint64_t bytes = 0;  // Of them all, which tells how many threads are worth waking.
+  Instant due = {};    // The earliest goes first.
+  // Called at most once for each part, on any threads, and for several at a time. It must not block. It is
+  // destroyed on any thread too, so it should own nothing.
+  std::function<void(size_t part)> run;
+};
+
 class Mover {
  public:
   // Called exactly once, as an event of the actor that started the transfer and never from within Start or
@@ -143,6 +155,13 @@ class Mover {
   virtual void Cancel(TransferId transfer) = 0;
   virtual TransferProgress ProgressOf(TransferId /*transfer*/) const { return {}; }
   virtual InboundLink inbound() const { return {}; }
+
+  // Only a client's mover has these two. `done` is called as a transfer's is, and is told whether every part
+  // has run.
+  using WorkDone = std::function<void(Instant now, bool whole)>;
+  virtual WorkId StartWork(Work /*work*/, WorkDone /*done*/) { KVTARN_UNREACHABLE(); }
+  // No further part begins. Ignores work that has ended.
+  virtual void CancelWork(WorkId /*work*/) { KVTARN_UNREACHABLE(); }
 };
 
 }  // namespace kvtarn

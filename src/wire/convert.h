@@ -76,6 +76,7 @@ inline Object FromWire(const wire::Object& object) {
           .group = GroupId{object.group()},
           .checksum = FromWire(object.checksum()),
           .member_count = object.member_count(),
+          .unpacked_bytes = object.unpacked_bytes(),
           .members = MembersFromWire(object.members())};
 }
 
@@ -90,6 +91,7 @@ inline void ToWire(const Object& object, wire::Object* out) {
   out->set_group(Raw(object.group));
   if (object.checksum != Checksum{}) ToWire(object.checksum, out->mutable_checksum());
   out->set_member_count(object.member_count);
+  out->set_unpacked_bytes(object.unpacked_bytes);
   object.members.list().empty() ? out->clear_members() : out->set_members(MembersToWire(object.members));
 }
 

@@ -29,6 +29,7 @@ std::string ProofOf(const std::string& pool_token, const wire::Object& object, c
                               object.data_pieces(),
                               object.group(),
                               object.member_count(),
+                              object.unpacked_bytes(),
                               target.replica(),
                               target.stamp(),
                               uint64_t{target.into_room()}};

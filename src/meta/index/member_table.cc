@@ -10,10 +10,11 @@ constexpr uint64_t kMembersPerBucket = 2;
 
 }  // namespace
 
-uint32_t MemberTable::Add(uint32_t run, NamespaceId name_space, std::span<const RunMember> list) {
+uint32_t MemberTable::Add(uint32_t run, NamespaceId name_space, std::span<const RunMember> list, uint32_t note) {
   live_ += list.size();
   buckets_.GrowTo(live_ / kMembersPerBucket + 1, HashOf);
-  const uint32_t first = Allocate(static_cast<uint32_t>(list.size()));
+  const uint32_t first = Allocate(static_cast<uint32_t>(list.size()) + (note != 0));
+  if (note != 0) rows_[first + list.size()] = {.low = note, .run = kNoRow};
   for (uint32_t place = 0; place < list.size(); ++place) {
     Row& row = rows_[first + place] = RowOf(list[place].KeyIn(name_space));
     row.run = run;

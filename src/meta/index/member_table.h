@@ -23,8 +23,10 @@ class MemberTable {
 
   bool empty() const { return live_ == 0; }
 
-  // Returns the row of the first member. `run` is whatever the caller knows the run by, but not kNoRow.
-  uint32_t Add(uint32_t run, NamespaceId name_space, std::span<const RunMember> list);
+  // Returns the row of the first member. `run` is whatever the caller knows the run by, but not kNoRow. A
+  // `note` other than zero takes one more row after the list, and is released with it.
+  uint32_t Add(uint32_t run, NamespaceId name_space, std::span<const RunMember> list, uint32_t note = 0);
+  uint32_t NoteAt(uint32_t row) const { return static_cast<uint32_t>(rows_[row].low); }
   // Those members, which must be live, stay in their list but are no longer found.
   void Drop(uint32_t first, MemberSet members);
   // All of the list must have been dropped.

@@ -81,8 +81,13 @@ MemberSet RecordTable::DroppedOf(const Row& row) const {
   return dropped;
 }
 
+uint32_t RecordTable::UnpackedBytesOf(const Row& row) const {
+  if (!row.packed) return 0;
+  return row.member_count == 0 ? row.first_member : members_.NoteAt(row.first_member + row.member_count);
+}
+
 Record RecordTable::OutlineOf(const Row& row) const {
-  return {.object = {.size_bytes = row.size_bytes,
+  return {.object = {.size_bytes = row.size_less_one + 1U,
                      .wanted_replicas = row.wanted_replicas,
                      .data_pieces = row.data_pieces,
                      .member_count = row.member_count},
@@ -96,12 +101,13 @@ Record RecordTable::At(Position position) const {
                            .generation = generation,
                            .epoch = epoch,
                            .id = row.id,
-                           .size_bytes = row.size_bytes,
+                           .size_bytes = row.size_less_one + 1U,
                            .wanted_replicas = static_cast<uint32_t>(row.wanted_replicas),
                            .data_pieces = row.data_pieces,
                            .group = row.group,
                            .checksum = row.checksum,
-                           .member_count = row.member_count},
+                           .member_count = row.member_count,
+                           .unpacked_bytes = UnpackedBytesOf(row)},
                 .used_at = Instant(milliseconds(row.used_ms)),
                 .leased_until = LeasedUntil(position),
                 .uses = static_cast<uint8_t>(row.uses),
@@ -175,15 +181,17 @@ void RecordTable::FillMembers(Position position, const Record& record) {
   const MemberSet dropped = record.dropped & FirstMembers(object.member_count);
   row.member_count = object.member_count;
   row.has_dropped = dropped != 0;
+  row.packed = object.is_packed();
+  row.first_member = object.unpacked_bytes;
   if (!object.is_run()) return;
-  row.first_member = members_.Add(position, object.key.name_space, object.members.list());
+  row.first_member = members_.Add(position, object.key.name_space, object.members.list(), object.unpacked_bytes);
   members_.Drop(row.first_member, dropped);
 }
 
 void RecordTable::VacateMembers(const Row& row) {
   if (row.member_count == 0) return;
   members_.Drop(row.first_member, FirstMembers(row.member_count) & ~DroppedOf(row));
-  members_.Release(row.first_member, row.member_count);
+  members_.Release(row.first_member, row.member_count + row.packed);
 }
 
 void RecordTable::Fill(Position position, const Record& record) {
@@ -192,7 +200,7 @@ void RecordTable::Fill(Position position, const Record& record) {
   row.wanted_replicas = object.wanted_replicas;
   row.id = object.id;
   row.checksum = object.checksum;
-  row.size_bytes = object.size_bytes;
+  row.size_less_one = object.size_bytes - 1;
   row.data_pieces = object.data_pieces;
   row.group = object.group;
   row.space = spaces_.Join(object, Holdings::Of(OutlineOf(row)));

@@ -85,9 +85,11 @@ class RecordTable {
     ObjectId id;
     Checksum checksum;
     ReplicaId replicas[kInlineReplicas];
+    // A run's unpacked_bytes are a note after its list. A plain object has no list, and has them here.
     uint32_t first_member;
     GroupId group;
-    uint32_t size_bytes : 29;
+    uint32_t size_less_one : 28;
+    uint32_t packed : 1;
     uint32_t data_pieces : 3;
     uint32_t first_extra : 28;
     uint32_t uses : 4;
@@ -95,7 +97,7 @@ class RecordTable {
     uint8_t member_count : 7;
     uint8_t has_dropped : 1;
   };
-  static_assert(sizeof(Row) == 128);
+  static_assert(sizeof(Row) == 128 && kMaxObjectBytes <= 1 << 28);
 
   // A replica beyond the fifth.
   struct Extra {
@@ -107,6 +109,7 @@ class RecordTable {
   NamespaceId NamespaceOf(const Row& row) const { return spaces_.NameOf(row.space).name_space; }
   uint64_t HashOf(const Row& row) const { return SecretHash({NamespaceOf(row), row.high, row.low}); }
   MemberSet DroppedOf(const Row& row) const;
+  uint32_t UnpackedBytesOf(const Row& row) const;
   // As much of the record as its Holdings depend on.
   Record OutlineOf(const Row& row) const;
   void FillMembers(Position position, const Record& record);

@@ -26,9 +26,12 @@ constexpr uint64_t kSampleBytes = 8 << 20;
 // fixed amount would look like a stall to whoever watches a very slow transfer.
 constexpr Duration kNap = 2ms;
 constexpr int kMostThreadsThatNap = 2;
+// Less work than this is done by the time that another thread has woken.
+constexpr uint64_t kWorkBytesForEachThread = 512 << 10;
 
 constexpr uint64_t kAlarmTag = UINT64_MAX;
 constexpr uint64_t kStopTag = UINT64_MAX - 1;
+constexpr uint64_t kWorkTag = UINT64_MAX - 2;
 
 int OrThrow(int result) {
   if (result < 0) throw std::system_error(errno, std::system_category(), "cannot make an event loop");
@@ -47,7 +50,9 @@ Loops::Loops(int most_threads, Handlers handlers)
       handlers_(std::move(handlers)),
       epoll_(OrThrow(epoll_create1(EPOLL_CLOEXEC))),
       alarm_(OrThrow(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC))),
-      stop_(OrThrow(eventfd(0, EFD_CLOEXEC))) {
+      stop_(OrThrow(eventfd(0, EFD_CLOEXEC))),
+      work_bell_(OrThrow(eventfd(1, EFD_CLOEXEC))) {
+  OrThrow(Control(epoll_, EPOLL_CTL_ADD, work_bell_, kWorkTag, EPOLLONESHOT));
   OrThrow(Control(epoll_, EPOLL_CTL_ADD, alarm_, kAlarmTag, EPOLLIN | EPOLLET));
   OrThrow(Control(epoll_, EPOLL_CTL_ADD, stop_, kStopTag, EPOLLIN));
   // Asio opens its descriptors for its first timer or socket, and throws if it cannot. Here that can be
@@ -93,7 +98,7 @@ void Loops::SetAlarm(Instant time) {
 
 // The number falls by only one for each sample, so a pause between two restores leaves the threads in use.
 void Loops::CountMoved(Instant now, uint64_t bytes, Duration busy) {
-  sample_busy_ += busy + Duration(alarms_busy_.exchange(0));
+  sample_busy_ += busy + Duration(other_busy_.exchange(0));
   sample_bytes_ += bytes;
   if (sample_bytes_ < kSampleBytes * in_use_) return;
   const uint64_t took_us = ToMicros(now - std::exchange(sample_began_, now)) + 1;
@@ -112,13 +117,35 @@ void Loops::Use(int threads) {
     const int lacking = in_use_ - running_;
     lock.unlock();
     for (int i = 0; i < lacking; ++i) unparked_.notify_one();
-    try {
-      const OpenSslUse no_fork;  // As in net::StartDetached.
-      while (std::ssize(threads_) < in_use_) StartThread();
-    } catch (const std::system_error&) {
-      return;  // Those that run do the work.
-    }
+    StartThreadsUpTo(in_use_);
   });
+}
+
+void Loops::WakeForWork() {
+  const auto [parts, bytes] = work_.waiting();
+  const auto wanted =
+      static_cast<int>(std::min<uint64_t>({parts, 1 + bytes / kWorkBytesForEachThread, static_cast<uint64_t>(most_threads_)}));
+  std::unique_lock lock(parking_mutex_);
+  const int woken = std::min(wanted, asleep_);
+  const int threads = std::min(in_use_ + wanted, most_threads_);
+  const bool lacks_threads = std::exchange(started_, std::max(started_, threads)) < threads;
+  lock.unlock();
+  for (int i = 0; i < woken; ++i) unparked_.notify_one();
+  if (woken < wanted) AskSocketThreadToWork();
+  if (lacks_threads) asio::post(side_, [this, threads] { StartThreadsUpTo(threads); });
+}
+
+void Loops::AskSocketThreadToWork() {
+  Control(epoll_, EPOLL_CTL_MOD, work_bell_, kWorkTag, EPOLLIN | EPOLLONESHOT);
+}
+
+void Loops::StartThreadsUpTo(int threads) {
+  try {
+    const OpenSslUse no_fork;  // As in net::StartDetached.
+    while (std::ssize(threads_) < threads) StartThread();
+  } catch (const std::system_error&) {
+    return;  // Those that run do the work.
+  }
 }
 
 void Loops::StartThread() {
@@ -131,7 +158,8 @@ void Loops::StartThread() {
 
 void Loops::Run() {
   Tools tools;
-  for (++running_;; ParkIfSpare()) {
+  for (++running_;;) {
+    ParkIfSpare();
     // One at a time, so that no ready socket waits behind this thread while another is idle.
     epoll_event event{};
     if (epoll_wait(epoll_.get(), &event, 1, -1) != 1) continue;
@@ -141,7 +169,13 @@ void Loops::Run() {
       KVTARN_CHECK(alarm_was_set_);
       const Instant began = Now();
       handlers_.alarm();
-      alarms_busy_ += (Now() - began).count();
+      other_busy_ += (Now() - began).count();
+    } else if (tag == kWorkTag) {
+      // One part, and then the sockets that are ready have their turn.
+      const Instant began = Now();
+      if (work_.waiting().parts > 1) AskSocketThreadToWork();
+      work_.RunOnePart();
+      other_busy_ += (Now() - began).count();
     } else {
       handlers_.ready(ConnectionId{tag}, event.events != EPOLLOUT, tools);
     }
@@ -151,8 +185,19 @@ void Loops::Run() {
 void Loops::ParkIfSpare() {
   if (running_ <= in_use_) return;
   std::unique_lock lock(parking_mutex_);
-  --running_;
-  unparked_.wait(lock, [this] { return stopping_ || running_ < in_use_; });
+  for (--running_; !stopping_ && running_ >= in_use_;) {
+    if (work_.waiting().parts > 0) {
+      lock.unlock();
+      work_.RunOnePart();
+      lock.lock();
+    } else {
+      ++asleep_;
+      unparked_.wait(lock);
+      --asleep_;
+    }
+  }
+  // It may have been woken for the work that it now leaves.
+  if (work_.waiting().parts > 0) AskSocketThreadToWork();
   ++running_;
 }
 

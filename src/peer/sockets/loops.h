@@ -1,7 +1,8 @@
 // The threads that move payload. They wait on one epoll, which gives a ready socket to one of them at a time.
 //
 // Waking a thread costs more than a slow link's bytes do, so the number in use follows the rate, and the rest
-// are parked or not yet started (journal/loops.md).
+// are parked or not yet started (journal/loops.md). They also do a client's work on bytes in memory. That goes
+// first to the parked threads, which no socket needs.
 #pragma once
 
 #include <atomic>
@@ -11,6 +12,7 @@
 
 #include "net/lender.h"
 #include "peer/sockets/frame_reader.h"
+#include "peer/sockets/work_queue.h"
 
 namespace kvtarn {
 
@@ -45,6 +47,10 @@ class Loops {
   // How much is worth sleeping for in mid-frame.
   uint64_t wake_bytes() const { return wake_bytes_; }
 
+  WorkQueue& work() { return work_; }
+  // Sets threads to what has been added there.
+  void WakeForWork();
+
   // These two are for one thread at a time.
   void SetAlarm(Instant time);
   // A thread was `busy` for so long over these bytes.
@@ -52,8 +58,10 @@ class Loops {
 
  private:
   void Use(int threads);
+  void StartThreadsUpTo(int threads);
   void StartThread();
   void Run();
+  void AskSocketThreadToWork();
   void ParkIfSpare();
 
   const int most_threads_;
@@ -61,19 +69,23 @@ class Loops {
   const net::Fd epoll_;
   const net::Fd alarm_;
   const net::Fd stop_;
+  const net::Fd work_bell_;  // Always readable, so arming it brings one thread.
+  WorkQueue work_;
   // Orders the handler after whoever set the alarm. ThreadSanitizer cannot see that the timer does.
   std::atomic<bool> alarm_was_set_ = false;
 
   Instant sample_began_{};
   uint64_t sample_bytes_ = 0;
   Duration sample_busy_{};
-  std::atomic<Duration::rep> alarms_busy_ = 0;  // Yet to be added to that.
+  std::atomic<Duration::rep> other_busy_ = 0;  // With alarms and work. Yet to be added to that.
   std::atomic<uint64_t> wake_bytes_ = 0;
 
   std::atomic<int> in_use_ = 1;
   std::mutex parking_mutex_;
   std::condition_variable unparked_;
   std::atomic<int> running_ = 0;  // Started and not parked.
+  int asleep_ = 0;                // Parked, and at no work.
+  int started_ = 0;               // Or about to be.
   bool stopping_ = false;
 
   asio::io_context side_{1};

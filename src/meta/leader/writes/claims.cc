@@ -51,7 +51,7 @@ void Claims::Claim(const Address& from, const wire::Claim& request, uint64_t sen
     return;
   }
   Object wanted{
-      .key = key, .size_bytes = request.size_bytes(), .members = MembersFromWire(request.members())};
+      .key = key, .size_bytes = request.size_bytes(), .unpacked_bytes = request.unpacked_bytes(), .members = MembersFromWire(request.members())};
   // A list that is malformed counts as one member, which no run may have.
   wanted.member_count = std::max<uint32_t>(wanted.members.list().size(), !request.members().empty());
   Decide(
@@ -303,6 +303,7 @@ Ticket Claims::Issue(const Writer& writer, GroupId group, const Placement::Layou
                            .data_pieces = layout.data_pieces,
                            .group = group,
                            .member_count = writer.wanted.member_count,
+                           .unpacked_bytes = writer.wanted.unpacked_bytes,
                            .members = writer.wanted.members}};
   for (uint32_t i = 0; i < layout.nodes.size(); ++i) {
     ticket.targets.push_back(

@@ -28,8 +28,9 @@ constexpr char kOwnerFile[] = "node";
 constexpr char kCleanFile[] = "clean";
 // This must never change: releases up to 0.3.0 erase a drive whose label they do not know.
 constexpr std::string_view kLabelPrefix = "kvtarn ssd v1 ";
-constexpr char kFormat[] = "2";
-// Also that of a folder which states none. It lacks only runs (docs/formats.md).
+constexpr char kFormat[] = "3";
+constexpr char kSecondFormat[] = "2";  // It lacks only packed objects.
+// Also that of a folder which states none. It lacks runs too (docs/formats.md).
 constexpr char kFirstFormat[] = "1";
 
 // The id is followed by its complement, so that a damaged label does not pass for another pool's.
@@ -66,7 +67,7 @@ std::string ParseTwice(const std::string& text) {
 
 absl::Status CheckFormat(const std::filesystem::path& folder, const std::string& text) {
   const std::string format = ParseTwice(text);
-  if (format == kFormat || format == kFirstFormat) return absl::OkStatus();
+  if (format == kFormat || format == kSecondFormat || format == kFirstFormat) return absl::OkStatus();
   if (format.empty()) {
     return absl::DataLossError(
         absl::StrFormat("%s is damaged, so the drive's format is unknown; if no later release has used the "

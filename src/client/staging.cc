@@ -1,0 +1,74 @@
+#include "client/staging.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstdlib>
+#include <utility>
+
+#include "base/check.h"
+
+namespace kvtarn::client {
+namespace {
+
+constexpr uint64_t kLineBytes = 64;
+constexpr uint64_t kHugePageBytes = 2 << 20;
+
+// Eight sizes to each doubling, so that objects of about one size share their buffers.
+uint64_t RoundedUp(uint64_t bytes) {
+  const uint64_t step = std::max(std::bit_floor(bytes) / 8, kLineBytes);
+  return (bytes + step - 1) / step * step;
+}
+
+// Not by `new`, which on this thread would wait for memory (base/memory_reserve.h).
+std::byte* Allocate(uint64_t bytes) {
+  const bool huge = bytes >= kHugePageBytes;
+  void* memory = nullptr;
+  if (posix_memalign(&memory, huge ? kHugePageBytes : kLineBytes, bytes) != 0) return nullptr;
+  if (huge) madvise(memory, bytes, MADV_HUGEPAGE);
+  return static_cast<std::byte*>(memory);
+}
+
+void Free(std::span<std::byte> memory) { std::free(memory.data()); }  // NOLINT(*-no-malloc)
+
+}  // namespace
+
+Staging::~Staging() {
+  KVTARN_CHECK(used_bytes_ == 0);
+  std::ranges::for_each(spares_, Free);
+}
+
+Staging::Buffer Staging::Take(uint64_t bytes) {
+  const uint64_t size = last_bytes_ = RoundedUp(bytes);
+  const auto spare = std::ranges::find(spares_, size, &std::span<std::byte>::size);
+  std::byte* memory = spare != spares_.end() ? spare->data() : Allocate(size);
+  if (memory == nullptr) return nullptr;
+  if (spare != spares_.end()) {
+    spares_.erase(spare);
+    spare_bytes_ -= size;
+  }
+  used_bytes_ += size;
+  TrimSpares();
+  return {new std::span(memory, bytes), [this, size](const std::span<std::byte>* buffer) {
+            GiveBack({buffer->data(), size});
+            delete buffer;
+          }};
+}
+
+void Staging::GiveBack(std::span<std::byte> memory) {
+  if (before_reuse_) before_reuse_(memory);
+  used_bytes_ -= memory.size();
+  spare_bytes_ += memory.size();
+  spares_.push_front(memory);
+  TrimSpares();
+}
+
+void Staging::TrimSpares() {
+  for (; !spares_.empty() && used_bytes_ + spare_bytes_ > limit_bytes_ + last_bytes_; spares_.pop_back()) {
+    spare_bytes_ -= spares_.back().size();
+    Free(spares_.back());
+  }
+}
+
+}  // namespace kvtarn::client

@@ -1,0 +1,59 @@
+#include "peer/sockets/work_queue.h"
+
+namespace kvtarn {
+
+WorkId WorkQueue::Add(Work work, Ended ended) {
+  KVTARN_CHECK(work.parts > 0);
+  const std::lock_guard lock(mutex_);
+  const WorkId id{++last_id_};
+  waiting_.parts += work.parts;
+  waiting_.bytes += work.bytes / work.parts * work.parts;
+  const Instant due = work.due;
+  line_.emplace(std::pair(due, id), entries_.emplace(id, Entry{std::move(work), std::move(ended)}).first);
+  return id;
+}
+
+void WorkQueue::Cancel(WorkId work) {
+  std::unique_lock lock(mutex_);
+  const auto entry = entries_.find(work);
+  if (entry == entries_.end() || entry->second.begun == entry->second.work.parts) return;
+  entry->second.cancelled = true;
+  StopWaiting(entry, entry->second.work.parts - entry->second.begun);
+  EndIfOver(entry, lock);
+}
+
+void WorkQueue::RunOnePart() {
+  std::unique_lock lock(mutex_);
+  if (line_.empty()) return;
+  const Entries::iterator entry = line_.begin()->second;
+  const size_t part = entry->second.begun;
+  StopWaiting(entry, 1);
+  ++entry->second.running;
+  lock.unlock();
+  entry->second.work.run(part);
+  lock.lock();
+  --entry->second.running;
+  EndIfOver(entry, lock);
+}
+
+WorkQueue::Waiting WorkQueue::waiting() const {
+  const std::lock_guard lock(mutex_);
+  return waiting_;
+}
+
+void WorkQueue::StopWaiting(Entries::iterator entry, size_t parts) {
+  const Work& work = entry->second.work;
+  waiting_.parts -= parts;
+  waiting_.bytes -= work.bytes / work.parts * parts;
+  entry->second.begun += parts;
+  if (entry->second.begun == work.parts) line_.erase({work.due, entry->first});
+}
+
+void WorkQueue::EndIfOver(Entries::iterator entry, std::unique_lock<std::mutex>& lock) {
+  if (entry->second.running > 0 || entry->second.begun < entry->second.work.parts) return;
+  const Entries::node_type over = entries_.extract(entry);
+  lock.unlock();
+  over.mapped().ended(!over.mapped().cancelled);
+}
+
+}  // namespace kvtarn
