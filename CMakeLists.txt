@@ -27,12 +27,13 @@ include(cmake/status_page.cmake)
 # The parts, from the bottom up. Each may use only those that it names.
 kvtarn_part(base absl::cleanup absl::statusor absl::strings absl::str_format absl::flat_hash_map absl::flat_hash_set absl::btree
             OpenSSL::Crypto PkgConfig::xxhash spdlog::spdlog)
+kvtarn_part(pack kvtarn_base)
 kvtarn_part(wire kvtarn_base protobuf::libprotobuf)
 kvtarn_part(net kvtarn_wire absl::statusor OpenSSL::SSL Threads::Threads ${IPSEC_MB})
 # Asio then allocates with `new`, whose failures a client can handle (src/base/memory_reserve.h).
 target_compile_definitions(kvtarn_net PUBLIC ASIO_DISABLE_STD_ALIGNED_ALLOC)
 kvtarn_part(peer kvtarn_net)
-kvtarn_part(client kvtarn_peer)
+kvtarn_part(client kvtarn_pack kvtarn_peer)
 kvtarn_part(node kvtarn_peer PkgConfig::uring SQLite::SQLite3)
 kvtarn_part(meta kvtarn_net CURL::libcurl nlohmann_json::nlohmann_json)
 kvtarn_part(launch kvtarn_meta nlohmann_json::nlohmann_json)

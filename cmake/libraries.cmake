@@ -5,6 +5,7 @@ find_package(absl REQUIRED)
 find_package(Boost 1.74 CONFIG REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(CURL REQUIRED)
+find_path(HIGHWAY hwy/highway.h REQUIRED)  # Its headers alone: src/pack/kernels.cc says why.
 find_package(nlohmann_json REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
 find_package(Protobuf REQUIRED)

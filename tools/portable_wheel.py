@@ -22,6 +22,7 @@ OTHER_PACKAGES = [
     "libboost1.[0-9][0-9]-dev",
     "libcli11-dev",
     "libdlpack-dev",
+    "libhwy-dev",
     "nlohmann-json3-dev",
 ]
 
