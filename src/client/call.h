@@ -20,7 +20,6 @@ struct Settings {
   Timing timing;
   // A run is evicted and relayed whole, so its size is bounded (journal/runs-of-bytes.md).
   uint64_t most_run_bytes = 8 << 20;
-  std::optional<Layout> layout = {};  // Of what it publishes.
   // For restores, and as much again for publishes. It is twice what a call keeps on a link of 25 Gbit/s.
   uint64_t staging_bytes = 128 << 20;
   Staging::Hook before_staging_is_reused = {};  // For the simulator.

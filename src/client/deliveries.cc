@@ -77,10 +77,12 @@ struct Deliveries::Open {
   size_t part_count() const { return unpacker ? unpacker->part_count() : sum->part_count(); }
   void RunPart(size_t part);
   bool IsRight() const;
+  const std::byte* first_byte() const { return Slice(delivery.into, 0, 1).front().data(); }
 
   Delivery delivery;
   Done done;
   Staging::Buffer moved_out = {};
+  std::optional<pack::Header> header = {};
   std::optional<pack::Unpacker> unpacker = {};
   std::optional<StoredSum> sum = {};
   WorkId work{};
@@ -88,15 +90,17 @@ struct Deliveries::Open {
 };
 
 // Packed bytes are read twice, to sum them and to unpack them, and may change in between. That is safe:
-//   1. The sum is taken with the unpacker's own copy of the header, so it proves that copy to be the writer's.
+//   1. The sum is taken with the unpacker's private copy of the header, so it proves that copy to be the writer's.
 //   2. The header has the sum of the raw bytes, which the unpacker compares with those that it delivers.
 bool Deliveries::Open::Prepare() {
   ConstPieces stored = {delivery.from};
   if (delivery.form.is_packed()) {
-    unpacker = pack::Unpacker::Open(stored, delivery.into);
+    header = pack::ReadHeader(delivery.from);
+    if (header) unpacker = pack::Unpacker::Open(*header, delivery.from, delivery.into);
     if (!unpacker) return false;
     if (delivery.landed_privately) return true;
-    stored = {std::as_bytes(std::span(&unpacker->header(), 1)), delivery.from.subspan(sizeof(pack::Header))};
+    if (!KVTARN_MUTANT("header_read_twice"))
+      stored = {std::as_bytes(std::span(&*header, 1)), delivery.from.subspan(pack::kHeaderBytes)};
   }
   sum.emplace(delivery.form, stored);
   return true;
@@ -159,7 +163,7 @@ void Deliveries::MoveOut(DeliveryId id, Open& open) {
     for (const auto piece : Slice(open.delivery.into, offset, std::min(PartBytes(), to.size() - offset)))
       next = std::copy(piece.begin(), piece.end(), next);
   };
-  open.work = mover_.StartWork({PartsOf(to.size()), to.size(), open.delivery.due, copy},
+  open.work = mover_.StartWork({PartsOf(to.size()), to.size(), open.delivery.due, copy, open.first_byte()},
                                [this, id, &open, to](Instant now, bool) {
                                  open.delivery.from = to;
                                  open.cancelled ? End(now, id, Delivered::kCancelled) : Run(id, open);
@@ -169,7 +173,7 @@ void Deliveries::MoveOut(DeliveryId id, Open& open) {
 void Deliveries::Run(DeliveryId id, Open& open) {
   if (!open.Prepare()) return EndSoon(id, Delivered::kBad);
   open.work = mover_.StartWork(
-      {open.part_count(), SizeOf(open.delivery.into), open.delivery.due, std::bind_front(&Open::RunPart, &open)},
+      {open.part_count(), SizeOf(open.delivery.into), open.delivery.due, std::bind_front(&Open::RunPart, &open), open.first_byte()},
       [this, id, &open](Instant now, bool whole) {
         if (!whole) return End(now, id, Delivered::kCancelled);
         End(now, id, open.IsRight() ? Delivered::kGood : Delivered::kBad);

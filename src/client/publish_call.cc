@@ -36,19 +36,20 @@ PublishCall::PublishCall(Context& context, PromptMemory& prompts, Instant now, I
               request.keys.empty() ? Key{} : request.keys.back().key, now,
               now + std::min(timing().resend, (deadline - now) / 10), [this] { Wake(); }),
       prefix_(std::move(request.prefix)),
+      layout_(request.layout),
       shed_from_(request.keys.size()) {
   keys_.reserve(request.keys.size());
   for (uint32_t i = 0; i < request.keys.size(); ++i)
     keys_.push_back({request.keys[i], std::move(request.buffers[i]), request.position.depth + i});
-  if (const std::optional<Layout>& layout = context.settings.layout) {
-    for (PutKey& key : keys_) {
-      const std::optional<uint64_t> packed_bytes = pack::StoredBytes(*layout, SizeOf(key.bytes));
-      key.fits_layout = packed_bytes.has_value();
-      if (packed_bytes && pack::LooksLikeState(*layout, key.bytes)) key.packed_bytes = static_cast<uint32_t>(*packed_bytes);
-    }
-  }
+  for (PutKey& key : keys_) ChooseForm(key);
   backlog_.FitToLink(context.mover.inbound().bytes_per_s);
   for (Put::Keys& run : FormRuns()) Add(std::move(run), nullptr);
+}
+
+void PublishCall::ChooseForm(PutKey& key) const {
+  key.has_layout = layout_.has_value();
+  if (layout_ && pack::LooksLikeState(*layout_, key.bytes))
+    key.packed_bytes = static_cast<uint32_t>(pack::PackedBytes(SizeOf(key.bytes)).value());
 }
 
 // A run's keys are of one group, one size and one form, and all different. Any other key is alone in its list.
@@ -187,7 +188,7 @@ void PublishCall::PackMore(Instant now) {
     }
     ++borrowed_;
     packed_ahead_bytes_ += account.ahead_bytes = account.put.size_bytes();
-    account.packing = std::make_unique<Packing>(context_, account.put, std::move(memory), now + kPackingYields,
+    account.packing = std::make_unique<Packing>(context_.mover, *layout_, account.put, std::move(memory), now + kPackingYields,
                                                 [this, put](Instant then) { OnPacked(then, put); });
   }
   AwaitStaging(wants_more());

@@ -22,6 +22,7 @@ struct PublishRequest {
   Duration keep_for = {};
   std::vector<Key> prefix =
       {};  // The keys that come before these in the prompt, if the caller has named them.
+  std::optional<Layout> layout = {};
 };
 
 class PublishCall final : public Call {
@@ -68,6 +69,7 @@ class PublishCall final : public Call {
   void Expire(StopReason why) override;
   Instant Advance(Instant now) override;
 
+  void ChooseForm(PutKey& key) const;
   std::vector<Put::Keys> FormRuns();
   void Add(Put::Keys keys, const Put* parent);
   Put& PutAt(size_t put) { return accounts_.at(put).put; }
@@ -89,6 +91,7 @@ class PublishCall final : public Call {
   const Job job_;
   GroupSearch search_;
   std::vector<Key> prefix_;
+  const std::optional<Layout> layout_;
   std::vector<PutKey> keys_;
   std::map<size_t, Account> accounts_;  // A Put is known by the place of the key that it began with.
   Agenda agenda_;                       // Whoever changes a Put adds it here.

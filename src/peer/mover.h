@@ -138,7 +138,9 @@ struct Work {
   Instant due = {};    // The earliest goes first.
   // Called at most once for each part, on any threads, and for several at a time. It must not block. It is
   // destroyed on any thread too, so it should own nothing.
-  std::function<void(size_t part)> run;
+  std::function<void(size_t part)> run = {};
+  // Some byte of the caller's memory that it uses, if any. The simulator checks that the call outlasts it.
+  const std::byte* borrows = nullptr;
 };
 
 class Mover {

@@ -21,6 +21,11 @@ ClientHost::ClientHost(Stage& stage, const Address& address)
 
 Actor& ClientHost::Boot() {
   mover_.Boot(endpoint_settings, settings.local_node, party);
+  settings.before_staging_is_reused = [this](std::span<std::byte> memory) {
+    if (mover_.Uses(memory)) scheduler_.Fail("buffer", name(), " gave back staging that is in use");
+    std::ranges::fill(memory, std::byte{0xdd});
+    mover_.KeepLentPages(memory);
+  };
   return client_.emplace(settings, random_.emplace(scheduler_.random().Next()), mover_, counters_.emplace());
 }
 
@@ -168,14 +173,14 @@ CallId ClientHost::Publish(Items items, Duration timeout, std::function<void(std
     std::vector<PutFacts*> puts;
     std::vector<ConstPieces> buffers;
     for (const Item& item : items) {
-      puts.push_back(&stage_.ledger.NewPut(item.key, item.size_bytes));
+      puts.push_back(&stage_.ledger.NewPut(item.key, item.size_bytes, layout));
       buffers.push_back(AsConst(Scatter(call.buffers.emplace_back(puts.back()->bytes))));
     }
     client_->Publish(start,
                      {KeysOf(items),
                       std::move(buffers),
                       {.proposal = static_cast<GroupId>(items.back().key.binding.high | 1)},
-                      keep_for},
+                      keep_for, {}, layout},
                      [=, this, &call](std::vector<PutResult> results) {
                        for (size_t i = 0; i < puts.size(); ++i) {
                          puts[i]->result = results.at(i);

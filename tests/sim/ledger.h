@@ -30,6 +30,7 @@ struct ObjectFacts;
 struct PutFacts {
   HashedKey key;
   std::vector<std::byte> bytes;  // They begin with the Put's number, so no two Puts are alike.
+  std::vector<std::byte> packed = {};  // Empty, unless its writer has a layout that they fit.
   Time began_at{};
   std::vector<ObjectFacts*> attempts;
   std::optional<PutResult> result;
@@ -71,6 +72,7 @@ struct ObjectFacts {
   std::vector<Key> keys;                       // Its own, or a run's members'.
   std::vector<PutFacts*> puts;                 // One for each, once its first piece is sent.
   std::vector<ReplicaFacts*> replicas;
+  bool packed = false;
   bool stored = false;             // A leader has said so.
   bool garbled = false;            // Somewhere, on purpose.
   std::map<Key, Time> removed_at;  // By a Remove whose leader listed all of its replicas.
@@ -90,7 +92,10 @@ class Ledger {
  public:
   Ledger(Scheduler& scheduler, Network& network, const Settings& settings);
 
-  PutFacts& NewPut(const HashedKey& key, uint32_t size_bytes);
+  // With a layout, most of them look like state, and most of those can be packed.
+  PutFacts& NewPut(const HashedKey& key, uint32_t size_bytes, const std::optional<Layout>& layout = {});
+  // The Put whose packed bytes begin like these, if any.
+  PutFacts* PackerOf(const ConstPieces& bytes);
   // The Put whose bytes begin like these, if any.
   PutFacts* WriterOf(const ConstPieces& bytes);
 
@@ -109,6 +114,7 @@ class Ledger {
  private:
   void Sent(const wire::Message& message, Process& to);
   void Received(const wire::Message& message);
+  void MakeState(PutFacts& put, const Layout& layout);
   void CheckApart(const ObjectFacts& object);
   void AddReplica(ObjectFacts& object, uint64_t id, Process* node);
 
@@ -117,6 +123,7 @@ class Ledger {
   const Settings& settings_;
   absl::node_hash_map<size_t, std::string> labels_;  // Those that are not as the settings say.
   std::deque<PutFacts> puts_;
+  std::map<std::vector<std::byte>, PutFacts*> by_header_;  // Of their packed bytes.
   absl::node_hash_map<ObjectId, ObjectFacts> objects_;
   absl::node_hash_map<Key, std::vector<ObjectFacts*>> by_key_;
   absl::node_hash_map<ReplicaId, ReplicaFacts> replicas_;
