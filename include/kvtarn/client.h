@@ -147,6 +147,8 @@ struct CallOptions {
   bool read_ahead = false;
   // Publish only: if not zero, the call ends with a Keep of its keys for this long.
   std::chrono::nanoseconds keep_for = {};
+  // Publish only: replaces the client's layout.
+  std::optional<Layout> layout = {};
 };
 
 inline constexpr std::chrono::seconds kLongestKeep = std::chrono::hours(24);

@@ -43,14 +43,11 @@ client::Settings Checked(const ClientOptions& options, client::Whereabouts pool)
   Require(options.max_connections >= 0, "max_connections must be positive, or zero for the default");
   Require(options.shared_bytes >= size_t{1} << 20 && options.shared_bytes <= size_t{64} << 30,
           "shared_bytes must be from 1 MiB to 64 GiB");
-  Require(!options.layout || pack::IsValid(*options.layout),
-          "a layout's planes, block_tokens and row must be at least 1, and a block at most ", kMaxObjectBytes >> 20, " MiB");
   return {.seeds = *seeds,
           .pool = std::move(pool),
           .replicas = options.replicas,
           .local_node = options.local_node,
-          .machine = net::MachineId(),
-          .layout = options.layout};
+          .machine = net::MachineId()};
 }
 
 net::Identity CheckedIdentity(const ClientOptions& options, const net::Identity* inherited) {
@@ -85,6 +82,12 @@ bool Overlap(std::span<const Buffer> buffers) {
     return one.first + one.second > next.first;
   };
   return std::ranges::adjacent_find(ranges, runs_into) != ranges.end();
+}
+
+std::optional<Layout> Checked(const std::optional<Layout>& layout) {
+  Require(!layout || pack::IsValid(*layout),
+          "a layout's planes, block_tokens and row must be at least 1, and a block at most ", kMaxObjectBytes >> 20, " MiB");
+  return layout;
 }
 
 Duration CheckedKeep(std::chrono::nanoseconds term) {
@@ -126,6 +129,7 @@ class Client::Impl {
   Impl(const ClientOptions& options, const Impl* inherited)
       : name_space(options.name_space),
         timeout(options.timeout),
+        layout(Checked(options.layout)),
         identity(CheckedIdentity(options, inherited != nullptr ? &inherited->identity : nullptr)),
         thread(
             Checked(options, inherited != nullptr ? inherited->thread.whereabouts() : client::Whereabouts()),
@@ -205,6 +209,7 @@ class Client::Impl {
 
   const std::string name_space;
   const Duration timeout;
+  const std::optional<Layout> layout;
   const net::Identity identity;
   std::optional<client::sharing::SharingThread> sharing;
   client::ClientThread thread;
@@ -299,6 +304,7 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
   }
   client::PublishRequest request{.keys = impl_->Hash(keys, buffers.size()),
                                  .buffers = {buffers.begin(), buffers.end()}};
+  request.layout = options.layout ? Checked(options.layout) : impl_->layout;
   request.keep_for = CheckedKeep(options.keep_for);
   request.position.depth = static_cast<uint32_t>(options.prefix.size());
   for (const auto& key : options.prefix) request.prefix.push_back(impl_->Hash(key).key);

@@ -336,7 +336,7 @@ void Put::NoteStored() {
                           .binding = key.key.BindingFor(object.unpacked_bytes)};
     stored_.push_back({key.key, key.depth, form, StoredBytesOf(i), packed_});
     context_.counters.bytes_packed += object.unpacked_bytes;
-    if (key.fits_layout && !object.is_packed()) context_.counters.bytes_overflowed += object.member_bytes();
+    if (key.has_layout && !object.is_packed()) context_.counters.bytes_overflowed += object.member_bytes();
   }
 }
 
