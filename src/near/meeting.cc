@@ -44,7 +44,7 @@ std::string IdentityOf(const net::Fd* file) {
 }
 
 std::string Transcript(PoolId pool, const Secret& nodes_nonce, const Hello& hello, const net::Fd& letterbox) {
-  return absl::StrCat(View(nodes_nonce), View(hello.nonce), Raw(pool), " ", hello.least_bytes, " ",
+  return std::string(View(nodes_nonce)).append(View(hello.nonce)) + absl::StrCat(Raw(pool), " ", hello.least_bytes, " ",
                       IdentityOf(&letterbox));
 }
 std::string ClientsProof(const Credential& credential, std::string_view transcript) {

@@ -22,6 +22,8 @@ ETCDS = ["etcd-a", "etcd-b", "etcd-c"]
 METAS = ["meta-a", "meta-b", "meta-c"]
 NODES = [f"store-{letter}" for letter in "abcde"]
 CLIENTS = ["client-a", "client-b", "client-c"]
+# These use near copies. The others read nothing but pieces, so that no near copy hides a loss.
+NEAR = CLIENTS[:2]
 AUDITOR = "client-audit"
 RANKS = ["client-rank-a", "client-rank-b", "client-rank-c"]  # They share buffers, on the auditor's host.
 SERVERS = ETCDS + METAS + NODES
@@ -309,7 +311,7 @@ class Cluster:
         settings["seed"] = f"{self._seed}/{name}"
         if self.shape.is_harsh:  # It has twice as many clients.
             settings["threads"] = 2
-        more = ["--hints"] * self.shape.is_harsh + ["--share"] * (name in RANKS)
+        more = ["--hints"] * self.shape.is_harsh + ["--share"] * (name in RANKS) + ["--near"] * (name in NEAR)
         return [sys.executable, _HERE / "load.py", *_flags(settings), *more]
 
 

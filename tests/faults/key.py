@@ -5,7 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 from history import Call, Drop, History, Store, digest, rack_of
-from traffic import REPLICAS, size_of
+from traffic import REPLICAS, stored_size_of
 
 
 @dataclass
@@ -87,7 +87,7 @@ def keys_of(history: History) -> dict[tuple[str, str], Key]:
                 logged_as = digest(call.namespace, name)
                 keys[call.namespace, name] = Key(
                     f"{call.namespace} {name} ({logged_as})",
-                    size_of(name),
+                    stored_size_of(name),
                     REPLICAS[call.namespace],
                     clears[call.namespace],
                     drops[logged_as],

@@ -120,11 +120,12 @@ def main() -> None:
     parser.add_argument("--largest", type=int, default=LARGEST, help="put no object of more bytes")
     parser.add_argument("--hints", action="store_true", help="also probe, prefetch, keep and wait")
     parser.add_argument("--share", action="store_true", help="share buffers with others on this host")
+    parser.add_argument("--near", action="store_true", help="use the near copies of a node on this machine")
     parser.add_argument("--seed", default=None)
     options = parser.parse_args()
 
     client = recorder.Recorder(
-        options.address, options.name, options.out, options.movers, shares=options.share
+        options.address, options.name, options.out, options.movers, shares=options.share, near=options.near
     )
     seeds = random.Random(options.seed)
     over = threading.Event()

@@ -16,6 +16,7 @@ ROUTER = "router"  # In a link: the process that made the network, and its child
 _CAP = "tbf rate {}mbit burst 128k latency 100ms"
 _PREPARE = """
     mount -t tmpfs none /run
+    mkdir /run/kvtarn-links  # So a client finds a node, as a pod would.
     ip link set lo up
     echo 1 >/proc/sys/net/ipv4/ip_forward
 """

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import kvtarn
 import numpy
-from traffic import LARGEST, REPLICAS, payload, pool_key, size_of, writer_of
+from traffic import LARGEST, LAYOUT, REPLICAS, payload, pool_key, size_of, writer_of
 
 PATIENT_S = 5.0
 _TICK_S = 0.02
@@ -33,16 +33,16 @@ class Recorder:
     """Threads may share it. Each line goes straight to the file, so a kill loses none."""
 
     def __init__(
-        self, address: str, name: str, folder: Path, movers: int = 2, *, shares: bool = False
+        self, address: str, name: str, folder: Path, movers: int = 2, *, shares: bool = False, near: bool = False
     ) -> None:
         token = os.environ.get("KVTARN_TOKEN")
-        options = {"threads": movers} if movers else {}
+        options = {"layout": LAYOUT, "near_copies": near} | ({"threads": movers} if movers else {})
         options |= {"share_with": "ranks", "shared_bytes": _SHARED_BYTES} if shares else {}
         self._clients = {
             namespace: kvtarn.Client(address, namespace, replicas, token=token, **options)
             for namespace, replicas in REPLICAS.items()
         }
-        self._sharing = list(self._clients.values()) if shares else []
+        self._shares, self._near = shares, near
         path = folder / f"{name}.{secrets.token_hex(4)}.history"
         self._file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
         self._ids = itertools.count()
@@ -162,8 +162,15 @@ class Recorder:
                 self.stalled_s += last - before - _TICK_S
                 self.note(stall=[before + _TICK_S, last])
             if tick % 50 == 0:
-                shared = (each.counters()["bytes_from_shared_buffers"] for each in self._sharing)
-                self.note(alive=last, shared_bytes=sum(shared))
+                totals = collections.Counter()
+                for client in self._clients.values():
+                    totals.update(client.counters())
+                self.note(
+                    alive=last,
+                    shared_bytes=totals["bytes_from_shared_buffers"] * self._shares,
+                    near_bytes=totals["NEARCOUNTER"] if self._near else None,
+                    packed=totals["PACKCOUNTER"],
+                )
             if self._returned and self._returned[0][0] < last - 2:
                 _, call, buffers = self._returned.popleft()
                 if any((buffer != _MARK).any() for buffer in buffers):

@@ -8,7 +8,7 @@ import checker
 import gate
 import pytest
 from history import OPERATOR, Act, Call, Drop, Fault, History, Process, Roll, Store, digest
-from traffic import payload, size_of, writer_of
+from traffic import payload, size_of, stored_size_of, writer_of
 
 METAS = ["meta-a", "meta-b", "meta-c"]
 
@@ -139,7 +139,7 @@ def in_racks() -> Story:
 
 def large(on: str = "a", namespace: str = "single", **more) -> Story:
     """In 5 s, a link of 80 Mbit/s carries eight of it to readers, and not nine."""
-    key = next(key for key in map(str, range(9999)) if 4.9e6 < size_of(key) < 5.2e6)
+    key = next(key for key in map(str, range(9999)) if 4.9e6 < stored_size_of(key) < 5.2e6)
     return Story(on, namespace=namespace, key=key, **more)
 
 

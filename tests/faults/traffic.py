@@ -11,6 +11,9 @@ import numpy
 REPLICAS = {"usual": None, "single": 1, "double": 2, "brief": 3}
 SMALLEST = 8
 LARGEST = 6 << 20
+LAYOUT = kvtarn.Layout("bfloat16", planes=2, block_tokens=4, row=32)
+_PACKED = 23 / 32
+_LEAST_STATE = 4096
 _GROUP_END = "#"  # In the name of a grouped key, after that of its group.
 
 
@@ -38,18 +41,40 @@ def pool_key(key: str) -> bytes:
     return group + key.encode()
 
 
-def size_of(key: str) -> int:
+def _drawn_size(key: str) -> int:
     """Every power of two between the limits is as likely as the next. A group's keys have one size."""
-    largest = LARGEST // 2 if is_grouped(key) else LARGEST
-    return int(
-        SMALLEST * math.exp(_number(key.partition(_GROUP_END)[0]) / 2**64 * math.log(largest / SMALLEST))
-    )
+    share = _number(key.partition(_GROUP_END)[0]) / 2**64
+    return int(SMALLEST * math.exp(share * math.log(_largest_for(key) / SMALLEST)))
+
+
+def _largest_for(key: str) -> int:
+    return LARGEST // 2 if is_grouped(key) else LARGEST
+
+
+def is_state(key: str) -> bool:
+    """Half of the keys that are not tiny have bytes that pack. The others' are random."""
+    return _drawn_size(key) >= _LEAST_STATE and _number("state", key.partition(_GROUP_END)[0]) % 2 == 0
+
+
+def size_of(key: str) -> int:
+    """State is larger, so that it takes as much of the pool and its links once it is packed."""
+    if not is_state(key):
+        return _drawn_size(key)
+    size = min(int(_drawn_size(key) / _PACKED), _largest_for(key))
+    return size - size % LAYOUT.block_bytes
+
+
+def stored_size_of(key: str) -> int:
+    return int(size_of(key) * _PACKED) if is_state(key) else size_of(key)
 
 
 def payload(namespace: str, key: str, write: int) -> numpy.ndarray:
     """Bytes that begin with the write's number. No two writes share any, even of the same key."""
     size = size_of(key)
     words = numpy.random.SFC64(_number(namespace, key, write)).random_raw((size + 7) // 8)
+    if is_state(key):  # Any sign and mantissa, and one of four exponents.
+        words &= 0x81FF_81FF_81FF_81FF
+        words |= 0x3C00_3C00_3C00_3C00
     words[0] = write
     return words.view(numpy.uint8)[:size]
 

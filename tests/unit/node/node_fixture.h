@@ -40,8 +40,10 @@ class NodeTest : public testing::Test {
   static constexpr uint32_t kQuarter = kMemoryBytes / 4;
 
   // A node with a disk stays unattached until the test has opened that.
-  explicit NodeTest(const std::vector<Disk*>& disks = {}, SsdPolicy policy = {})
-      : node_({.name = "node", .address = "node:1", .meta_servers = {"even:1"}, .ssd = policy}, memory_,
+  explicit NodeTest(const std::vector<Disk*>& disks = {}, SsdPolicy policy = {},
+                    uint64_t memory_bytes = kMemoryBytes)
+      : memory_(memory_bytes),
+        node_({.name = "node", .address = "node:1", .meta_servers = {"even:1"}, .ssd = policy}, memory_,
               mover_, disks) {
     Deliver(0, MapOf(1));
     incarnation_ = sent_.heartbeat().incarnation();
@@ -209,7 +211,7 @@ class NodeTest : public testing::Test {
 
   const Timing timing_;
   Instant now_ = Instant() + 1h;
-  std::vector<std::byte> memory_{kMemoryBytes};
+  std::vector<std::byte> memory_;
   HandMover mover_{now_};
   StorageNode node_;
   uint64_t incarnation_ = 0;

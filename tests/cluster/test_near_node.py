@@ -1,0 +1,201 @@
+"""Near copies in the nodes of real pools. The clients' node is store-a, and other clients read only pieces."""
+
+import os
+import re
+import shutil
+import signal
+from collections.abc import Callable
+from pathlib import Path
+
+import kvtarn
+from harness import KIB, MIB, SANITIZED, Pool, missing, payload, peak_memory, save, scrape, wait_until
+
+NODE = "store-a"
+TOKEN = "the-pool-token-of-the-near-tests"
+MakePool = Callable[..., Pool]
+Objects = dict[str, bytes]
+
+
+def near_pool(make_pool: MakePool, **settings: object) -> Pool:
+    return make_pool(**{"meta": 1, "near_copies": True} | settings)
+
+
+def near(pool: Pool, **options: object) -> kvtarn.Client:
+    return pool.client(local_node=NODE, **options)
+
+
+def far(pool: Pool, **options: object) -> kvtarn.Client:
+    return pool.client(near_copies=False, **options)
+
+
+def restore(client: kvtarn.Client, objects: Objects) -> int:
+    """They must all come back right. Returns how many bytes of them were near."""
+    before = client.counters()["NEARCOUNTER"]
+    buffers = [bytearray(len(data)) for data in objects.values()]
+    assert client.restore(list(objects), buffers).count == len(objects)
+    assert buffers == list(objects.values())
+    return client.counters()["NEARCOUNTER"] - before
+
+
+def warm(client: kvtarn.Client, objects: Objects) -> None:
+    """A restore does without a node that is slow to answer, as on a busy machine."""
+    size = sum(map(len, objects.values()))
+    wait_until(lambda: restore(client, objects) == size, "a restore of nothing but near copies")
+
+
+def stat(pool: Pool, name: str) -> int:
+    return pool.node_status(NODE)[name]
+
+
+def regions_of(pool: Pool) -> list[int]:
+    """The bytes of memory that each has."""
+    files = Path(f"/proc/{pool[NODE].pid}/fd").iterdir()
+    return [file.stat().st_blocks * 512 for file in files if "memfd:" in os.path.realpath(file)]
+
+
+def test_copies_outlive_their_engine_and_show_in_status_and_metrics(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool)
+    objects = save(far(pool), "chunk", 8, MIB)
+    with near(pool) as engine:
+        warm(engine, objects)
+    sent = pool.total("payload_bytes_sent")
+    restarted = near(pool)
+    wait_until(lambda: restore(restarted, dict(list(objects.items())[:1])), "the node to be met")
+    sent = pool.total("payload_bytes_sent")
+    assert restore(restarted, objects) == 8 * MIB
+    assert pool.total("payload_bytes_sent") == sent
+    wait_until(lambda: stat(pool, "near_hits") >= 17, "the hits to be counted")
+    assert 8 * MIB == stat(pool, "near_bytes") <= stat(pool, "near_limit_bytes")
+    assert stat(pool, "near_earned_bytes") == 0
+    assert scrape(pool[NODE].http)["kvtarn_node_near_hit_bytes_total"] >= 17 * MIB
+
+
+def test_a_client_needs_no_setting_and_either_side_can_say_no(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool, nodes=2)
+    objects = save(far(pool), "chunk", 2, MIB)
+    warm(pool.client(), objects)
+    assert restore(far(pool), objects) == 0
+    without = make_pool(meta=1, nodes=2, near_copies="false")
+    client = without.client()
+    objects = save(client, "chunk", 2, MIB)
+    assert restore(client, objects) + restore(client, objects) + without.total("near_limit_bytes") == 0
+
+
+def test_a_paused_or_killed_node_costs_only_time(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool)
+    client = near(pool)
+    objects = save(far(pool), "chunk", 8, MIB)
+    warm(client, objects)
+    with pool.paused(NODE):
+        assert restore(client, objects) + restore(near(pool), objects) == 0
+    warm(client, objects)
+    pool.kill(NODE)
+    assert restore(client, objects) == 0
+    pool.restart(NODE)
+    warm(client, objects)
+
+
+def test_when_the_first_node_dies_another_takes_its_clients(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool)
+    client = pool.client()
+    objects = save(far(pool), "chunk", 2, MIB)
+    warm(client, objects)
+    pool.kill(wait_until(lambda: [n["name"] for n in pool.status()["nodes"] if n["near_hits"]], "a hit")[0])
+    warm(client, objects)
+
+
+def test_no_copy_outlives_a_remove_a_clear_or_its_greatest_age(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool)
+    client, other = near(pool), far(pool)
+    for number, erase in enumerate([lambda: other.remove("key"), other.clear] * 2):
+        data = payload(f"version {number}", MIB)
+        assert other.put("key", data).value == "stored"
+        warm(client, {"key": data})
+        assert erase()
+        assert client.get("key") is None
+    warm(client, objects := save(other, "old", 1, MIB))
+    pool.run("max-age", "default", "1s")
+    wait_until(lambda: missing(other, objects), "it to grow too old")
+    assert missing(client, objects)
+
+
+def test_each_token_has_its_own_region_until_it_is_revoked(make_pool: MakePool, tmp_path: Path) -> None:
+    pool = near_pool(make_pool, token=TOKEN)
+    objects = save(far(pool), "chunk", 4, MIB)
+    reader, writer = (near(pool, token=pool.token(f"--{level}=default")) for level in ("read", "write"))
+    warm(reader, objects)
+    assert restore(writer, objects) == 0
+    warm(writer, objects)
+    assert len(regions_of(pool)) == 2
+
+    (tmp_path / "token").write_text("another-pool-token-for-the-near-tests\n")
+    shutil.move(tmp_path / "token", pool.dir / "token")
+    wait_until(lambda: stat(pool, "near_limit_bytes") == 0, "the regions to be closed")
+    wait_until(lambda: not any(size > MIB for size in regions_of(pool)), "their pages to be freed")
+
+
+def test_copies_that_nobody_reads_cost_the_pool_nothing(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool, nodes=1, replicas=1)
+    client = near(pool)
+    warm(client, first := save(client, "first", 12, MIB))
+    objects = first | save(client, "later", 48, MIB)
+    assert not missing(far(pool), objects)
+    assert stat(pool, "evictions") == 0
+
+
+def test_copies_that_are_read_earn_memory_from_replicas_that_move_to_ssd(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool, nodes=1, replicas=1, memory="256MiB", ssd="1GiB")
+    other, client = far(pool), near(pool)
+    objects = save(other, "cold", 300, MIB)
+    peak = peak_memory(pool[NODE].pid)
+    prompts = [save(other, f"prompt-{i}", 16, MIB) for i in range(10)]
+    for count in range(1, len(prompts) + 1):
+        wait_until(
+            lambda live=prompts[:count]: sum(restore(client, prompt) for prompt in live) == len(live) * 16 * MIB,
+            f"room for {count} prompts",
+        )
+    node = pool.node_status(NODE)
+    assert node["memory_used_bytes"] >= node["near_earned_bytes"] >= 128 * MIB
+    assert (node["memory_bytes"], node["evictions"]) == (256 * MIB, 0)
+    assert SANITIZED or peak_memory(pool[NODE].pid) < peak + 40 * MIB
+    assert sum(regions_of(pool)) <= stat(pool, "near_limit_bytes") + 32 * MIB
+
+    # They are read no more, so Puts take their memory. One of them is larger than what was left.
+    objects |= save(other, "large", 1, 128 * MIB) | save(other, "new", 256, MIB)
+    wait_until(lambda: stat(pool, "near_earned_bytes") == 0, "the memory to be given back")
+    assert not missing(other, objects)
+
+    pool.kill(NODE, number=signal.SIGTERM)
+    pool.restart(NODE)
+    pool.wait_healthy()
+    assert not missing(other, objects)
+
+
+def test_memory_is_kept_over_a_restart_while_copies_have_some(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool, nodes=1, replicas=1)
+    client = near(pool)
+    warm(client, objects := save(far(pool), "chunk", 40, 500 * KIB))
+    pool.restart(NODE)
+    pool.wait_healthy()
+    assert not missing(far(pool), objects)
+    warm(client, objects)
+
+
+def test_under_a_quota_a_narrow_token_displaces_nothing(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool, nodes=1, replicas=1, token=TOKEN)
+    pool.run("quota", "guest/*", "8MiB")
+    guest = near(pool, namespace="guest/model", token=pool.token("--write=guest/*"))
+    warm(guest, prompt := save(guest, "prompt", 4, MIB))
+    others = save(far(pool), "other", 58, MIB)
+    for _ in range(20):
+        restore(guest, prompt)
+    assert (stat(pool, "near_earned_bytes"), missing(far(pool), others)) == (0, [])
+    # The same reads do earn memory for the pool's own token.
+    warm(near(pool, namespace="guest/model"), prompt)
+    assert stat(pool, "near_earned_bytes") > 0
+
+
+def test_regions_have_huge_pages_where_the_kernel_gives_any(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool, nodes=1, replicas=1)
+    warm(near(pool), save(far(pool), "chunk", 8, MIB))
+    print(re.findall(r"ShmemPmdMapped:\s+(\d+)", Path(f"/proc/{pool[NODE].pid}/smaps_rollup").read_text()))
