@@ -30,11 +30,11 @@ def far(pool: Pool, **options: object) -> kvtarn.Client:
 
 def restore(client: kvtarn.Client, objects: Objects) -> int:
     """They must all come back right. Returns how many bytes of them were near."""
-    before = client.counters()["NEARCOUNTER"]
+    before = client.counters()["bytes_from_near_copies"]
     buffers = [bytearray(len(data)) for data in objects.values()]
     assert client.restore(list(objects), buffers).count == len(objects)
     assert buffers == list(objects.values())
-    return client.counters()["NEARCOUNTER"] - before
+    return client.counters()["bytes_from_near_copies"] - before
 
 
 def warm(client: kvtarn.Client, objects: Objects) -> None:

@@ -136,7 +136,7 @@ def gaps(
     # On ten machines, the clients' have no node.
     if not history.machines and not any(process.near_bytes for process in history.processes):
         yield "coverage", "nothing came from near copies"
-    if not any(process.packed for process in history.processes):
+    if not any(process.packed_bytes for process in history.processes):
         yield "coverage", "nothing was packed"
     if history.skew > MOST_SKEW_S:
         yield "coverage", f"the clocks are known only to within {history.skew:.3f} s"
@@ -184,7 +184,7 @@ def report(
     if shared_bytes := sum(process.shared_bytes for process in history.processes):
         groups["from shared buffers"] = [f"{shared_bytes >> 20} MiB"]
     groups["from near copies"] = [f"{sum(each.near_bytes or 0 for each in history.processes) >> 20} MiB"]
-    groups["packed"] = [f"{sum(process.packed for process in history.processes)} objects"]
+    groups["packed"] = [f"{sum(process.packed_bytes for process in history.processes) >> 20} MiB"]
     if ways := [str(fault.name) for fault in history.faults if fault.kind == "hold"]:
         groups["etcd restored"] = ways
     if history.machines:

@@ -43,7 +43,7 @@ class Process:
     last_alive: float = -math.inf
     shared_bytes: int = 0  # That it had copied from shared buffers by then.
     near_bytes: int | None = None  # The same for near copies, if it uses them.
-    packed: int = 0  # Objects.
+    packed_bytes: int = 0
 
 
 @dataclass(slots=True)
@@ -280,7 +280,7 @@ def _read_recording(path: Path, history: History, corrected: Callable[[float], f
             process.stalls.append(tuple(map(corrected, line["stall"])))
         elif "alive" in line:
             process.last_alive, process.shared_bytes = line["alive"], line["shared_bytes"]
-            process.near_bytes, process.packed = line["near_bytes"], line["packed"]
+            process.near_bytes, process.packed_bytes = line["near_bytes"], line["packed_bytes"]
         elif "whole" in line:
             history.whole_at.append(line["whole"])
         elif "act" in line:

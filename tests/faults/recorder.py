@@ -168,8 +168,8 @@ class Recorder:
                 self.note(
                     alive=last,
                     shared_bytes=totals["bytes_from_shared_buffers"] * self._shares,
-                    near_bytes=totals["NEARCOUNTER"] if self._near else None,
-                    packed=totals["PACKCOUNTER"],
+                    near_bytes=totals["bytes_from_near_copies"] if self._near else None,
+                    packed_bytes=totals["bytes_packed"],
                 )
             if self._returned and self._returned[0][0] < last - 2:
                 _, call, buffers = self._returned.popleft()
