@@ -2,13 +2,13 @@
 
 namespace kvtarn::client {
 
-Packing::Packing(Context& context, const Put& put, Staging::Buffer memory, Instant due,
+Packing::Packing(Mover& mover, const Layout& layout, const Put& put, Staging::Buffer memory, Instant due,
                  std::function<void(Instant now)> done)
-    : mover_(context.mover), attempt_(*put.unpacked_attempt()), memory_(std::move(memory)) {
-  Work work{.due = due};
+    : mover_(mover), attempt_(*put.unpacked_attempt()), memory_(std::move(memory)) {
+  Work work{.due = due, .borrows = Slice(put.keys().front()->bytes, 0, 1).front().data()};
   for (const PutKey* key : put.keys()) {
     const std::span<std::byte> stored = memory_->subspan(members_.size() * key->packed_bytes, key->packed_bytes);
-    members_.emplace_back(pack::Packer(*context.settings.layout, key->bytes, {stored}));
+    members_.emplace_back(pack::Packer(layout, key->bytes, stored));
     work.bytes += SizeOf(key->bytes);
   }
   const uint32_t parts_each = members_.front().packer.part_count();

@@ -18,7 +18,7 @@ struct PutKey {
   ConstPieces bytes;
   uint32_t depth;
   uint32_t packed_bytes = 0;  // Its stored size, while it is to be packed.
-  bool fits_layout = false;   // It has a size that could be packed.
+  bool has_layout = false;
   std::optional<PutResult> result = {};
   bool under_quota = false;  // As in wire::ClaimAnswer. A Put tells only its first key.
 

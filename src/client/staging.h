@@ -19,7 +19,7 @@ class Staging {
  public:
   // It holds whatever its last user left, and goes back when it is destroyed.
   using Buffer = std::shared_ptr<const std::span<std::byte>>;
-  using Hook = std::function<void(std::span<const std::byte> memory)>;
+  using Hook = std::function<void(std::span<std::byte> memory)>;
 
   // `before_reuse` may be null. It is told of memory that has come back.
   Staging(uint64_t limit_bytes, Hook before_reuse)

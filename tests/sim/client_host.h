@@ -37,6 +37,8 @@ class ClientHost final : public Process {
 
   Duration wait = {};      // Of its restores, for chunks that are being written.
   Duration keep_for = {};  // Of its publishes.
+  std::optional<Layout> layout;
+  const client::Counters& counters() const { return *counters_; }
 
  private:
   struct Call {

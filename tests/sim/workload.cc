@@ -21,6 +21,7 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
     if (!one_size) item.size_bytes = dice_.Between(kSmallestBytes, settings.object_bytes);
   }
   if (settings.group_keys > 0) GroupItems();
+  if (settings.packs) ChooseLayouts();
   if (dice_.Chance(0.1)) {
     counterparts_.assign(2, world.NewItem());
     ++counterparts_[1].key.binding.low;
@@ -68,6 +69,17 @@ void Workload::GroupItems() {
     std::vector<Item> group = world_.NewGroup(keys, size_bytes, item.key.key.name_space);
     if (dice_.Chance(0.1)) group.back().key.key.high += kShardBits + 1;
     items_.insert(items_.end(), group.begin(), group.end());
+  }
+}
+
+// Writers disagree on the layout, and some have none.
+void Workload::ChooseLayouts() {
+  constexpr std::array<Layout, 3> kLayouts = {
+      Layout{.block_tokens = 2, .row = 2}, Layout{.planes = 2, .block_tokens = 4, .row = 2}, Layout{.row = 3}};
+  for (Item& item : items_) item.size_bytes -= item.size_bytes >= 256 ? item.size_bytes % 32 : 0;
+  for (ClientHost& client : world_.clients) {
+    if (dice_.Chance(0.8)) client.layout = dice_.Pick(kLayouts);
+    if (dice_.Chance(0.6)) client.settings.staging_bytes = dice_.Between(1, 2 * world_.settings.object_bytes);
   }
 }
 

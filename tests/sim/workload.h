@@ -22,6 +22,7 @@ class Workload {
   using Action = void (Workload::*)(ClientHost& client);
 
   void GroupItems();
+  void ChooseLayouts();
   void Arrive();
   ClientHost::Items Prompt();
   Duration Timeout();
