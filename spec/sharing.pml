@@ -137,7 +137,8 @@ active [2] proctype RankAndItsKeeper() {
   :: d_step { R.news != NO_SLOT ->
               if
               :: R.at == ASKED && (!R.news_is_old || !ON(STOPS_AT_RELEASE)) ->
-                 R.place = R.news; R.at = (R.news_is_fill -> FILLING : READY)
+                 R.place = R.news; R.at = (R.news_is_fill -> FILLING : READY);
+                 assert((R.pin == R.place && !R.release_sent) || R.was_silent) /* Useful */
               :: else
               fi;
               R.news = NO_SLOT; R.news_is_fill = false; R.news_is_old = false }

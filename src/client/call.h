@@ -6,6 +6,7 @@
 #include "client/counters.h"
 #include "client/deliveries.h"
 #include "client/known_nodes.h"
+#include "client/near/rank.h"
 #include "client/pending_requests.h"
 #include "peer/watched_transfer.h"
 
@@ -23,6 +24,9 @@ struct Settings {
   // For restores, and as much again for publishes. It is twice what a call keeps on a link of 25 Gbit/s.
   uint64_t staging_bytes = 128 << 20;
   Staging::Hook before_staging_is_reused = {};  // For the simulator.
+  bool shares = false;                          // It has `share_with`.
+  // A smaller object comes from its node about as soon as the keeper could say where its near copy is.
+  uint64_t least_near_bytes = 32 << 10;
 };
 
 struct Context {
@@ -40,6 +44,7 @@ struct Context {
   Staging write_staging{settings.staging_bytes, settings.before_staging_is_reused};
   size_t staging_waiters = 0;  // Publishes that wait for room there.
   Deliveries deliveries{mover, read_staging};
+  Rank rank{settings.timing};
 };
 
 // A call's events (answers, finished transfers) only record what happened and Wake it. Advance then decides.

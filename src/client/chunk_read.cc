@@ -76,7 +76,7 @@ void ChunkRead::NotFound(Chunk& chunk, StopReason why) {
 }
 
 void ChunkRead::Admit(const Chunk& chunk) {
-  if (!chunk.found || chunk.outcome || chunk.shared) return;
+  if (!chunk.found || chunk.outcome) return;
   if (pieces_.front().blocks[size_t{chunk.member} * grid_.blocks_per_stride()] == Block::kDeferred)
     Mark(chunk, Block::kWanted);
 }
@@ -413,13 +413,18 @@ void ChunkRead::StartOverIfStuck(Instant now) {
   const auto wants = [](const Piece& piece) { return std::ranges::count(piece.blocks, Block::kWanted) > 0; };
   if (ranges_out_ > 0 || std::ranges::none_of(chunks_, spoiled) || std::ranges::any_of(pieces_, wants))
     return;
-  last_failure_ = StopReason::kCorrupt;
-  NoteFailure(now);
-  FindFault(now);
-  if (restarts_++ >= kMaxRestarts) return Fail(last_failure_);
+  // Another process may have written to a slot. So nobody is blamed before a try in private memory.
+  const auto in_slot = [&](const Chunk* chunk) { return spoiled(chunk) && !chunk->slot.empty(); };
+  if (std::ranges::none_of(chunks_, in_slot) || KVTARN_MUTANT("replica_blamed_for_a_slot")) {
+    last_failure_ = StopReason::kCorrupt;
+    NoteFailure(now);
+    FindFault(now);
+    if (restarts_++ >= kMaxRestarts) return Fail(last_failure_);
+  }
   for (Source& source : sources_) source.bytes_given = 0, source.sum_given = {};
   for (Chunk* chunk : chunks_) {
     if (chunk->outcome || !std::exchange(chunk->spoiled, false)) continue;
+    if (!chunk->slot.empty()) Reset(*chunk);
     chunk->sums = {};
     Mark(*chunk, Block::kWanted);
   }

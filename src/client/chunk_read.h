@@ -39,7 +39,6 @@ struct Chunk {
   BufferFor buffer_for;
   std::optional<StopReason> outcome = {};  // kNone once it is verified.
   bool found = false;
-  bool shared = false;  // It is to come from the shared buffers, and so is not admitted.
   // If set before it is admitted, its stored bytes land here, in memory that other processes can write to.
   std::span<std::byte> slot = {};
   // Its outcome is kNone, but its stored bytes have yet to be delivered. Whoever does that clears this.
@@ -84,9 +83,8 @@ class ChunkRead {
   void NotFound(Chunk& chunk, StopReason why);
   // None of a chunk's bytes is asked for before this.
   void Admit(const Chunk& chunk);
-  // Its buffer has been filled from the shared buffers, where another ChunkRead has verified it.
-  void Copied(Chunk& chunk) { Fail(chunk, StopReason::kNone); }
-  // This slot is said to have its stored bytes, so that they need only be delivered. It has not been admitted.
+  // This slot is said to have its stored bytes, so that they need only be delivered. It has not been
+  // admitted.
   void FoundIn(Chunk& chunk, std::span<std::byte> slot);
   // Its slot did not deliver. It is as it was before it had one, and must be admitted again.
   void ReadAgain(Chunk& chunk);

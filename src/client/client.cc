@@ -14,7 +14,6 @@
 #include "base/signals_blocked.h"
 #include "base/token.h"
 #include "client/client_thread.h"
-#include "client/sharing/sharing_thread.h"
 #include "net/machine.h"
 #include "net/thread.h"
 #include "pack/format.h"
@@ -47,7 +46,8 @@ client::Settings Checked(const ClientOptions& options, client::Whereabouts pool)
           .pool = std::move(pool),
           .replicas = options.replicas,
           .local_node = options.local_node,
-          .machine = net::MachineId()};
+          .machine = net::MachineId(),
+          .shares = !options.share_with.empty()};
 }
 
 net::Identity CheckedIdentity(const ClientOptions& options, const net::Identity* inherited) {
@@ -86,7 +86,8 @@ bool Overlap(std::span<const Buffer> buffers) {
 
 std::optional<Layout> Checked(const std::optional<Layout>& layout) {
   Require(!layout || pack::IsValid(*layout),
-          "a layout's planes, block_tokens and row must be at least 1, and a block at most ", kMaxObjectBytes >> 20, " MiB");
+          "a layout's planes, block_tokens and row must be at least 1, and a block at most ",
+          kMaxObjectBytes >> 20, " MiB");
   return layout;
 }
 
@@ -133,16 +134,7 @@ class Client::Impl {
         identity(CheckedIdentity(options, inherited != nullptr ? &inherited->identity : nullptr)),
         thread(
             Checked(options, inherited != nullptr ? inherited->thread.whereabouts() : client::Whereabouts()),
-            identity, options) {
-    if (!options.share_with.empty()) sharing.emplace(options, identity, thread);
-  }
-
-  ~Impl() { BeginClosing(); }
-
-  void BeginClosing() {
-    if (sharing) sharing->Stop();
-    thread.BeginClosing();
-  }
+            identity, options) {}
 
   HashedKey Hash(std::string_view key) const {
     Require(!key.empty() && key.size() <= kMaxKeyBytes, "a key is 1 to ", kMaxKeyBytes,
@@ -211,7 +203,6 @@ class Client::Impl {
   const Duration timeout;
   const std::optional<Layout> layout;
   const net::Identity identity;
-  std::optional<client::sharing::SharingThread> sharing;
   client::ClientThread thread;
 };
 
@@ -234,7 +225,7 @@ Client::~Client() {
   } else if (impl_->thread.IsCurrent()) {
     // A thread cannot wait for its own end. If there is no other to be had, the calls end all the same.
     Impl* const impl = impl_.release();
-    impl->BeginClosing();
+    impl->thread.BeginClosing();
     net::StartDetached([impl] { delete impl; });
   }
 }

@@ -69,17 +69,8 @@ void ClientActor::Restore(CallStart start, RestoreRequest request, std::function
   }
   done = Remembering(request.keys, std::move(done));
   Add(start.id, keys,
-      std::make_unique<RestoreCall>(context_, rank_, start.now, start.deadline, std::move(request),
+      std::make_unique<RestoreCall>(context_, start.now, start.deadline, std::move(request),
                                     std::move(done)));
-}
-
-void ClientActor::Fetch(CallStart start, RestoreRequest request, std::function<void()> done) {
-  const size_t keys = request.keys.size();
-  if (!fetches_.HasRoomFor(keys)) return TurnAway(start.id, std::move(done));
-  Add(start.id, keys,
-      std::make_unique<RestoreCall>(context_, rank_, start.now, start.deadline, std::move(request),
-                                    [done = std::move(done)](const ReadResult&) { done(); }));
-  calls_.at(start.id).CountIn(&fetches_);
 }
 
 void ClientActor::Publish(CallStart start, PublishRequest request,
@@ -179,7 +170,7 @@ void ClientActor::Cancel(CallId id) {
 void ClientActor::CancelAll(StopReason why) {
   for (auto& [id, open] : calls_) {
     open.abandoned = true;
-    open.call->GiveUp(open.load == &fetches_ ? StopReason::kUnavailable : why);
+    open.call->GiveUp(why);
   }
 }
 
@@ -242,7 +233,7 @@ Instant ClientActor::Poll(Instant now) {
   if ((!std::exchange(short_of_staging_, waiting) || context_.write_staging.has_room()) && waiting) {
     for (auto& [id, open] : calls_) open.call->Nudge();
   }
-  wake = std::min(wake, rank_.Poll(now));
+  wake = std::min(wake, context_.rank.Poll(now));
   wake = std::min(wake, lookup_line_.Poll(now));
   wake = std::min(wake, prober_.Poll(now));
   wake = std::min(wake, context_.pending_requests.Poll(now));

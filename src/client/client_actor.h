@@ -24,9 +24,6 @@ class ClientActor final : public Actor {
   void Lookup(CallStart start, const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done,
               LookupTerms terms = {});
   void Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done);
-  // A restore for the keeper of the shared buffers. It takes no place from the client's own calls, and only
-  // the pool makes it fail as overloaded.
-  void Fetch(CallStart start, RestoreRequest request, std::function<void()> done);
   void Publish(CallStart start, PublishRequest request, std::function<void(std::vector<PutResult>)> done);
   void Remove(CallStart start, const Key& key, std::function<void(bool)> done);
   void Clear(CallStart start, NamespaceId name_space, std::function<void(bool)> done);
@@ -41,7 +38,8 @@ class ClientActor final : public Actor {
   }
   Mandate& mandate() { return context_.pending_requests.mandate(); }
   void SeekMap() { context_.pending_requests.SeekMap(); }
-  sharing::Rank& rank() { return rank_; }
+  Rank& rank() { return context_.rank; }
+  PoolId pool() const { return context_.pending_requests.pool(); }
   bool idle() const { return calls_.empty() && !prober_.stopping(); }
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
@@ -93,10 +91,8 @@ class ClientActor final : public Actor {
   Prober prober_{context_.nodes, context_.mover, context_.pending_requests, context_.settings.timing,
                  context_.settings.machine};
   PromptMemory prompts_;
-  sharing::Rank rank_;
   absl::btree_map<CallId, OpenCall> calls_;
   Load own_;
-  Load fetches_;
   Load lone_wishes_;
   bool short_of_staging_ = false;  // Some publish was, in the last turn.
 };

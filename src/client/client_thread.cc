@@ -30,6 +30,7 @@ ClientThread::ClientThread(const Settings& settings, const net::Identity& identi
       loop_(identity),
       mover_({.most_connections = MostConnections(options)}, identity, options.threads, loop_),
       logic_(settings, random_, mover_, counters_),
+      keeper_search_(options, settings.timing, identity, loop_, logic_.rank()),
       thread_([this] {
         const net::OwnThread own;
         pthread_setname_np(pthread_self(), "kvtarn-client");
@@ -63,10 +64,6 @@ CallId ClientThread::Start(Duration timeout, std::function<void(ClientActor&, Ca
   return id;
 }
 
-void ClientThread::TellRank(std::function<void(sharing::Rank& rank, Instant now)> event) {
-  loop_.Post([this, event = std::move(event)](Instant now) { event(logic_.rank(), now); });
-}
-
 void ClientThread::Cancel(CallId call) {
   const OnNoMemory must_end(OnNoMemory::kDrawOrWait);
   loop_.Post([this, call](Instant) { logic_.Cancel(call); });
@@ -75,7 +72,9 @@ void ClientThread::Cancel(CallId call) {
 void ClientThread::Receive(Instant now, const Address& from, const wire::Message& message) {
   failed_.clear();
   logic_.Receive(now, from, message);
-  if (message.has_map()) NoteWhereabouts();
+  if (!message.has_map()) return;
+  NoteWhereabouts();
+  keeper_search_.BelongTo(now, logic_.pool());
 }
 
 void ClientThread::NoteWhereabouts() {

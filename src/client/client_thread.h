@@ -7,6 +7,7 @@
 
 #include "base/memory_reserve.h"
 #include "client/client_actor.h"
+#include "client/near/keeper_search.h"
 #include "client/shared_mover.h"
 #include "net/actor_loop.h"
 
@@ -25,8 +26,6 @@ class ClientThread : private Actor {
   // Runs `begin` on the client's thread.
   CallId Start(Duration timeout, std::function<void(ClientActor&, CallStart)> begin);
   void Cancel(CallId call);
-  // Runs `event` on the client's thread.
-  void TellRank(std::function<void(sharing::Rank& rank, Instant now)> event);
 
   bool IsCurrent() const { return std::this_thread::get_id() == thread_.get_id(); }
   absl::Status rejection() const { return loop_.rejection(); }
@@ -55,6 +54,7 @@ class ClientThread : private Actor {
   net::ActorLoop loop_;
   SharedMover mover_;
   ClientActor logic_;
+  KeeperSearch keeper_search_;
   std::thread thread_;
 };
 

@@ -37,7 +37,8 @@ PublishCall::PublishCall(Context& context, PromptMemory& prompts, Instant now, I
               now + std::min(timing().resend, (deadline - now) / 10), [this] { Wake(); }),
       prefix_(std::move(request.prefix)),
       layout_(request.layout),
-      shed_from_(request.keys.size()) {
+      shed_from_(request.keys.size()),
+      near_offers_(context, deadline, [this] { Wake(); }) {
   keys_.reserve(request.keys.size());
   for (uint32_t i = 0; i < request.keys.size(); ++i)
     keys_.push_back({request.keys[i], std::move(request.buffers[i]), request.position.depth + i});
@@ -52,7 +53,8 @@ void PublishCall::ChooseForm(PutKey& key) const {
     key.packed_bytes = static_cast<uint32_t>(pack::PackedBytes(SizeOf(key.bytes)).value());
 }
 
-// A run's keys are of one group, one size and one form, and all different. Any other key is alone in its list.
+// A run's keys are of one group, one size and one form, and all different. Any other key is alone in its
+// list.
 std::vector<Put::Keys> PublishCall::FormRuns() {
   std::vector<Put::Keys> runs;
   absl::flat_hash_map<std::tuple<uint64_t, uint64_t, uint32_t>, size_t> latest;
@@ -62,7 +64,8 @@ std::vector<Put::Keys> PublishCall::FormRuns() {
       const uint64_t bytes = SizeOf(key.bytes);
       const uint64_t most = std::min<uint64_t>(kMaxRunMembers, context_.settings.most_run_bytes / bytes);
       const auto same = [&](const PutKey* other) { return other->key.key == key.key.key; };
-      size_t& open = latest.try_emplace({key.key.key.high & kShardBits, bytes, key.packed_bytes}, run).first->second;
+      size_t& open =
+          latest.try_emplace({key.key.key.high & kShardBits, bytes, key.packed_bytes}, run).first->second;
       if (open < run && runs[open].size() >= most) open = run;
       if (open < run && (std::ranges::none_of(runs[open], same) || KVTARN_MUTANT("key_twice_in_a_run")))
         run = open;
@@ -90,6 +93,7 @@ void PublishCall::Add(Put::Keys keys, const Put* parent) {
 
 // A Put that parts from another has a later place, so this meets it too.
 void PublishCall::Expire(StopReason /*why*/) {
+  near_offers_.Stop();
   for (auto& [put, account] : accounts_) {
     account.put.GiveUp();
     Review(put);
@@ -110,7 +114,8 @@ Instant PublishCall::Advance(Instant now) {
   MakeOffers(now);
   PackMore(now);
   const bool advancing = live_offers_ > 0 || borrowed_ > 0 || awaits_staging_;
-  // A Put holds its packed bytes until it is published, so it does not put that off while others need the room.
+  // A Put holds its packed bytes until it is published, so it does not put that off while others need the
+  // room.
   const bool hurry = context_.staging_waiters > 0;
   const Instant publish_by = hurry ? now : deadline() - timing().claim_term;
   const bool newly_short = !std::exchange(short_of_staging_, hurry) && hurry;
@@ -123,7 +128,8 @@ Instant PublishCall::Advance(Instant now) {
     if (account.opened) agenda_.Add(put, account.put.Poll(now, advancing_, publish_by));
   }
 
-  if (settled_ == keys_.size() && offers_.empty() &&
+  const Instant near_at = near_offers_.Poll(now);
+  if (settled_ == keys_.size() && offers_.empty() && near_offers_.idle() &&
       (borrowed_ == 0 || KVTARN_MUTANT("publish_ends_while_it_packs"))) {
     std::vector<PutResult> results;
     results.reserve(keys_.size());
@@ -133,7 +139,7 @@ Instant PublishCall::Advance(Instant now) {
     End();
     done_(std::move(results));
   }
-  return std::min({search_at, agenda_.next_at(), offers_.empty() ? kNever : watch_at_});
+  return std::min({search_at, near_at, agenda_.next_at(), offers_.empty() ? kNever : watch_at_});
 }
 
 // A quota goes by depth only among chunks that were last used together, and the head was stored long before
@@ -157,7 +163,7 @@ void PublishCall::Review(size_t put) {
   for (Offer* offer : account.offers) {
     if (std::ranges::none_of(offer->parts, wanted)) Cancel(*offer);
   }
-  for (const StoredChunk& chunk : account.put.TakeStored()) OnStored(chunk);
+  for (StoredChunk& chunk : account.put.TakeStored()) near_offers_.Add(std::move(chunk));
   const std::optional<uint64_t> unpacked = account.put.unpacked_attempt();
   if (account.packing && account.packing->attempt() != unpacked) account.packing->Cancel();
   if (!account.packing && !account.put.packed()) packed_ahead_bytes_ -= std::exchange(account.ahead_bytes, 0);
@@ -169,9 +175,6 @@ void PublishCall::Review(size_t put) {
   open_count_ -= std::exchange(account.counted, false);
   unopened_.erase(put);
 }
-
-// Where a near copy is made of what has been stored.
-void PublishCall::OnStored(const StoredChunk& /*chunk*/) {}
 
 void PublishCall::PackMore(Instant now) {
   Staging& staging = context_.write_staging;
@@ -188,8 +191,9 @@ void PublishCall::PackMore(Instant now) {
     }
     ++borrowed_;
     packed_ahead_bytes_ += account.ahead_bytes = account.put.size_bytes();
-    account.packing = std::make_unique<Packing>(context_.mover, *layout_, account.put, std::move(memory), now + kPackingYields,
-                                                [this, put](Instant then) { OnPacked(then, put); });
+    account.packing =
+        std::make_unique<Packing>(context_.mover, *layout_, account.put, std::move(memory),
+                                  now + kPackingYields, [this, put](Instant then) { OnPacked(then, put); });
   }
   AwaitStaging(wants_more());
 }

@@ -90,14 +90,14 @@ void RangeReads::TakeOffers(Instant now, size_t chunk, Draft& draft) {
       request->from_ssd |= range.on_ssd;
       backlog_.Add(bytes, range.relay);
     }
+    begun_ = std::max(begun_, chunk + 1);
   }
-  begun_ = std::max(begun_, chunk + 1);
   Recount(chunk);
 }
 
 void RangeReads::Start(Requests::iterator request) {
   Transfer transfer{.node = request->node().address, .reads = std::move(request->unstarted), .job = job_};
-  transfer.job.lacking_bytes += lacking_bytes();
+  transfer.job.lacking_bytes = lacking_bytes() - std::min(read_by_others_, wanted_bytes_);
   request->transfer.id = context_.mover.Start(
       std::move(transfer), [this, request](Instant now, const std::vector<PartResult>& results) {
         Finish(now, request, results);

@@ -27,6 +27,8 @@ class RangeReads {
 
   // The job has begun elsewhere.
   void NoteBegun() { job_.optional = false; }
+  // So many of the bytes that it lacks are part of other jobs.
+  void NoteReadByOthers(uint64_t bytes) { read_by_others_ = bytes; }
 
   // Whether a node's link has turned the job away, while the others have long kept it without a byte.
   bool IsTurnedAway(Instant now) const;
@@ -76,13 +78,14 @@ class RangeReads {
 
   Context& context_;
   std::vector<ChunkRead>& chunks_;
-  Job job_;  // Its `lacking_bytes` are those that it moves elsewhere.
+  Job job_;
   const std::function<void(size_t chunk)> changed_;
 
   absl::btree_set<size_t> offering_;       // The chunks that may have a range to ask for.
   size_t begun_ = 0;                       // No chunk from this one on has been asked for.
   std::vector<uint64_t> wanted_by_chunk_;  // As last counted.
   uint64_t wanted_bytes_ = 0;              // Their sum.
+  uint64_t read_by_others_ = 0;            // Of those.
   bool some_failed_ = false;               // Since the last Ask.
 
   Requests requests_;

@@ -9,6 +9,9 @@ namespace {
 
 // Each costs this thread about a microsecond, in which the first ones' frames could have left.
 constexpr size_t kMostLookupsInATurn = 256;
+// Deliveries go in the order in which their restores could end at this rate, so a short one passes a long
+// one.
+constexpr uint64_t kDeliveredBytesPerUs = 20'000;
 
 // Whether a leader has said that the key cannot be read, so that a Put of it would be stored (R3).
 bool MayBePut(const Answer& answer) {
@@ -19,20 +22,17 @@ bool MayBePut(const Answer& answer) {
 
 }  // namespace
 
-RestoreCall::RestoreCall(Context& context, sharing::Rank& rank, Instant now, Instant deadline,
-                         RestoreRequest request, std::function<void(ReadResult)> done)
+RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, RestoreRequest request,
+                         std::function<void(ReadResult)> done)
     : Call(context, deadline),
-      job_(request.part_of.value_or(Job{
-          .id = context.random.Next(), .began_at = now, .deadline = deadline, .optional = request.optional})),
-      is_fetch_(request.part_of.has_value()),
+      job_{.id = context.random.Next(), .began_at = now, .deadline = deadline, .optional = request.optional},
+      in_step_(request.shared && context.settings.shares),
       started_at_(now),
       wait_until_(now + std::min(request.wait, (deadline - now) / 2)),
       buffer_bytes_(request.buffer_bytes),
       past_gaps_(request.past_gaps),
-      objects_(std::move(request.objects)),
       done_(std::move(done)),
       on_ready_(std::move(request.on_ready)),
-      on_outcomes_(std::move(request.on_outcomes)),
       lookups_(request.keys.size()),
       reads_(context, chunk_reads_, job_,
              [this](size_t chunk) {
@@ -41,14 +41,10 @@ RestoreCall::RestoreCall(Context& context, sharing::Rank& rank, Instant now, Ins
              }),
       failed_from_(request.keys.size()),
       next_lookup_(failed_from_) {
-  if (request.shared && !rank.KeeperIsSilent(now))
-    slot_reads_.emplace(rank, job_, std::bind_front(&RestoreCall::OnShared, this));
   chunks_.reserve(request.keys.size());
   chunk_reads_.reserve(request.keys.size());
   for (uint32_t i = 0; i < request.keys.size(); ++i) {
-    chunks_.push_back({.key = request.keys[i],
-                       .buffer_for = std::move(request.buffers[i]),
-                       .shared = slot_reads_.has_value()});
+    chunks_.push_back({.key = request.keys[i], .buffer_for = std::move(request.buffers[i])});
     chunk_reads_.emplace_back(context, i);
     lookups_[i].read = i;
   }
@@ -72,8 +68,13 @@ Instant RestoreCall::Advance(Instant now) {
   JudgeMisses();
   while (const std::optional<size_t> chunk = agenda_.Take(now)) Review(now, *chunk);
   EndIfTurnedAway(now);
-  Settle();
-  if (slot_reads_ && slot_reads_->begun()) reads_.NoteBegun();
+  Settle(now);
+  Instant slots_at = kNever;
+  if (slots_) {
+    slots_at = slots_->Poll(now, [this] { return context_.mover.inbound().bytes_per_s; });
+    if (slots_->begun()) reads_.NoteBegun();
+    reads_.NoteReadByOthers(slots_->awaited_bytes());
+  }
   reads_.Ask(now, admitted_);
   if (now >= renew_at_ && next_lookup_ >= failed_from_) {
     renew_at_ = kNever;
@@ -86,7 +87,7 @@ Instant RestoreCall::Advance(Instant now) {
     return kNever;
   }
   if (next_lookup_ < failed_from_) return now;
-  return std::min({agenda_.next_at(), renew_at_, reads_.watch_at()});
+  return std::min({agenda_.next_at(), renew_at_, reads_.watch_at(), slots_at});
 }
 
 void RestoreCall::Review(Instant now, size_t chunk) {
@@ -100,13 +101,13 @@ void RestoreCall::Review(Instant now, size_t chunk) {
 
 void RestoreCall::ReviewOne(Instant now, size_t chunk) {
   Lookup& lookup = lookups_[chunk];
+  ReleaseSlotIfDone(chunk);
   if (const std::optional<StopReason> outcome = chunks_[chunk].outcome) {
     context_.pending_requests.Withdraw(lookup.unanswered);
     if (chunks_[chunk].undelivered) return Deliver(chunk);
-    if (on_outcomes_ && !std::exchange(lookup.told, true)) untold_.emplace_back(chunk, *outcome);
     if (outcome != StopReason::kNone && !past_gaps_) FailFrom(chunk, *outcome);
-  } else if (lookup.handed_back && chunks_[chunk].shared) {
-    TakeBack(now, chunk);
+  } else if (lookup.route == Route::kToRead || lookup.route == Route::kCounting) {
+    Read(now, chunk);
   } else if (lookup.unanswered == Tag{} &&
              (ReadOf(chunk).WantsLookup(chunks_[chunk]) || now >= lookup.again_at)) {
     LookUp(now, chunk, LeaseTerm(now));
@@ -116,12 +117,13 @@ void RestoreCall::ReviewOne(Instant now, size_t chunk) {
 void RestoreCall::Deliver(size_t chunk) {
   if (deliveries_.contains(chunk)) return;
   const Chunk& each = chunks_[chunk];
+  if (!each.slot.empty()) slots_->Filled(chunk);
   deliveries_[chunk] =
       context_.deliveries.Start({.form = ReadOf(chunk).FormOf(each),
                                  .from = each.staging ? *each.staging : each.slot,
                                  .into = each.buffer,
                                  .landed_privately = each.slot.empty(),
-                                 .due = job_.began_at},
+                                 .due = job_.began_at + FromMicros(buffer_bytes_ / kDeliveredBytesPerUs)},
                                 [this, chunk](Instant, Delivered result) { OnDelivered(chunk, result); });
 }
 
@@ -129,16 +131,24 @@ void RestoreCall::OnDelivered(size_t chunk, Delivered result) {
   Chunk& each = chunks_[chunk];
   deliveries_.erase(chunk);
   each.staging.reset();
-  context_.counters.checksum_failures += result == Delivered::kBad;
+  if (result == Delivered::kBad)
+    ++(each.slot.empty() ? context_.counters.checksum_failures : context_.counters.bad_near_copies);
+  if (!each.slot.empty()) slots_->Release(chunk, /*damaged=*/result == Delivered::kBad);
   if (result == Delivered::kGood) {
     ++context_.counters.chunks_restored;
     context_.counters.bytes_restored += SizeOf(each.buffer);
     if (ReadOf(chunk).object().is_packed()) context_.counters.bytes_unpacked += SizeOf(each.buffer);
+    if (lookups_[chunk].route == Route::kSlotWanted) {
+      KVTARN_REACHED("restore_hit_a_near_copy");
+      context_.counters.bytes_from_near_copies += SizeOf(each.buffer);
+    }
+    if (in_step_ && !each.slot.empty()) context_.counters.bytes_from_shared_buffers += SizeOf(each.buffer);
   } else if (chunk >= failed_from_) {
     each.outcome = why_cut_short_;
   } else if (!each.slot.empty()) {
+    KVTARN_REACHED("slot_did_not_deliver");
     ReadOf(chunk).ReadAgain(each);
-    Admit(chunk);
+    lookups_[chunk].route = Route::kToRead;
   } else {
     // The stored bytes are what their writer gave, so no replica would do better.
     each.outcome = result == Delivered::kBad ? StopReason::kCorrupt : StopReason::kOverloaded;
@@ -149,7 +159,6 @@ void RestoreCall::OnDelivered(size_t chunk, Delivered result) {
 }
 
 void RestoreCall::FailFrom(size_t first, StopReason why) {
-  if (slot_reads_) slot_reads_->DropFrom(first);
   while (failed_from_ > first) {
     Chunk& chunk = chunks_[--failed_from_];
     why_cut_short_ = why;
@@ -169,68 +178,81 @@ void RestoreCall::FailFrom(size_t first, StopReason why) {
 void RestoreCall::EndIfTurnedAway(Instant now) {
   const bool cut_short =
       failed_from_ < chunks_.size() && chunks_[failed_from_].outcome == StopReason::kOverloaded;
-  if (cut_short && !slot_reads_ && reads_.IsTurnedAway(now)) FailFrom(settled_, StopReason::kOverloaded);
+  if (cut_short && reads_.IsTurnedAway(now)) FailFrom(settled_, StopReason::kOverloaded);
 }
 
-void RestoreCall::Settle() {
+void RestoreCall::Settle(Instant now) {
   for (; readable_ < chunks_.size() && (past_gaps_ || chunks_[readable_].found); ++readable_)
-    Admit(readable_);
+    Admit(now, readable_);
   while (settled_ < chunks_.size() && chunks_[settled_].outcome &&
          (!chunks_[settled_].undelivered || KVTARN_MUTANT("ready_before_delivered")))
     ++settled_;
   const size_t announced = ready_;
   while (ready_ < settled_ && chunks_[ready_].outcome == StopReason::kNone) ++ready_;
   if (ready_ > announced && on_ready_) on_ready_(ready_);
-  if (!untold_.empty()) on_outcomes_(std::exchange(untold_, {}));
 }
 
-// A chunk has one source at a time, so the two never write the same buffer.
-void RestoreCall::Admit(size_t chunk) {
-  const Chunk& each = chunks_[chunk];
-  if (!each.shared) {
-    ReadOf(chunk).Admit(each);
-    reads_.Review(lookups_[chunk].read);
-    admitted_ = std::max(admitted_, chunk + 1);
-  } else if (!each.outcome) {
-    const Object& object = ReadOf(chunk).object();
-    slot_reads_->Add(chunk, {each.key.key, each.key.binding, object.id, object.raw_bytes()},
-                     each.buffer);
+// ---- Sources ----
+
+void RestoreCall::Admit(Instant now, size_t chunk) {
+  if (!chunks_[chunk].found || chunks_[chunk].outcome || lookups_[chunk].route != Route::kNone) return;
+  lookups_[chunk].route = WantsSlot(now, chunk) ? Route::kSlotWanted : Route::kToRead;
+  if (lookups_[chunk].route == Route::kToRead) Read(now, chunk);
+}
+
+bool RestoreCall::WantsSlot(Instant now, size_t chunk) {
+  if (!context_.rank.Serves(now, in_step_)) return false;
+  const near::Item item = ItemOf(chunks_[chunk].key, ReadOf(chunk).FormOf(chunks_[chunk]));
+  if (!in_step_ && item.size_bytes < context_.settings.least_near_bytes) return false;
+  if (!slots_) {
+    slots_.emplace(context_.rank,
+                   NearSlots::Terms{.in_step = in_step_, .deadline = deadline(), .job_bytes = buffer_bytes_},
+                   std::bind_front(&RestoreCall::OnSlot, this));
   }
+  slots_->Want(chunk, item, std::exchange(slot_depth_, slot_depth_ + item.size_bytes));
+  return true;
 }
 
-void RestoreCall::OnShared(size_t chunk, sharing::SlotReads::Fate fate) {
-  using enum sharing::SlotReads::Fate;
+void RestoreCall::OnSlot(size_t chunk, NearSlots::Answer answer, std::span<std::byte> slot) {
   Chunk& each = chunks_[chunk];
-  KVTARN_INVARIANT(each.shared);
-  each.shared = fate == kHandedBack;  // Until TakeBack.
-  switch (fate) {
-    case kCopied:
-      context_.counters.bytes_from_shared_buffers += SizeOf(each.buffer);
-      ReadOf(chunk).Copied(each);
-      break;
-    case kHandedBack:
-      lookups_[chunk].handed_back = true;
-      break;
-    case kDeclined:
-      ReadOf(chunk).Fail(each, StopReason::kOverloaded);
-      break;
+  KVTARN_INVARIANT(lookups_[chunk].route == Route::kSlotWanted);
+  if (answer == NearSlots::Answer::kLater) return Wake();
+  if (!each.outcome && answer == NearSlots::Answer::kReady) {
+    ReadOf(chunk).FoundIn(each, slot);
+  } else if (!each.outcome) {
+    each.slot = slot;
+    lookups_[chunk].route = Route::kToRead;
   }
   agenda_.Add(lookups_[chunk].read);
   Wake();
 }
 
-// The leader has not counted this rank as a reader, so it has named no relay. It is asked again first.
-void RestoreCall::TakeBack(Instant now, size_t chunk) {
+// A leader that has not counted this reader has named no relay either. It is asked again first.
+void RestoreCall::Read(Instant now, size_t chunk) {
   Lookup& lookup = lookups_[chunk];
-  if (lookup.direct_at == kNever) {
+  if (lookup.route == Route::kToRead && !lookup.counted && !KVTARN_MUTANT("filler_is_not_counted")) {
+    KVTARN_REACHED("reader_is_counted_late");
+    lookup.route = Route::kCounting;
     context_.pending_requests.Withdraw(lookup.unanswered);
     LookUp(now, chunk, LeaseTerm(now));
-    lookup.direct_at = now + timing().resend;
-    agenda_.Add(lookup.read, lookup.direct_at);
-  } else if (lookup.unanswered == Tag{} || now >= lookup.direct_at) {
-    chunks_[chunk].shared = false;
-    Admit(chunk);
+    lookup.read_at = now + timing().resend;
+    agenda_.Add(lookup.read, lookup.read_at);
+  } else if (lookup.route == Route::kToRead || lookup.unanswered == Tag{} || now >= lookup.read_at) {
+    lookup.route = Route::kAdmitted;
+    ReadOf(chunk).Admit(chunks_[chunk]);
+    reads_.Review(lookup.read);
+    admitted_ = std::max(admitted_, chunk + 1);
   }
+}
+
+// A read may leave its slot for private memory. One that has failed may write it until its ranges are back.
+void RestoreCall::ReleaseSlotIfDone(size_t chunk) {
+  const Chunk& each = chunks_[chunk];
+  if (!slots_ || each.undelivered) return;
+  const bool wanted = lookups_[chunk].route == Route::kSlotWanted;
+  const bool written = !each.slot.empty() && !wanted && each.outcome != StopReason::kNone &&
+                       ReadOf(chunk).has_ranges_out() && !KVTARN_MUTANT("slot_released_under_its_read");
+  if (each.outcome ? !written : !wanted && each.slot.empty()) slots_->Release(chunk);
 }
 
 void RestoreCall::Report(Instant now) {
@@ -239,18 +261,11 @@ void RestoreCall::Report(Instant now) {
   outcomes.reserve(chunks_.size());
   for (const Chunk& chunk : chunks_) outcomes.push_back(*chunk.outcome);
   ReadResult result = Summarise(outcomes);
-  if (!is_fetch_) {
-    ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
-    context_.counters.restore_microseconds += ToMicros(now - started_at_);
-  }
-  slot_reads_.reset();
+  ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
+  context_.counters.restore_microseconds += ToMicros(now - started_at_);
+  slots_.reset();
   End();
   done_(std::move(result));
-}
-
-bool RestoreCall::IsAnotherObject(size_t chunk, const Answer& answer) const {
-  const auto* found = std::get_if<const wire::LookupAnswer*>(&answer);
-  return !objects_.empty() && found != nullptr && ObjectId{(*found)->object().id()} != objects_[chunk];
 }
 
 // ---- Leases ----
@@ -285,15 +300,18 @@ Duration RestoreCall::LeaseTerm(Instant now) const {
 void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
   const Key& key = chunks_[chunk].key.key;
   const ReplicaId failed_relay = ReadOf(chunk).RelayToReport(chunks_[chunk]);
-  const auto write = [this, &key, chunk, failed_relay, term](uint64_t tag, wire::Message& batch) {
+  const auto write = [this, &key, chunk, failed_relay, now, term](uint64_t tag, wire::Message& batch) {
     batch.set_lookups_under_way(true);
     wire::Lookup& lookup = *batch.add_lookups();
     lookup.set_tag(tag);
     ToWire(key, lookup.mutable_key());
     lookup.set_term_us(ToMicros(term));
     const bool renews = chunks_[chunk].found && failed_relay == ReplicaId{};
-    // A host's ranks are one reader, and no crowd.
-    lookup.set_will_read(chunks_[chunk].shared ? lookups_[chunk].handed_back : !renews);
+    // A near hit reads no pieces, and a host's ranks are one reader and no crowd.
+    const bool expects_slot = !chunks_[chunk].found && context_.rank.Serves(now, in_step_) &&
+                              (in_step_ || context_.rank.MayHave(key));
+    lookup.set_will_read(lookups_[chunk].route == Route::kCounting || (!renews && !expects_slot));
+    lookups_[chunk].counted |= lookup.will_read();
     lookup.set_failed_relay(Raw(failed_relay));
     lookup.set_local_node(context_.settings.local_node);
     lookup.set_without_relays(renews && ReadOf(chunk).without_relays());
@@ -305,13 +323,13 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
   // The lease counts from before we asked (R5).
   const auto listen = [this, &key, chunk, own_put, failed_relay, now, term](Instant then, Answer answer) {
     context_.pending_requests.Withdraw(lookups_[chunk].unanswered);
-    if (IsAnotherObject(chunk, answer)) answer = NoAnswer::kUnreachable;
     if (WaitsForWriter(then, chunk, answer, own_put)) return Wake();
     const StopReason outcome = OutcomeOf(key, answer);
     const auto* hit = outcome == StopReason::kNone ? std::get<const wire::LookupAnswer*>(answer) : nullptr;
     if (hit != nullptr) {
       if (std::exchange(lookups_[chunk].awaited, false)) written_at_ = then;
       Found(chunk, *hit, now, term);
+      if (chunk < readable_) Admit(then, chunk);
     } else if (MayBePut(answer) && !chunks_[chunk].found && then < wait_until_) {
       lookups_[chunk].missed_as = outcome;
       lookups_[chunk].awaited = true;
@@ -324,6 +342,7 @@ void RestoreCall::LookUp(Instant now, size_t chunk, Duration term) {
     Wake();
   };
   lookups_[chunk].missed_at = kNever;
+  if (!chunks_[chunk].found) lookups_[chunk].counted = false;
   lookups_[chunk].unanswered = context_.pending_requests.Ask(now, key, write, listen);
   // The first renewal is early, since a crowd may be gathering just behind this reader.
   renew_at_ = std::min(renew_at_, now + (chunks_[chunk].found ? term : timing().restore_lease) * 2 / 3);
@@ -336,8 +355,12 @@ void RestoreCall::Found(size_t chunk, const wire::LookupAnswer& hit, Instant ask
     if (read > chunk || !chunk_reads_[read].HasPlaceFor(hit)) read = chunk;
     lookups_[chunk].read = read;
   }
+  const ObjectId before = chunks_[chunk].found ? ReadOf(chunk).object().id : ObjectId{};
   ReadOf(chunk).Found(chunks_[chunk], hit, asked_at, term);
-  if (chunk < readable_) ReadOf(chunk).Admit(chunks_[chunk]);
+  if (lookups_[chunk].route == Route::kNone || ReadOf(chunk).object().id == before) return;
+  // Its read has started over with another object, which its slot is not for.
+  if (slots_ && !KVTARN_MUTANT("slot_outlasts_its_object")) slots_->Release(chunk);
+  lookups_[chunk].route = Route::kToRead;
 }
 
 // It asks again ever less often. The chunks that one frame has answered for are asked for again in one.

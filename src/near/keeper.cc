@@ -7,6 +7,8 @@ namespace {
 
 // A use that outlasts so many later ones of its rank counts as a new one.
 constexpr size_t kMostUses = 256;
+// Of all ranks, which bounds its memory.
+constexpr size_t kMostPins = 4 * kMostWants;
 
 void Tell(const std::function<void(const Item&)>& hook, const Item& item) {
   if (hook) hook(item);
@@ -80,7 +82,7 @@ void Keeper::Finish() {
 
 void Keeper::Want(RankId rank, const Note& want) {
   const auto named = named_.find(want.item);
-  if (ranks_.at(rank).pins.size() >= kMostWants || (named != named_.end() && want.kind == Note::Kind::kOffer))
+  if (ranks_.at(rank).pins.size() >= kMostWants || pins_ >= kMostPins || (named != named_.end() && want.kind == Note::Kind::kOffer))
     return Answer(rank, {Note::Kind::kNoSlot, want.want});
   if (named == named_.end()) return Fill(rank, want);
   const Offset offset = named->second;
@@ -113,8 +115,8 @@ void Keeper::Fill(RankId rank, const Note& want) {
 
 void Keeper::AddPin(RankId rank, const Note& want, Offset offset) {
   Slot& slot = slots_.at(offset);
+  ++pins_;
   if (slot.pins++ == 0) {
-    ++pinned_slots_;
     unpinned_.erase(slot.age);
     unheld_.Take(offset, EndOf(offset));
   }
@@ -157,8 +159,8 @@ void Keeper::Release(PinId pin, bool damaged) {
     Tell(hooks_.damaged, slot.item);
     if (!KVTARN_MUTANT("damaged_slot_stays")) Unname(slot);
   }
+  --pins_;
   if (--slot.pins > 0) return;
-  --pinned_slots_;
   unheld_.GiveBack(offset, std::min(EndOf(offset), limit_));
   if (!slot.named) return Erase(offset);
   if (EndOf(offset) > limit_) return Evict(offset);

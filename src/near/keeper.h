@@ -47,7 +47,7 @@ class Keeper {
   uint64_t reach() const;
   uint64_t used_bytes() const { return used_bytes_; }
   size_t slot_count() const { return slots_.size(); }
-  bool idle() const { return pinned_slots_ == 0; }
+  bool idle() const { return pins_ == 0; }
 
  private:
   using Offset = uint64_t;
@@ -101,7 +101,7 @@ class Keeper {
 
   uint64_t limit_ = 0;
   uint64_t used_bytes_ = 0;
-  size_t pinned_slots_ = 0;
+  size_t pins_ = 0;
   std::map<Offset, Slot> slots_;
   absl::flat_hash_map<Item, Offset> named_;
   absl::btree_map<Age, Offset> unpinned_;  // All are ready, and below the limit.

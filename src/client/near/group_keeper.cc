@@ -65,7 +65,9 @@ class GroupKeeper::Impl {
     auto memory = SharedMemory::Create(size_bytes);
     if (!memory.ok()) co_return Resign(memory.status());
     memory_ = *std::move(memory);
-    const auto send = [this](RankId rank, std::span<const near::Note> notes) { ranks_.at(rank)->Send(notes); };
+    const auto send = [this](RankId rank, std::span<const near::Note> notes) {
+      ranks_.at(rank)->Send(notes);
+    };
     keeper_.emplace(memory_->region(), timing, near::Keeper::Hooks{send});
     keeper_->SetLimit(size_bytes);
     net::Spawn(io_, Accept());
@@ -99,11 +101,13 @@ class GroupKeeper::Impl {
   net::Task<void> Accept() {
     for (uint64_t number = 1;; ++number) {
       asio::error_code error;
-      Local::socket socket = co_await acceptor_.async_accept(asio::redirect_error(asio::use_awaitable, error));
+      Local::socket socket =
+          co_await acceptor_.async_accept(asio::redirect_error(asio::use_awaitable, error));
       if (error) {
         co_await net::Sleep(kAcceptPause);
       } else {
-        net::Spawn(io_, Serve(RankId{number}, ranks_[RankId{number}] = std::make_shared<Link>(std::move(socket))));
+        net::Spawn(io_,
+                   Serve(RankId{number}, ranks_[RankId{number}] = std::make_shared<Link>(std::move(socket))));
       }
     }
   }

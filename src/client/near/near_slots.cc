@@ -68,10 +68,13 @@ void NearSlots::Set(size_t index, Entry& entry, State state) {
 
 void NearSlots::Count(size_t index, const Entry& entry, int sign) {
   const auto add = [sign](uint64_t amount, auto&... totals) { ((totals += sign * amount), ...); };
-  const auto list = [&](absl::btree_set<size_t>& set) { sign > 0 ? void(set.insert(index)) : void(set.erase(index)); };
+  const auto list = [&](absl::btree_set<size_t>& set) {
+    sign > 0 ? void(set.insert(index)) : void(set.erase(index));
+  };
   const uint64_t bytes = near::SlotBytes(entry.item.size_bytes);
   if (entry.state < State::kFilling) add(1, open_wants_, rank_.open_wants_);
-  if (entry.state == State::kWaiting || entry.state == State::kBehindLongerJob) add(entry.item.size_bytes, awaited_bytes_);
+  if (entry.state == State::kWaiting || entry.state == State::kBehindLongerJob)
+    add(entry.item.size_bytes, awaited_bytes_);
   if (entry.state == State::kBehindLongerJob) list(behind_longer_job_);
   if (entry.state == State::kUnsent) {
     list(unsent_);
@@ -119,7 +122,7 @@ void NearSlots::Send(size_t index) {
                            .want = {number_, index},
                            .item = entry.item,
                            .use = use_,
-.depth = entry.depth,
+                           .depth = entry.depth,
                            .job_bytes = job_bytes()});
 }
 
@@ -130,7 +133,8 @@ void NearSlots::Hear(const near::Note& answer) {
   Entry& entry = want->second;
   if (answer.kind == Kind::kWait) {
     KVTARN_REACHED("rank_waited_for_a_fill");
-    return Set(index, entry, answer.job_bytes / 2 > job_bytes() ? State::kBehindLongerJob : State::kWaiting);
+    Set(index, entry, answer.job_bytes / 2 > job_bytes() ? State::kBehindLongerJob : State::kWaiting);
+    return listener_(index, Answer::kLater, {});
   }
   const bool fill = answer.kind == Kind::kFill;
   const std::span<std::byte> slots = rank_.keeping_->region->slots;
@@ -142,12 +146,13 @@ void NearSlots::Hear(const near::Note& answer) {
   moved_ = true;
   entry.region = rank_.keeping_->region;
   Set(index, entry, fill ? State::kFilling : State::kHeld);
-  listener_(index, fill ? Answer::kFill : Answer::kReady, slots.subspan(answer.offset, entry.item.size_bytes));
+  listener_(index, fill ? Answer::kFill : Answer::kReady,
+            slots.subspan(answer.offset, entry.item.size_bytes));
 }
 
-// A filler's own read leaves slow sources, and the keeper does without a silent one. But it may have more time
-// than this call. And links serve short jobs first, so a much longer one is awaited only for as long as this
-// call would need by itself.
+// A filler's own read leaves slow sources, and the keeper does without a silent one. But it may have more
+// time than this call. And links serve short jobs first, so a much longer one is awaited only for as long as
+// this call would need by itself.
 Instant NearSlots::Poll(Instant now, const std::function<uint64_t()>& link_bytes_per_s) {
   if (std::exchange(moved_, false) || open_wants_ == 0) waits_until_ = kNever;
   if (behind_longer_job_.empty()) leaves_longer_job_at_ = kNever;

@@ -4,9 +4,14 @@
 
 #include <map>
 
+#include "client/deliveries.h"
 #include "client/near/rank.h"
 
 namespace kvtarn::client {
+
+inline near::Item ItemOf(const HashedKey& key, const StoredForm& form) {
+  return {key.key, form.binding, form.object, form.checksum, form.size_bytes};
+}
 
 // It releases its slots when it is destroyed, so by then nothing may be using them.
 class NearSlots {
@@ -20,8 +25,8 @@ class NearSlots {
     uint64_t job_bytes = 0;  // If known.
   };
 
-  enum class Answer { kReady, kFill, kNone };
-  // Told once of each want that is not released first. It must not call back.
+  enum class Answer { kReady, kFill, kNone, kLater };
+  // Told of each want that is not released first: once, not counting kLater. It must not call back.
   using Listener = std::function<void(size_t index, Answer answer, std::span<std::byte> slot)>;
 
   NearSlots(Rank& rank, const Terms& terms, Listener listener);
@@ -75,8 +80,8 @@ class NearSlots {
 
   std::map<size_t, Entry> wants_;
   uint64_t wanted_bytes_ = 0;  // By all that it has ever had.
-  uint64_t use_ = 0;  // As in a note,
-  uint64_t use_depth_ = 0;  // and where it began.
+  uint64_t use_ = 0;           // As in a note,
+  uint64_t use_depth_ = 0;     // and where it began.
   // These follow from the states of the wants.
   absl::btree_set<size_t> unsent_;
   absl::btree_set<size_t> behind_longer_job_;

@@ -51,22 +51,6 @@ class RestoreCallTest : public testing::Test, private Mover {
     return outcome;
   }
 
-  // Returns what the keeper of shared buffers is told.
-  ChunkOutcomes FetchAndRunOutOfMemory() {
-    ChunkOutcomes told;
-    RestoreRequest request{.keys = {{.key = {.high = kMiB}}},
-                           .past_gaps = true,
-                           .part_of = Job{},
-                           .on_outcomes = [&](ChunkOutcomes outcomes) { told = std::move(outcomes); }};
-    std::vector<std::byte> slot(kMiB);
-    request.ReadInto(std::array{Buffer{slot}});
-    client_.Fetch({CallId{}, now_, now_ + 1s}, std::move(request), [] {});
-    Pass(5ms);
-    client_.CancelAll(StopReason::kOverloaded);
-    Pass(5ms);
-    return told;
-  }
-
   // The sum of `measure` over the reads that the mover has.
   uint64_t Held(const std::function<uint64_t(const wire::Read&)>& measure) const {
     uint64_t sum = 0;
@@ -121,7 +105,7 @@ class RestoreCallTest : public testing::Test, private Mover {
   std::map<std::string, uint64_t> pace_;
   std::string relay_;  // A node that is listed as a relay, until the client says that it has failed.
   std::set<std::string> next_relays_;  // The first of these then takes its place.
-  bool only_for_renewals_ = false;  // The relay is listed.
+  bool only_for_renewals_ = false;     // The relay is listed.
   bool holders_absent_ = false;
   std::map<std::string, PartResult> refusals_;  // How the transfers with these nodes end.
   InboundLink link_{.bytes_per_s = 1000 * kMiB, .horizon = 4ms};
@@ -458,13 +442,6 @@ TEST_F(RestoreCallTest, TakesAllThatItHasAskedOfANodeThatTrickles) {
   const Outcome& outcome = Restore(4 * kMiB, 5s, 50);
   Pass(110ms);
   EXPECT_TRUE(IsWhole(outcome.result));
-}
-
-TEST_F(RestoreCallTest, AKeeperThatHasNoMemoryTellsNoOtherRankThatThePoolIsOverloaded) {
-  pace_ = {{"a", 1}};
-  const Outcome& own = Restore(kMiB);
-  EXPECT_EQ(FetchAndRunOutOfMemory(), (ChunkOutcomes{{0, StopReason::kUnavailable}}));
-  EXPECT_EQ(own.result->stopped_by, StopReason::kOverloaded);
 }
 
 }  // namespace

@@ -1,0 +1,173 @@
+#include "client/near/keeper_search.h"
+
+#include <asio/redirect_error.hpp>
+#include <asio/use_awaitable.hpp>
+
+#include "base/log.h"
+#include "client/near/group_keeper.h"
+#include "near/meeting.h"
+#include "near/shared_memory.h"
+
+namespace kvtarn::client {
+namespace {
+
+using near::Link;
+
+// Between two attempts to join.
+constexpr Duration kLeastPause = 2ms;
+constexpr Duration kLongestPause = 2s;
+
+Credential CredentialOf(const net::Identity& identity) {
+  const std::vector<std::string> tokens = identity.RecentTokens();
+  return tokens.empty() ? Credential{} : Credential::Parse(tokens.front());
+}
+
+// An abstract socket, which ends with its process. Anybody can see its name, so no secret goes into that.
+std::string GroupSocket(const ClientOptions& options, const net::Identity& identity) {
+  if (options.share_with.empty()) return "";
+  const std::string group = absl::StrCat(near::kNotesVersion, "\n", geteuid(), "\n", options.address, "\n",
+                                         CredentialOf(identity).scope, "\n", options.share_with);
+  return std::string(1, '\0') + "kvtarn-buffers-" + ToString(HashKey(options.name_space, group).key);
+}
+
+}  // namespace
+
+class KeeperSearch::Impl {
+ public:
+  Impl(const ClientOptions& options, const Timing& timing, const net::Identity& identity,
+       net::ActorLoop& loop, Rank& rank)
+      : timing_(timing),
+        identity_(identity),
+        wants_node_(options.near_copies),
+        local_node_(options.local_node),
+        group_socket_(GroupSocket(options, identity)),
+        group_bytes_(group_socket_.empty() ? 0 : options.shared_bytes),
+        loop_(loop),
+        rank_(rank) {}
+
+  void BelongTo(Instant now, PoolId pool) {
+    if (pool == PoolId{} || std::exchange(pool_, pool) != PoolId{}) return;
+    if (wants_node_ || group_bytes_ > 0) rank_.Seek(now);
+    wants_node_ ? net::Spawn(loop_.io(), SeekNode()) : DoWithoutNode();
+  }
+
+ private:
+  net::Task<void> SeekNode() {
+    bool warned = false;
+    for (Duration pause = kLeastPause;; pause = std::min(2 * pause, kLongestPause)) {
+      Credential credential = CredentialOf(identity_);
+      absl::StatusOr<near::Met> met = co_await near::MeetNode(pool_, local_node_, credential, group_bytes_);
+      absl::Status outcome = met.status();
+      if (met.ok()) outcome = co_await Stay(met->link, std::move(met->region), /*by_node=*/true);
+      if (outcome.ok()) pause = kLeastPause;
+      if (!outcome.ok() && !absl::IsNotFound(outcome) && !std::exchange(warned, true))
+        KVTARN_LOG(kWarn, "cannot use near copies; restoring without them", {"reason", outcome.ToString()});
+      DoWithoutNode();
+      co_await net::Sleep(pause);
+    }
+  }
+
+  void DoWithoutNode() {
+    if (group_bytes_ == 0) {
+      Tell(&Rank::Leave);
+    } else if (!std::exchange(seeks_group_, true)) {
+      net::Spawn(loop_.io(), SeekGroup());
+    }
+  }
+
+  net::Task<void> SeekGroup() {
+    for (Duration pause = kLeastPause; !at_node_;) {
+      absl::Status outcome = KeepIfNobodyDoes();
+      if (outcome.ok()) outcome = co_await StayInGroup();
+      if (keeper_ && !keeper_->status().ok()) outcome = std::exchange(keeper_, nullptr)->status();
+      const Duration next = outcome.ok() ? kLeastPause : std::min(2 * pause, kLongestPause);
+      if (std::exchange(pause, next) < kLongestPause && next == kLongestPause)
+        KVTARN_LOG(kWarn, "cannot share buffers; restoring without them", {"reason", outcome.ToString()});
+      if (!at_node_) co_await net::Sleep(pause);
+    }
+    keeper_.reset();
+    seeks_group_ = false;
+  }
+
+  std::string GroupSecret() const { return group_socket_ + CredentialOf(identity_).secret; }
+
+  absl::Status KeepIfNobodyDoes() {
+    if (keeper_) return absl::OkStatus();
+    auto keeper = GroupKeeper::StartIfFirst(
+        group_socket_, [this] { return GroupSecret(); }, group_bytes_, timing_);
+    if (!keeper.ok()) return keeper.status();
+    keeper_ = *std::move(keeper);
+    return absl::OkStatus();
+  }
+
+  net::Task<absl::Status> StayInGroup() {
+    near::Local::socket socket(loop_.io());
+    asio::error_code error;
+    const near::Local::endpoint keeper(group_socket_);
+    co_await socket.async_connect(keeper, asio::redirect_error(asio::use_awaitable, error));
+    if (error) co_return absl::UnavailableError(error.message());
+    const auto link = std::make_shared<Link>(std::move(socket));
+    const absl::Status greeted = co_await link->Greet(Link::Side::kRank, GroupSecret());
+    if (!greeted.ok()) co_return greeted;
+    net::Fd file = co_await link->ReceiveFile();
+    if (at_node_) co_return absl::OkStatus();
+    co_return co_await Stay(link, std::move(file), /*by_node=*/false);
+  }
+
+  // OK if it has joined, and that keeper has since gone or been replaced by the node.
+  net::Task<absl::Status> Stay(std::shared_ptr<Link> link, net::Fd file, bool by_node) {
+    auto opened = near::SharedMemory::Open(std::move(file));
+    if (!opened.ok()) co_return opened.status();
+    const std::shared_ptr<const near::SharedMemory> memory = *std::move(opened);
+    if (link_) link_->HangUp();
+    link_ = link;
+    at_node_ = by_node;
+    Rank::Keeping keeping;
+    keeping.region = std::shared_ptr<const near::Region>(memory, &memory->region());
+    keeping.send = [link](const std::vector<near::Note>& notes) { link->Send(notes); };
+    keeping.by_node = by_node;
+    Tell([keeping](Rank& rank, Instant now) { rank.Join(now, keeping); });
+    const auto deliver = [this, &link](std::span<const near::Note> notes) {
+      if (link_ != link) return;
+      Tell([copy = std::vector(notes.begin(), notes.end())](Rank& rank, Instant now) {
+        rank.Receive(now, copy);
+      });
+    };
+    co_await link->ReceiveAll(deliver);
+    if (link_ == link) {
+      link_ = nullptr;
+      at_node_ = false;
+      Tell(&Rank::Seek);
+    }
+    co_return absl::OkStatus();
+  }
+
+  // As part of a turn, so that the calls are polled afterwards.
+  void Tell(std::function<void(Rank& rank, Instant now)> event) {
+    loop_.Post([this, event = std::move(event)](Instant now) { event(rank_, now); });
+  }
+
+  const Timing timing_;
+  const net::Identity identity_;
+  const bool wants_node_;
+  const std::string local_node_;
+  const std::string group_socket_;
+  const uint64_t group_bytes_;  // Zero without `share_with`.
+  net::ActorLoop& loop_;
+  Rank& rank_;
+
+  PoolId pool_{};
+  std::shared_ptr<Link> link_;  // To the rank's keeper.
+  bool at_node_ = false;
+  bool seeks_group_ = false;
+  std::unique_ptr<GroupKeeper> keeper_;
+};
+
+KeeperSearch::KeeperSearch(const ClientOptions& options, const Timing& timing, const net::Identity& identity,
+                           net::ActorLoop& loop, Rank& rank)
+    : impl_(std::make_unique<Impl>(options, timing, identity, loop, rank)) {}
+KeeperSearch::~KeeperSearch() = default;
+
+void KeeperSearch::BelongTo(Instant now, PoolId pool) { impl_->BelongTo(now, pool); }
+
+}  // namespace kvtarn::client
