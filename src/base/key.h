@@ -37,7 +37,8 @@ struct HashedKey {
   Checksum binding;
   bool grouped = false;
 
-  // Object::unpacked_bytes go into the checksum too. So raw bytes never pass for packed ones, nor the reverse.
+  // Object::unpacked_bytes go into the checksum too. So raw bytes never pass for packed ones, nor the
+  // reverse.
   Checksum BindingFor(uint32_t unpacked_bytes) const { return binding + Checksum{.low = unpacked_bytes}; }
 };
 

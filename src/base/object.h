@@ -67,7 +67,7 @@ struct Object {
   // Zero unless it is packed (pack/format.h). It is then the length of each key's raw bytes. All other sizes
   // and sums are of the stored bytes.
   uint32_t unpacked_bytes = 0;
-  RunMembers members = {};    // Readers and relays are not given this.
+  RunMembers members = {};  // Readers and relays are not given this.
 
   bool operator==(const Object&) const = default;
   Birth birth() const { return {epoch, id}; }
@@ -102,7 +102,8 @@ struct Object {
   bool HasValidSize() const {
     return IsObjectSize(size_bytes) && data_pieces >= 1 && data_pieces <= kMaxDataPieces &&
            member_count != 1 && member_count <= kMaxRunMembers && size_bytes % key_count() == 0 &&
-           (members.list().empty() || has_list()) && IsObjectSize(raw_bytes()) && raw_bytes() >= member_bytes();
+           (members.list().empty() || has_list()) && IsObjectSize(raw_bytes()) &&
+           raw_bytes() >= member_bytes();
   }
   bool IsValid() const {
     return HasValidSize() && wanted_replicas >= 1 && wanted_replicas <= kMaxWantedReplicas &&

@@ -86,7 +86,8 @@ class ChunkRead {
   void Admit(const Chunk& chunk);
   // Its buffer has been filled from the shared buffers, where another ChunkRead has verified it.
   void Copied(Chunk& chunk) { Fail(chunk, StopReason::kNone); }
-  // This slot is said to have its stored bytes, so that they need only be delivered. It has not been admitted.
+  // This slot is said to have its stored bytes, so that they need only be delivered. It has not been
+  // admitted.
   void FoundIn(Chunk& chunk, std::span<std::byte> slot);
   // Its slot did not deliver. It is as it was before it had one, and must be admitted again.
   void ReadAgain(Chunk& chunk);

@@ -86,7 +86,8 @@ bool Overlap(std::span<const Buffer> buffers) {
 
 std::optional<Layout> Checked(const std::optional<Layout>& layout) {
   Require(!layout || pack::IsValid(*layout),
-          "a layout's planes, block_tokens and row must be at least 1, and a block at most ", kMaxObjectBytes >> 20, " MiB");
+          "a layout's planes, block_tokens and row must be at least 1, and a block at most ",
+          kMaxObjectBytes >> 20, " MiB");
   return layout;
 }
 

@@ -11,9 +11,11 @@ namespace kvtarn::client {
 namespace {
 
 constexpr uint64_t kBlocksOfPart = 4;
-// Raw bytes are read once, into a tile that stays in the nearest cache, and are summed and written from there.
+// Raw bytes are read once, into a tile that stays in the nearest cache, and are summed and written from
+// there.
 constexpr size_t kTileBytes = 16 << 10;
-// So much may be out of callers' buffers at a time, and one object more. It is held only while it is unpacked.
+// So much may be out of callers' buffers at a time, and one object more. It is held only while it is
+// unpacked.
 constexpr uint64_t kMostMovedOutBytes = 16 << 20;
 
 uint64_t PartBytes() { return kBlocksOfPart * BlockBytes(); }
@@ -26,7 +28,8 @@ class StoredSum {
       : form_(form),
         stride_(PieceBytes(form.size_bytes, form.data_pieces)),
         sums_(form.data_pieces * PartsOf(stride_)) {
-    for (uint32_t piece = 0; piece < form.data_pieces; ++piece) AppendPiece(bytes, form.data_pieces, piece, padded_);
+    for (uint32_t piece = 0; piece < form.data_pieces; ++piece)
+      AppendPiece(bytes, form.data_pieces, piece, padded_);
   }
 
   size_t part_count() const { return sums_.size(); }
@@ -90,7 +93,8 @@ struct Deliveries::Open {
 };
 
 // Packed bytes are read twice, to sum them and to unpack them, and may change in between. That is safe:
-//   1. The sum is taken with the unpacker's private copy of the header, so it proves that copy to be the writer's.
+//   1. The sum is taken with the unpacker's private copy of the header, so it proves that copy to be the
+//   writer's.
 //   2. The header has the sum of the raw bytes, which the unpacker compares with those that it delivers.
 bool Deliveries::Open::Prepare() {
   ConstPieces stored = {delivery.from};
@@ -109,7 +113,9 @@ bool Deliveries::Open::Prepare() {
 // A part sums about the bytes that it then unpacks, so that it finds them in the cache.
 void Deliveries::Open::RunPart(size_t part) {
   if (!unpacker) return sum->SumPart(part, &delivery.into);
-  const auto first_sum = [&](size_t of) { return sum ? (of * sum->part_count() + part_count() - 1) / part_count() : 0; };
+  const auto first_sum = [&](size_t of) {
+    return sum ? (of * sum->part_count() + part_count() - 1) / part_count() : 0;
+  };
   for (size_t each = first_sum(part); each < first_sum(part + 1); ++each) sum->SumPart(each, nullptr);
   unpacker->UnpackPart(static_cast<uint32_t>(part));
 }
@@ -172,12 +178,12 @@ void Deliveries::MoveOut(DeliveryId id, Open& open) {
 
 void Deliveries::Run(DeliveryId id, Open& open) {
   if (!open.Prepare()) return EndSoon(id, Delivered::kBad);
-  open.work = mover_.StartWork(
-      {open.part_count(), SizeOf(open.delivery.into), open.delivery.due, std::bind_front(&Open::RunPart, &open), open.first_byte()},
-      [this, id, &open](Instant now, bool whole) {
-        if (!whole) return End(now, id, Delivered::kCancelled);
-        End(now, id, open.IsRight() ? Delivered::kGood : Delivered::kBad);
-      });
+  open.work = mover_.StartWork({open.part_count(), SizeOf(open.delivery.into), open.delivery.due,
+                                std::bind_front(&Open::RunPart, &open), open.first_byte()},
+                               [this, id, &open](Instant now, bool whole) {
+                                 if (!whole) return End(now, id, Delivered::kCancelled);
+                                 End(now, id, open.IsRight() ? Delivered::kGood : Delivered::kBad);
+                               });
 }
 
 // Only the mover can make an event.

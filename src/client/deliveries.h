@@ -19,7 +19,7 @@ struct StoredForm {
   ObjectId object{};
   uint32_t size_bytes = 0;
   uint32_t data_pieces = 1;
-  uint32_t member = 0;  // Its place in its run, on which its sums depend.
+  uint32_t member = 0;          // Its place in its run, on which its sums depend.
   uint32_t unpacked_bytes = 0;  // As in Object.
   Checksum checksum;
   Checksum binding;  // HashedKey::BindingFor those.

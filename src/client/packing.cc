@@ -7,7 +7,8 @@ Packing::Packing(Mover& mover, const Layout& layout, const Put& put, Staging::Bu
     : mover_(mover), attempt_(*put.unpacked_attempt()), memory_(std::move(memory)) {
   Work work{.due = due, .borrows = Slice(put.keys().front()->bytes, 0, 1).front().data()};
   for (const PutKey* key : put.keys()) {
-    const std::span<std::byte> stored = memory_->subspan(members_.size() * key->packed_bytes, key->packed_bytes);
+    const std::span<std::byte> stored =
+        memory_->subspan(members_.size() * key->packed_bytes, key->packed_bytes);
     members_.emplace_back(pack::Packer(layout, key->bytes, stored));
     work.bytes += SizeOf(key->bytes);
   }

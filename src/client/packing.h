@@ -13,7 +13,8 @@ namespace kvtarn::client {
 class Packing {
  public:
   // For the Put's unpacked_attempt. `memory` has its size.
-  Packing(Mover& mover, const Layout& layout, const Put& put, Staging::Buffer memory, Instant due, std::function<void(Instant now)> done);
+  Packing(Mover& mover, const Layout& layout, const Put& put, Staging::Buffer memory, Instant due,
+          std::function<void(Instant now)> done);
   Packing(const Packing&) = delete;
 
   // Makes `done` come promptly. What it has made is then of no use.

@@ -52,7 +52,8 @@ void PublishCall::ChooseForm(PutKey& key) const {
     key.packed_bytes = static_cast<uint32_t>(pack::PackedBytes(SizeOf(key.bytes)).value());
 }
 
-// A run's keys are of one group, one size and one form, and all different. Any other key is alone in its list.
+// A run's keys are of one group, one size and one form, and all different. Any other key is alone in its
+// list.
 std::vector<Put::Keys> PublishCall::FormRuns() {
   std::vector<Put::Keys> runs;
   absl::flat_hash_map<std::tuple<uint64_t, uint64_t, uint32_t>, size_t> latest;
@@ -62,7 +63,8 @@ std::vector<Put::Keys> PublishCall::FormRuns() {
       const uint64_t bytes = SizeOf(key.bytes);
       const uint64_t most = std::min<uint64_t>(kMaxRunMembers, context_.settings.most_run_bytes / bytes);
       const auto same = [&](const PutKey* other) { return other->key.key == key.key.key; };
-      size_t& open = latest.try_emplace({key.key.key.high & kShardBits, bytes, key.packed_bytes}, run).first->second;
+      size_t& open =
+          latest.try_emplace({key.key.key.high & kShardBits, bytes, key.packed_bytes}, run).first->second;
       if (open < run && runs[open].size() >= most) open = run;
       if (open < run && (std::ranges::none_of(runs[open], same) || KVTARN_MUTANT("key_twice_in_a_run")))
         run = open;
@@ -110,7 +112,8 @@ Instant PublishCall::Advance(Instant now) {
   MakeOffers(now);
   PackMore(now);
   const bool advancing = live_offers_ > 0 || borrowed_ > 0 || awaits_staging_;
-  // A Put holds its packed bytes until it is published, so it does not put that off while others need the room.
+  // A Put holds its packed bytes until it is published, so it does not put that off while others need the
+  // room.
   const bool hurry = context_.staging_waiters > 0;
   const Instant publish_by = hurry ? now : deadline() - timing().claim_term;
   const bool newly_short = !std::exchange(short_of_staging_, hurry) && hurry;
@@ -188,8 +191,9 @@ void PublishCall::PackMore(Instant now) {
     }
     ++borrowed_;
     packed_ahead_bytes_ += account.ahead_bytes = account.put.size_bytes();
-    account.packing = std::make_unique<Packing>(context_.mover, *layout_, account.put, std::move(memory), now + kPackingYields,
-                                                [this, put](Instant then) { OnPacked(then, put); });
+    account.packing =
+        std::make_unique<Packing>(context_.mover, *layout_, account.put, std::move(memory),
+                                  now + kPackingYields, [this, put](Instant then) { OnPacked(then, put); });
   }
   AwaitStaging(wants_more());
 }

@@ -1,5 +1,6 @@
 // Publish: a batch of Puts, whose replicas are offered to their nodes in order and well ahead. A Put that has
-// its ticket never waits for another's. Those that are to be packed are packed a little ahead of their offers.
+// its ticket never waits for another's. Those that are to be packed are packed a little ahead of their
+// offers.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -61,8 +62,8 @@ class PublishCall final : public Call {
     std::vector<Offer*> offers = {};
     std::unique_ptr<Packing> packing = {};  // While it is under way.
     uint64_t ahead_bytes = 0;               // In `packed_ahead_bytes_`.
-    bool opened = false;   // It may claim its keys.
-    bool counted = false;  // In `open_count_`.
+    bool opened = false;                    // It may claim its keys.
+    bool counted = false;                   // In `open_count_`.
     bool ended = false;
   };
 
@@ -103,10 +104,11 @@ class PublishCall final : public Call {
   size_t shed_from_;                // The pool had no time for this one.
 
   absl::btree_set<size_t> to_pack_;  // The Puts that may have a ticket and no packed bytes.
-  uint64_t packed_ahead_bytes_ = 0;  // Of the Puts that are being packed, or have been and are not yet offered.
-  size_t borrowed_ = 0;              // How much work of the mover's reads the caller's buffers.
-  bool short_of_staging_ = false;    // Some publish was, when the Puts were last told.
-  bool awaits_staging_ = false;      // This one is.
+  uint64_t packed_ahead_bytes_ =
+      0;                           // Of the Puts that are being packed, or have been and are not yet offered.
+  size_t borrowed_ = 0;            // How much work of the mover's reads the caller's buffers.
+  bool short_of_staging_ = false;  // Some publish was, when the Puts were last told.
+  bool awaits_staging_ = false;    // This one is.
 
   absl::btree_set<size_t> offering_;  // The Puts that may have copies to send.
   Offers offers_;

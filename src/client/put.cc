@@ -13,10 +13,7 @@ constexpr int kMaxAttempts = 6;
 }  // namespace
 
 Put::Put(Context& context, Keys keys, const std::optional<GroupId>& group, std::function<void()> wake)
-    : context_(context),
-      keys_(std::move(keys)),
-      group_(group),
-      wake_(std::move(wake)) {
+    : context_(context), keys_(std::move(keys)), group_(group), wake_(std::move(wake)) {
   for (const PutKey* key : keys_) ++context_.open_puts[key->key.key];
 }
 
@@ -175,7 +172,8 @@ void Put::OnRefusal(Instant now) {
 
 // This costs no attempt, since there are fewer keys each time, or fewer to pack.
 void Put::ClaimAnew(Instant now, Keys keys) {
-  KVTARN_INVARIANT(!keys.empty() && (keys.size() < keys_.size() || unpacked_bytes() != object_.unpacked_bytes()));
+  KVTARN_INVARIANT(!keys.empty() &&
+                   (keys.size() < keys_.size() || unpacked_bytes() != object_.unpacked_bytes()));
   DropAttempt();
   keys_ = std::move(keys);
   --attempts_;
@@ -206,7 +204,8 @@ void Put::Packed(Instant now, Staging::Buffer bytes, MemberSet overflowed) {
   KVTARN_REACHED("client_stores_an_overflow_raw");
   Keys raw;
   Keys others;
-  for (size_t i = 0; i < keys_.size(); ++i) ((overflowed & OnlyMember(i)) != 0 ? raw : others).push_back(keys_[i]);
+  for (size_t i = 0; i < keys_.size(); ++i)
+    ((overflowed & OnlyMember(i)) != 0 ? raw : others).push_back(keys_[i]);
   for (PutKey* key : raw) key->packed_bytes = 0;
   if ((overflowed & OnlyMember(0)) == 0) std::swap(raw, others);
   if (!others.empty()) parted_.push_back(std::move(others));
@@ -274,7 +273,8 @@ void Put::Finish(Instant now, const Copy& copy, const PartResult& result, bool m
       return GiveUp();
     }
   }
-  ToWire(ChecksumOf(sums, is_run() ? kRunBinding : keys_.front()->key.BindingFor(unpacked_bytes())), object_.mutable_checksum());
+  ToWire(ChecksumOf(sums, is_run() ? kRunBinding : keys_.front()->key.BindingFor(unpacked_bytes())),
+         object_.mutable_checksum());
   // The last target has the parity or a whole copy, so its write has summed every byte.
   if (is_run()) object_.set_members(MembersToWire(Members(targets_.back().seal->stride_sums)));
   if (!unhurried_ || pending_request_ != Tag{}) return AskToPublish(now);

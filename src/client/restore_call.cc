@@ -193,8 +193,7 @@ void RestoreCall::Admit(size_t chunk) {
     admitted_ = std::max(admitted_, chunk + 1);
   } else if (!each.outcome) {
     const Object& object = ReadOf(chunk).object();
-    slot_reads_->Add(chunk, {each.key.key, each.key.binding, object.id, object.raw_bytes()},
-                     each.buffer);
+    slot_reads_->Add(chunk, {each.key.key, each.key.binding, object.id, object.raw_bytes()}, each.buffer);
   }
 }
 

@@ -98,7 +98,7 @@ class RestoreCall final : public Call {
   Agenda agenda_;                                    // Whoever changes a read adds it here.
   RangeReads reads_;
   std::optional<sharing::SlotReads> slot_reads_;
-  absl::btree_map<size_t, DeliveryId> deliveries_;  // By chunk.
+  absl::btree_map<size_t, DeliveryId> deliveries_;   // By chunk.
   StopReason why_cut_short_ = StopReason::kTimeout;  // Of the chunk at `failed_from_`.
 
   size_t ready_ = 0;                     // The chunks before this one are verified.

@@ -180,7 +180,9 @@ CallId ClientHost::Publish(Items items, Duration timeout, std::function<void(std
                      {KeysOf(items),
                       std::move(buffers),
                       {.proposal = static_cast<GroupId>(items.back().key.binding.high | 1)},
-                      keep_for, {}, layout},
+                      keep_for,
+                      {},
+                      layout},
                      [=, this, &call](std::vector<PutResult> results) {
                        for (size_t i = 0; i < puts.size(); ++i) {
                          puts[i]->result = results.at(i);

@@ -29,7 +29,7 @@ struct ObjectFacts;
 
 struct PutFacts {
   HashedKey key;
-  std::vector<std::byte> bytes;  // They begin with the Put's number, so no two Puts are alike.
+  std::vector<std::byte> bytes;        // They begin with the Put's number, so no two Puts are alike.
   std::vector<std::byte> packed = {};  // Empty, unless its writer has a layout that they fit.
   Time began_at{};
   std::vector<ObjectFacts*> attempts;

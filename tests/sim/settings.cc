@@ -87,10 +87,10 @@ std::string Settings::Describe() const {
   const auto ms = [](Duration duration) { return duration / 1ms; };
   return absl::StrCat(metas, " metas, ", nodes, " nodes of ", memory_bytes, "+", drives, "x", ssd_bytes,
                       " bytes in ", racks, " racks, ", clients, " clients, ", shards, " shards, ", lanes,
-                      " lanes, ", replicas, " replicas, groups of ", group_keys, packs ? ", packed" : "", "; in ms: max_lease ",
-                      ms(timing.max_lease), ", grace ", ms(timing.grace), ", claim_term ",
-                      ms(timing.claim_term), ", node_absent ", ms(timing.node_absent), ", copy_silence ",
-                      ms(timing.copy_silence), ", resend ", ms(timing.resend));
+                      " lanes, ", replicas, " replicas, groups of ", group_keys, packs ? ", packed" : "",
+                      "; in ms: max_lease ", ms(timing.max_lease), ", grace ", ms(timing.grace),
+                      ", claim_term ", ms(timing.claim_term), ", node_absent ", ms(timing.node_absent),
+                      ", copy_silence ", ms(timing.copy_silence), ", resend ", ms(timing.resend));
 }
 
 }  // namespace kvtarn::sim

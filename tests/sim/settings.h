@@ -35,7 +35,7 @@ struct Settings {
   uint32_t bars_per_pack = 512;
   uint32_t lanes = 2;  // Of each metadata server.
   Timing timing;
-  bool packs = false;  // Most clients have a layout.
+  bool packs = false;       // Most clients have a layout.
   uint32_t group_keys = 0;  // The most in a group. Zero if no key is grouped.
   Port port;                // Of every process, when no fault has changed it.
 };

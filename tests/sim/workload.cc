@@ -74,8 +74,9 @@ void Workload::GroupItems() {
 
 // Writers disagree on the layout, and some have none.
 void Workload::ChooseLayouts() {
-  constexpr std::array<Layout, 3> kLayouts = {
-      Layout{.block_tokens = 2, .row = 2}, Layout{.planes = 2, .block_tokens = 4, .row = 2}, Layout{.row = 3}};
+  constexpr std::array<Layout, 3> kLayouts = {Layout{.block_tokens = 2, .row = 2},
+                                              Layout{.planes = 2, .block_tokens = 4, .row = 2},
+                                              Layout{.row = 3}};
   for (Item& item : items_) item.size_bytes -= item.size_bytes >= 256 ? item.size_bytes % 32 : 0;
   for (ClientHost& client : world_.clients) {
     if (dice_.Chance(0.8)) client.layout = dice_.Pick(kLayouts);

@@ -122,8 +122,8 @@ void Layout(Io& io, Kind& entry) {
     io.Deadline(entry.until);
     io.Flag(entry.is_use);
   } else if constexpr (std::is_same_v<Bare, SetRecord>) {
-    auto& [key, generation, epoch, id, size, wanted, pieces, group, checksum, member_count, unpacked, members] =
-        entry.record.object;
+    auto& [key, generation, epoch, id, size, wanted, pieces, group, checksum, member_count, unpacked,
+           members] = entry.record.object;
     io.Fields(key, generation, epoch, id, size, wanted, pieces, group, checksum, member_count, unpacked,
               entry.record.uses, entry.record.depth);
     if (member_count > 0) {

@@ -10,7 +10,8 @@ constexpr uint64_t kMembersPerBucket = 2;
 
 }  // namespace
 
-uint32_t MemberTable::Add(uint32_t run, NamespaceId name_space, std::span<const RunMember> list, uint32_t note) {
+uint32_t MemberTable::Add(uint32_t run, NamespaceId name_space, std::span<const RunMember> list,
+                          uint32_t note) {
   live_ += list.size();
   buckets_.GrowTo(live_ / kMembersPerBucket + 1, HashOf);
   const uint32_t first = Allocate(static_cast<uint32_t>(list.size()) + (note != 0));

@@ -184,7 +184,8 @@ void RecordTable::FillMembers(Position position, const Record& record) {
   row.packed = object.is_packed();
   row.first_member = object.unpacked_bytes;
   if (!object.is_run()) return;
-  row.first_member = members_.Add(position, object.key.name_space, object.members.list(), object.unpacked_bytes);
+  row.first_member =
+      members_.Add(position, object.key.name_space, object.members.list(), object.unpacked_bytes);
   members_.Drop(row.first_member, dropped);
 }
 

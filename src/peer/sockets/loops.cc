@@ -123,8 +123,8 @@ void Loops::Use(int threads) {
 
 void Loops::WakeForWork() {
   const auto [parts, bytes] = work_.waiting();
-  const auto wanted =
-      static_cast<int>(std::min<uint64_t>({parts, 1 + bytes / kWorkBytesForEachThread, static_cast<uint64_t>(most_threads_)}));
+  const auto wanted = static_cast<int>(
+      std::min<uint64_t>({parts, 1 + bytes / kWorkBytesForEachThread, static_cast<uint64_t>(most_threads_)}));
   std::unique_lock lock(parking_mutex_);
   const int woken = std::min(wanted, asleep_);
   const int threads = std::min(in_use_ + wanted, most_threads_);

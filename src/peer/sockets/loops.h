@@ -1,8 +1,8 @@
 // The threads that move payload. They wait on one epoll, which gives a ready socket to one of them at a time.
 //
 // Waking a thread costs more than a slow link's bytes do, so the number in use follows the rate, and the rest
-// are parked or not yet started (journal/loops.md). They also do a client's work on bytes in memory. That goes
-// first to the parked threads, which no socket needs.
+// are parked or not yet started (journal/loops.md). They also do a client's work on bytes in memory. That
+// goes first to the parked threads, which no socket needs.
 #pragma once
 
 #include <atomic>

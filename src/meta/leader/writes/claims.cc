@@ -50,8 +50,10 @@ void Claims::Claim(const Address& from, const wire::Claim& request, uint64_t sen
     Answer(caller, wire::ClaimAnswer::LAPSED);
     return;
   }
-  Object wanted{
-      .key = key, .size_bytes = request.size_bytes(), .unpacked_bytes = request.unpacked_bytes(), .members = MembersFromWire(request.members())};
+  Object wanted{.key = key,
+                .size_bytes = request.size_bytes(),
+                .unpacked_bytes = request.unpacked_bytes(),
+                .members = MembersFromWire(request.members())};
   // A list that is malformed counts as one member, which no run may have.
   wanted.member_count = std::max<uint32_t>(wanted.members.list().size(), !request.members().empty());
   Decide(

@@ -149,7 +149,8 @@ void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
                                done(committed);
                              });
     }
-    absl::Status written = entry.object.is_run() || entry.object.is_packed() ? RecordFormat() : absl::OkStatus();
+    absl::Status written =
+        entry.object.is_run() || entry.object.is_packed() ? RecordFormat() : absl::OkStatus();
     if (written.ok() && !HoldsHorizons(entry.replica))
       written = WritePayload(*segments_, buffers.for_writes, entry, payload);
     written.ok() ? committer_->Add(entry, failed_flushes, done) : done(written);
