@@ -5,15 +5,12 @@
 namespace kvtarn::pack {
 namespace {
 
-constexpr uint64_t kRawStep = 32;
-constexpr uint64_t kPackedStep = 23;
 // Large objects get nothing extra, which would cost each of their pieces another granule.
 constexpr uint64_t kLeastLargeBytes = 64 << 10;
 constexpr uint64_t kSmallExtraBytes = 64;
 constexpr uint64_t kLeastRawBytes = 256;
 static_assert(kSmallExtraBytes % kPackedStep != 0, "The remainder tells small from large");
 static_assert(kLeastRawBytes / kRawStep * kPackedStep + kSmallExtraBytes < kLeastRawBytes);
-constexpr uint64_t kCacheLineBytes = 64;
 
 constexpr uint64_t CeilDiv(uint64_t a, uint64_t b) { return (a + b - 1) / b; }
 constexpr uint64_t RoundUp(uint64_t a, uint64_t b) { return CeilDiv(a, b) * b; }
@@ -36,7 +33,7 @@ std::optional<Geometry> Geometry::Of(const Layout& layout, uint64_t raw_bytes) {
 
   it.tiles = CeilDiv(it.values, kTileValues);
   it.bases_at = kEndsAt + it.tiles * sizeof(uint32_t);
-  it.words_at = RoundUp(it.bases_at + it.channels, it.tiles > 1 ? kCacheLineBytes : kValueBytes);
+  it.words_at = RoundUp(it.bases_at + it.channels, it.tiles > 1 ? kLineBytes : kValueBytes);
   it.patches_at = it.words_at + WordsFor(it.values) * kValueBytes;
   if (it.patches_at > it.stored_bytes) return std::nullopt;
   return it;

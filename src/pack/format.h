@@ -44,6 +44,7 @@ inline constexpr size_t kKeptWidth = 11;
 
 // A unit is sixteen lines of values, packed into eleven lines of words (pack/kernels.cc).
 inline constexpr size_t kLineValues = 32;
+inline constexpr size_t kLineBytes = kLineValues * kValueBytes;  // A cache line too.
 inline constexpr size_t kUnitValues = 16 * kLineValues;
 inline constexpr size_t kUnitWords = kKeptWidth * kLineValues;
 
@@ -78,6 +79,10 @@ struct Geometry {
 
 // Whether every dimension is at least one, and a block fits in an object.
 bool IsValid(const Layout& layout);
+
+inline constexpr uint64_t kRawStep = 32;
+inline constexpr uint64_t kPackedStep = 23;
+inline constexpr double kPackedShare = double{kPackedStep} / kRawStep;
 
 // The size of the packed form, and its inverse. It is 23/32 of the raw size, which must be a multiple of 32.
 // A small object gets a little more, for its header. No two raw sizes have the same packed size.

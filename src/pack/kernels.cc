@@ -31,7 +31,6 @@ using Tag = hn::CappedTag<uint16_t, kLineValues>;
 using Vector = hn::Vec<Tag>;
 constexpr Tag kTag;
 constexpr size_t kLanes = hn::MaxLanes(kTag);
-constexpr size_t kLineBytes = kLineValues * kValueBytes;
 constexpr size_t kHosts = kKeptWidth;
 constexpr size_t kLines = kUnitValues / kLineValues;
 
@@ -58,13 +57,12 @@ HWY_INLINE void PackGuest(const uint16_t* values, std::byte* words, Vector& last
 }
 
 // Takes the bases from one unit, and marks the values that need a patch.
-HWY_INLINE void Subtract(const std::byte* raw, const uint16_t* const* bases, uint16_t* values,
-                         uint32_t* marks) {
+HWY_INLINE void Subtract(const std::byte* raw, const uint16_t* bases, uint16_t* values, uint32_t* marks) {
   for (size_t line = 0; line < kLines; ++line) {
     uint32_t marked = 0;
     for (size_t lane = 0; lane < kLineValues; lane += kLanes) {
       const size_t at = line * kLineValues + lane;
-      const Vector value = hn::Sub(Read(raw + at * kValueBytes), Read(bases[line] + lane));
+      const Vector value = hn::Sub(Read(raw + at * kValueBytes), Read(bases + at));
       Write(value, values + at);
       uint64_t bits = 0;
       hn::StoreMaskBits(kTag, hn::Ne(hn::And(value, All(kPatchedBits)), hn::Zero(kTag)),
@@ -80,7 +78,7 @@ size_t PackUnits(const std::byte* raw, const uint16_t* const* bases, size_t unit
   HWY_ALIGN uint16_t values[kTileValues];
   uint32_t marks[kTileValues / kLineValues];
   for (size_t unit = 0; unit < units; ++unit) {
-    Subtract(raw + unit * kUnitValues * kValueBytes, bases + unit * kLines, values + unit * kUnitValues,
+    Subtract(raw + unit * kUnitValues * kValueBytes, bases[unit], values + unit * kUnitValues,
              marks + unit * kLines);
     for (size_t lane = 0; lane < kLineValues; lane += kLanes) {
       const uint16_t* from = values + unit * kUnitValues + lane;
@@ -112,38 +110,40 @@ size_t PackUnits(const std::byte* raw, const uint16_t* const* bases, size_t unit
   return count;
 }
 
-HWY_INLINE void Deliver(Vector kept, size_t line, size_t lane, const uint16_t* const* bases,
-                        uint16_t* values) {
-  Write(hn::Add(kept, Read(bases[line] + lane)), values + line * kLineValues + lane);
+HWY_INLINE void Deliver(Vector kept, size_t line, const uint16_t* bases, uint16_t* values) {
+  Write(hn::Add(kept, Read(bases + line * kLineValues)), values + line * kLineValues);
 }
 
 template <int kGuest>
-HWY_INLINE void UnpackGuest(const std::byte* words, Vector last_host, size_t lane,
-                            const uint16_t* const* bases, uint16_t* values) {
+HWY_INLINE void UnpackGuest(const std::byte* words, Vector last_host, const uint16_t* bases,
+                            uint16_t* values) {
   const Vector low = Read(words + 2 * kGuest * kLineBytes);
   const Vector high = Read(words + (2 * kGuest + 1) * kLineBytes);
-  Deliver(hn::And(low, All(kKeptBits)), 2 * kGuest, lane, bases, values);
-  Deliver(hn::And(high, All(kKeptBits)), 2 * kGuest + 1, lane, bases, values);
+  Deliver(hn::And(low, All(kKeptBits)), 2 * kGuest, bases, values);
+  Deliver(hn::And(high, All(kKeptBits)), 2 * kGuest + 1, bases, values);
   Vector guest = hn::And(hn::ShiftRight<10>(low), All(kPatchedBits >> 10));
   guest = hn::OrAnd(guest, hn::ShiftRight<5>(high), All(kPatchedBits >> 5));
   guest = hn::OrAnd(guest, hn::ShiftLeft<5 - kGuest>(last_host), All(0x8000));
-  Deliver(guest, kHosts + kGuest, lane, bases, values);
+  Deliver(guest, kHosts + kGuest, bases, values);
 }
 
-void UnpackUnits(const std::byte* words, const uint16_t* const* bases, size_t units, uint16_t* values,
+void UnpackUnits(const std::byte* words, const uint16_t* const* all_bases, size_t units, uint16_t* all_values,
                  const std::byte* later) {
-  for (size_t unit = 0; unit < units; ++unit, bases += kLines, values += kUnitValues) {
+  for (size_t unit = 0; unit < units; ++unit) {
+#pragma GCC unroll 11
     for (size_t line = 0; line < kHosts; ++line)
       __builtin_prefetch(later + (unit * kHosts + line) * kLineBytes, 0, 2);
     for (size_t lane = 0; lane < kLineValues; lane += kLanes) {
       const std::byte* from = words + (unit * kUnitWords + lane) * kValueBytes;
+      const uint16_t* bases = all_bases[unit] + lane;
+      uint16_t* values = all_values + unit * kUnitValues + lane;
       const Vector last_host = Read(from + (kHosts - 1) * kLineBytes);
-      Deliver(hn::And(last_host, All(kKeptBits)), kHosts - 1, lane, bases, values);
-      UnpackGuest<0>(from, last_host, lane, bases, values);
-      UnpackGuest<1>(from, last_host, lane, bases, values);
-      UnpackGuest<2>(from, last_host, lane, bases, values);
-      UnpackGuest<3>(from, last_host, lane, bases, values);
-      UnpackGuest<4>(from, last_host, lane, bases, values);
+      Deliver(hn::And(last_host, All(kKeptBits)), kHosts - 1, bases, values);
+      UnpackGuest<0>(from, last_host, bases, values);
+      UnpackGuest<1>(from, last_host, bases, values);
+      UnpackGuest<2>(from, last_host, bases, values);
+      UnpackGuest<3>(from, last_host, bases, values);
+      UnpackGuest<4>(from, last_host, bases, values);
     }
   }
 }
@@ -177,6 +177,7 @@ void StreamBytes(const std::byte* from, size_t bytes, std::byte* to) {
   const size_t head = std::min(bytes, -reinterpret_cast<uintptr_t>(to) % kLineBytes);
   const size_t end = bytes - (bytes - head) % kLineBytes;
   if (head > 0) std::memcpy(to, from, head);
+#pragma GCC unroll 4
   for (size_t at = head; at < end; at += hn::Lanes(kWide) * sizeof(uint32_t)) {
     hn::Vec<decltype(kWide)> vector;
     std::memcpy(&vector.raw, from + at, sizeof vector.raw);

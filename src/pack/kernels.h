@@ -1,6 +1,6 @@
 // The codec's inner loops, which are written once and compiled for each instruction set.
 //
-// Bytes need no alignment. `bases` has a pointer for each line of values, to that line's bases as bfloat16.
+// Bytes need no alignment. `bases` has a pointer for each unit, to its values' bases as bfloat16.
 #pragma once
 
 #include <cstddef>

@@ -63,7 +63,7 @@ size_t PackTail(const std::byte* raw, const uint16_t* const* bases, size_t first
   for (size_t at = first; at < end; ++at) {
     uint16_t value = 0;
     std::memcpy(&value, raw + at * kValueBytes, kValueBytes);
-    value -= bases[at / kLineValues][at % kLineValues];
+    value -= bases[at / kUnitValues][at % kUnitValues];
     if (value & kPatchedBits) patches[count++] = static_cast<uint16_t>((value & kPatchedBits) << 1 | at);
     pending |= uint32_t{std::rotl(static_cast<uint16_t>(value & kKeptBits), 1)} << pending_bits;
     if ((pending_bits += kKeptWidth) >= 16) {
@@ -116,7 +116,7 @@ class Packer::Impl {
     std::call_once(chosen_, [&] {
       const std::vector<uint8_t> exponents = ChooseBases(geometry_, raw_, kernels_);
       Store(exponents, geometry_.bases_at);
-      bases_ = BasesAsValues(exponents);
+      bases_ = Bases(geometry_.layout, exponents);
     });
     const uint64_t first = parts_.FirstTile(part);
     const uint64_t end = parts_.FirstTile(part + 1);
@@ -200,7 +200,7 @@ class Packer::Impl {
   const Scattered<const std::byte> raw_;
   const std::span<std::byte> stored_;
   std::once_flag chosen_;
-  std::vector<uint16_t> bases_;
+  Bases bases_;
   std::vector<Result> results_;
   std::atomic<uint64_t> patch_count_ = 0;  // Of the parts that have ended.
 };

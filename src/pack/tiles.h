@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <numeric>
 #include <span>
 #include <vector>
@@ -34,62 +33,43 @@ inline uint64_t WordsOfTileAt(const Geometry& geometry, uint64_t tile) {
   return geometry.words_at + tile * WordsFor(kTileValues) * kValueBytes;
 }
 
-// Each channel's base, as bfloat16.
-inline std::vector<uint16_t> BasesAsValues(std::span<const uint8_t> exponents) {
-  std::vector<uint16_t> bases(exponents.size());
-  std::ranges::transform(exponents, bases.begin(), [](uint8_t base) { return base << kExponentShift; });
-  return bases;
-}
+// Each channel's base as bfloat16. A plane's row is repeated for the length of a unit, so that the bases of a
+// unit lie side by side wherever in the row it begins. Short rows are not, or the table could outgrow the
+// object.
+class Bases {
+ public:
+  Bases() = default;
+  Bases(const Layout& layout, std::span<const uint8_t> exponents);
+
+  // From this channel on, for as long as the table has them.
+  std::span<const uint16_t> From(size_t plane, size_t column) const {
+    return std::span(table_).subspan(plane * stride_ + column, stride_ - column);
+  }
+
+ private:
+  size_t stride_ = 0;
+  std::vector<uint16_t> table_;
+};
 
 // Goes through an object's values, and gives their bases a tile at a time.
 class BaseWalk {
  public:
-  BaseWalk(const Layout& layout, std::span<const uint16_t> bases, uint64_t first_value)
-      : bases_(bases),
-        row_(layout.row),
-        block_tokens_(layout.block_tokens),
-        plane_at_(first_value / row_ / block_tokens_ % layout.planes * row_),
-        token_(first_value / row_ % block_tokens_),
-        column_(first_value % row_) {}
+  BaseWalk(const Layout& layout, const Bases& bases, uint64_t first_value);
 
-  // For each line of the next tile, a pointer to its bases. They are good until the next call.
-  const uint16_t* const* NextTile(size_t values) {
-    for (size_t line = 0; line * kLineValues < values; ++line) {
-      if (column_ + kLineValues <= row_) [[likely]] {
-        lines_[line] = &bases_[plane_at_ + column_];
-        Advance(kLineValues);
-        continue;
-      }
-      uint16_t* const gathered = &gathered_[line * kLineValues];
-      lines_[line] = gathered;
-      for (size_t done = 0; done < kLineValues;) {
-        const size_t count = std::min(kLineValues - done, row_ - column_);
-        std::memcpy(gathered + done, &bases_[plane_at_ + column_], count * kValueBytes);
-        Advance(count);
-        done += count;
-      }
-    }
-    return lines_.data();
-  }
+  // For each unit of the next tile, a pointer to its bases. They are good until the next call.
+  const uint16_t* const* NextTile(size_t values);
 
  private:
-  // To the end of the row at most.
-  void Advance(size_t values) {
-    if ((column_ += values) < row_) return;
-    column_ = 0;
-    if (++token_ < block_tokens_) return;
-    token_ = 0;
-    if ((plane_at_ += row_) == bases_.size()) plane_at_ = 0;
-  }
+  // The bases of the next values: at least one, and so many at most.
+  std::span<const uint16_t> Take(size_t most);
 
-  std::span<const uint16_t> bases_;
-  size_t row_;
-  size_t block_tokens_;
-  size_t plane_at_;
-  size_t token_;
-  size_t column_;
-  std::array<const uint16_t*, kTileValues / kLineValues> lines_;
-  std::array<uint16_t, kTileValues> gathered_;
+  const Layout layout_;
+  const Bases& bases_;
+  const uint32_t plane_values_;  // In one block.
+  uint32_t plane_;
+  uint32_t passed_;  // Of the plane's values.
+  std::array<const uint16_t*, kTileValues / kUnitValues> units_{};
+  std::array<uint16_t, kTileValues> gathered_{};
 };
 
 }  // namespace kvtarn::pack

@@ -12,9 +12,38 @@
 namespace kvtarn::pack {
 namespace {
 
-// So many tiles are unpacked, summed and written at a time.
-constexpr size_t kBatchTiles = 1;
 constexpr size_t kPrefetchTiles = 2;
+
+// Takes tiles to the caller's buffer. A cache line that two of them share is held back for the second, since
+// writing part of a line waits for the rest of it to be read.
+class Output {
+ public:
+  Output(const Scattered<std::byte>& raw, uint64_t offset, const Kernels& kernels)
+      : raw_(raw), kernels_(kernels), written_(offset) {}
+
+  uint16_t* tile() { return &values_[kLineValues]; }
+
+  // Only the last may be less than a whole tile.
+  void Write(size_t tile_bytes, bool is_last) {
+    const std::byte* const from = reinterpret_cast<const std::byte*>(tile()) - held_;
+    size_t length = held_ + tile_bytes;
+    held_ = is_last ? 0 : reinterpret_cast<uintptr_t>(raw_.From(written_ + length).data()) % kLineBytes;
+    length -= held_;
+    raw_.ForEach(written_, length, [&](std::span<std::byte> stretch, uint64_t at) {
+      kernels_.stream(from + at, stretch.size(), stretch.data());
+    });
+    written_ += length;
+    std::memcpy(values_.data(), &values_[kTileValues], kLineBytes);
+  }
+
+ private:
+  const Scattered<std::byte>& raw_;
+  const Kernels& kernels_;
+  uint64_t written_;
+  size_t held_ = 0;
+  // The last line of the tile before, and then the tile.
+  alignas(kLineBytes) std::array<uint16_t, kLineValues + kTileValues> values_{};
+};
 
 // Unpacks the values of a tile after its last whole unit.
 void UnpackTail(const std::byte* words, const uint16_t* const* bases, size_t first, size_t end,
@@ -30,7 +59,7 @@ void UnpackTail(const std::byte* words, const uint16_t* const* bases, size_t fir
       pending_bits += 16;
     }
     values[at] = (std::rotr(static_cast<uint16_t>(pending), 1) & kKeptBits) +
-                 bases[at / kLineValues][at % kLineValues];
+                 bases[at / kUnitValues][at % kUnitValues];
     pending >>= kKeptWidth;
     pending_bits -= kKeptWidth;
   }
@@ -38,6 +67,7 @@ void UnpackTail(const std::byte* words, const uint16_t* const* bases, size_t fir
 
 // No word names a place outside a whole tile.
 void Patch(const std::byte* patches, size_t count, uint16_t* tile) {
+#pragma GCC unroll 4
   for (size_t i = 0; i < count; ++i) {
     uint16_t patch = 0;
     std::memcpy(&patch, patches + i * kValueBytes, kValueBytes);
@@ -64,7 +94,7 @@ class Unpacker::Impl {
     std::call_once(read_, [&] {
       std::vector<uint8_t> exponents(geometry_.channels);
       std::memcpy(exponents.data(), &stored_[geometry_.bases_at], exponents.size());
-      bases_ = BasesAsValues(exponents);
+      bases_ = Bases(geometry_.layout, exponents);
     });
     const uint64_t first = parts_.FirstTile(part);
     const uint64_t end = parts_.FirstTile(part + 1);
@@ -73,17 +103,11 @@ class Unpacker::Impl {
 
     PayloadSummer summer(first * kTileBytes, std::min(end * kTileBytes, raw_.size()) - first * kTileBytes);
     BaseWalk walk(geometry_.layout, bases_, first * kTileValues);
-    alignas(64) uint16_t values[kBatchTiles * kTileValues] = {};
-    for (uint64_t tile = first; tile < end;) {
-      const uint64_t offset = tile * kTileBytes;
-      size_t count = 0;
-      for (; tile < end && count < std::size(values); ++tile)
-        count += UnpackTile(tile, &bounds[tile - first], walk, values + count);
-      const std::span<const std::byte> bytes = std::as_bytes(std::span(values, count));
-      raw_.ForEach(offset, bytes.size(), [&](std::span<std::byte> stretch, uint64_t at) {
-        kernels_.stream(&bytes[at], stretch.size(), stretch.data());
-      });
-      summer.Add(bytes);
+    Output output(raw_, first * kTileBytes, kernels_);
+    for (uint64_t tile = first; tile < end; ++tile) {
+      const size_t count = UnpackTile(tile, &bounds[tile - first], walk, output.tile());
+      output.Write(count * kValueBytes, tile + 1 == end);
+      summer.Add(std::as_bytes(std::span(output.tile(), count)));
     }
     StreamFence();
     sums_[part] = summer.sum();
@@ -131,7 +155,7 @@ class Unpacker::Impl {
   const std::span<const std::byte> stored_;
   const Scattered<std::byte> raw_;
   std::once_flag read_;
-  std::vector<uint16_t> bases_;
+  Bases bases_;
   std::vector<std::optional<Checksum>> sums_;  // Of each part that has been unpacked.
 };
 
