@@ -14,6 +14,7 @@ from kvtarn._async_client import AsyncClient
 from kvtarn._call import Call, Completions
 from kvtarn._client import Client
 from kvtarn._keys import chunk_keys, group_keys, namespace_for
+from kvtarn._layout import Layout
 from kvtarn._native import MAX_KEYS_PER_CALL, MAX_OBJECT_BYTES, Rejected
 from kvtarn._native import VERSION as __version__
 from kvtarn._pool import LocalPool, local_pool
@@ -28,6 +29,7 @@ __all__ = [
     "Client",
     "Completions",
     "Key",
+    "Layout",
     "LocalPool",
     "PutResult",
     "ReadResult",

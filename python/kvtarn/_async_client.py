@@ -7,6 +7,7 @@ from typing import Any, Self, TypeVar
 
 from kvtarn._call import Call, Completions, Request
 from kvtarn._client import Client
+from kvtarn._layout import Layout
 from kvtarn._types import Buffer, Key, PutResult, ReadResult
 
 T = TypeVar("T")
@@ -71,10 +72,11 @@ class AsyncClient:
         prefix: Iterable[Key] = (),
         *,
         keep_for: float = 0,
+        layout: Layout | None = None,
         timeout: float | None = None,
     ) -> list[PutResult]:
         """See Client.publish."""
-        return await self._run(self.blocking._publish(keys, buffers, prefix, keep_for, timeout))
+        return await self._run(self.blocking._publish(keys, buffers, prefix, keep_for, layout, timeout))
 
     async def remove(self, key: Key, *, timeout: float | None = None) -> bool:
         """See Client.remove."""

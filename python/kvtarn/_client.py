@@ -6,6 +6,7 @@ from typing import Self
 
 from kvtarn import _native
 from kvtarn._call import Call, Completions, Request, run, start
+from kvtarn._layout import Layout, dimensions_of
 from kvtarn._types import Buffer, Key, PutResult, ReadResult
 
 
@@ -36,6 +37,10 @@ class Client:
         # Off, since it costs a copy. ClientOptions says what it gains, from journal/shared-buffers.md.
         share_with: str | None = None,
         shared_bytes: int = 1 << 30,
+        near_copies: bool = True,
+        # It saves 28% of the bytes on links and in the pool. Off, since only the caller knows how its state
+        # lies. Give it for bfloat16. See journal/codec.md.
+        layout: Layout | None = None,
     ) -> None:
         """Returns at once: connections are made, and remade, as they are needed.
 
@@ -55,6 +60,8 @@ class Client:
             share_with: A name for the clients on this host that restore the same keys, as the ranks of a
                 model with latent attention do. What several of them want then crosses the link once.
             shared_bytes: The size of their buffers, if this client is the one that keeps them.
+            near_copies: Whether to keep and use copies in the memory of this server's node, if it has one.
+            layout: How the state that this client publishes lies, so that it is packed. Reading needs none.
         """
         if replicas is not None and replicas < 1:
             raise ValueError("replicas must be at least 1, or None for the pool's default")
@@ -77,6 +84,8 @@ class Client:
             max_connections or 0,
             share_with or "",
             shared_bytes,
+            near_copies,
+            dimensions_of(layout),
         )
 
     def put(self, key: Key, data: Buffer, *, timeout: float | None = None) -> PutResult:
@@ -146,6 +155,7 @@ class Client:
         prefix: Iterable[Key] = (),
         *,
         keep_for: float = 0,
+        layout: Layout | None = None,
         timeout: float | None = None,
     ) -> list[PutResult]:
         """Saves each buffer under its key. Give keys in prompt order, so that the tail is evicted first.
@@ -153,9 +163,10 @@ class Client:
         `prefix` is the keys that come before these in the prompt, whether or not they are cached. With them
         the pool knows how deep each chunk lies, and keeps a prompt on few nodes.
 
-        With `keep_for`, the call ends with a keep() of its keys for so many seconds.
+        With `keep_for`, the call ends with a keep() of its keys for so many seconds. A `layout` replaces
+        the client's.
         """
-        return run(self._publish(keys, buffers, prefix, keep_for, timeout))
+        return run(self._publish(keys, buffers, prefix, keep_for, layout, timeout))
 
     def remove(self, key: Key, *, timeout: float | None = None) -> bool:
         """Whether the pool confirmed that the key is gone. A node that was absent may bring it back."""
@@ -228,11 +239,12 @@ class Client:
         prefix: Iterable[Key] = (),
         *,
         keep_for: float = 0,
+        layout: Layout | None = None,
         timeout: float | None = None,
         completions: Completions | None = None,
     ) -> Call[list[PutResult]]:
         """publish(), without waiting."""
-        return start(self._publish(keys, buffers, prefix, keep_for, timeout), completions)
+        return start(self._publish(keys, buffers, prefix, keep_for, layout, timeout), completions)
 
     def start_remove(
         self, key: Key, *, timeout: float | None = None, completions: Completions | None = None
@@ -302,10 +314,12 @@ class Client:
         buffers: Iterable[Buffer],
         prefix: Iterable[Key],
         keep_for: float,
+        layout: Layout | None,
         timeout: float | None,
     ) -> Request[list[PutResult]]:
+        dimensions = dimensions_of(layout)
         return Request(
-            lambda call: self._connection.publish(call, keys, buffers, prefix, keep_for, timeout),
+            lambda call: self._connection.publish(call, keys, buffers, prefix, keep_for, dimensions, timeout),
             _put_results,
         )
 

@@ -40,6 +40,8 @@ class Connection:
         max_connections: int,
         share_with: str,
         shared_bytes: int,
+        near_copies: bool,
+        layout: tuple[int, int, int] | None,
         /,
     ) -> None: ...
     def lookup(self, call: Call, keys: Iterable[Key], read_ahead: bool, timeout: float | None) -> None: ...
@@ -63,6 +65,7 @@ class Connection:
         buffers: Iterable[Buffer],
         prefix: Iterable[Key],
         keep_for: float,
+        layout: tuple[int, int, int] | None,
         timeout: float | None,
     ) -> None: ...
     def get(self, call: Call, key: Key, timeout: float | None) -> None: ...

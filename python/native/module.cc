@@ -25,6 +25,15 @@ std::chrono::nanoseconds ToKeep(double seconds) {
   return seconds > 0 ? ToDuration(seconds) : std::chrono::nanoseconds::zero();
 }
 
+// From None, or a tuple of its dimensions.
+std::optional<Layout> ToLayout(PyObject* dimensions) {
+  if (dimensions == Py_None) return std::nullopt;
+  Layout layout;
+  if (!PyArg_ParseTuple(dimensions, "III", &layout.planes, &layout.block_tokens, &layout.row))
+    throw PythonError();
+  return layout;
+}
+
 CallOptions ToOptions(Seconds timeout, bool past_gaps = false) {
   return {.timeout = timeout ? std::optional(ToDuration(*timeout)) : std::nullopt, .past_gaps = past_gaps};
 }
@@ -74,12 +83,13 @@ void StartRestore(Connection& connection, Call& call, PyObject* keys, PyObject* 
 }
 
 void StartPublish(Connection& connection, Call& call, PyObject* keys, PyObject* buffers, PyObject* prefix,
-                  double keep_for, Seconds timeout) {
+                  double keep_for, PyObject* layout, Seconds timeout) {
   const auto names = ToKeys(keys);
   const auto earlier = ToKeys(prefix);
   CallOptions options = ToOptions(timeout);
   options.prefix = earlier;
   options.keep_for = ToKeep(keep_for);
+  options.layout = ToLayout(layout);
   const auto pieces = call.memory().ForReading(buffers);
   const auto done = [outcome = call.outcome()](std::vector<PutResult> results) {
     outcome->puts = std::move(results);
@@ -149,19 +159,23 @@ void Close(Connection& connection) { connection.Close(); }
 
 auto Connect(std::string address, std::string name_space, int replicas, double timeout, std::string token,
              std::string token_file, std::string tls_dir, std::string local_node, int threads,
-             int max_connections, std::string share_with, uint64_t shared_bytes) {
-  return std::make_unique<Connection>(ClientOptions{.address = std::move(address),
-                                                    .name_space = std::move(name_space),
-                                                    .replicas = replicas,
-                                                    .timeout = ToDuration(timeout),
-                                                    .token = std::move(token),
-                                                    .token_file = std::move(token_file),
-                                                    .tls_dir = std::move(tls_dir),
-                                                    .local_node = std::move(local_node),
-                                                    .threads = threads,
-                                                    .max_connections = max_connections,
-                                                    .share_with = std::move(share_with),
-                                                    .shared_bytes = shared_bytes});
+             int max_connections, std::string share_with, uint64_t shared_bytes, bool near_copies,
+             PyObject* layout) {
+  ClientOptions options{.address = std::move(address),
+                        .name_space = std::move(name_space),
+                        .replicas = replicas,
+                        .timeout = ToDuration(timeout),
+                        .token = std::move(token),
+                        .token_file = std::move(token_file),
+                        .tls_dir = std::move(tls_dir),
+                        .local_node = std::move(local_node),
+                        .threads = threads,
+                        .max_connections = max_connections,
+                        .share_with = std::move(share_with),
+                        .shared_bytes = shared_bytes};
+  options.near_copies = near_copies;
+  options.layout = ToLayout(layout);
+  return std::make_unique<Connection>(std::move(options));
 }
 
 size_t WaitReady(Call& call, uint64_t count, double seconds) {
