@@ -8,6 +8,8 @@
 #include <cstdint>
 #include <span>
 
+#include "kvtarn/layout.h"
+
 namespace kvtarn::bench {
 
 // It is an array of blocks x planes x tokens x channels.
@@ -15,6 +17,8 @@ inline constexpr size_t kStatePlanes = 4;
 inline constexpr size_t kStateBlockTokens = 16;
 inline constexpr size_t kStateRow = 128;
 inline constexpr size_t kStateBlockBytes = kStatePlanes * kStateBlockTokens * kStateRow * sizeof(uint16_t);
+inline constexpr Layout kStateLayout{
+    .planes = kStatePlanes, .block_tokens = kStateBlockTokens, .row = kStateRow};
 
 // Each value follows from its position.
 void FillWithState(std::span<uint16_t> values);

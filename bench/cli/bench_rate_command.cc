@@ -47,10 +47,11 @@ absl::StatusOr<bench::Report> Measure(RateFlags& flags, const bench::Fleet& flee
   }
   const auto pool = OpenPool(flags.pool, &fleet, flags.nodes);
   KVTARN_TRY(pool.status());
-  flags.options.callers_client = (*pool)->client_options();
+  ClientOptions client = (*pool)->client_options();
+  client.near_copies = false;  // It is the link's rate that is wanted.
+  flags.options.callers_client = client;
   const bench::RateOptions& options = flags.options;
-  auto report = bench::MeasureRate(options, fleet, bench::PoolOpener((*pool)->client_options(), {}),
-                                   (*pool)->servers());
+  auto report = bench::MeasureRate(options, fleet, bench::PoolOpener(client, {}), (*pool)->servers());
   if (report.ok() && !options.publishes && spec.ssd_bytes == 0) {
     const uint64_t held = bench::Total((*pool)->Survey(), &wire::NodeStats::memory_used_bytes);
     const uint64_t stored = bench::kRestoredPrompts * options.chunks * options.chunk_bytes;

@@ -15,6 +15,7 @@
 #include "bench/replay/coding_agents.h"
 #include "bench/replay/replay.h"
 #include "bench/replay/workload.h"
+#include "bench/state_bytes.h"
 #include "bench/stats.h"
 #include "bench/stores/plugin.h"
 #include "bench/stores/plugin_servers.h"
@@ -66,6 +67,8 @@ struct ReplayFlags {
 
   uint32_t clients = 0;
   int client_threads = 0;
+  bool packing = true;
+  bool near_copies = true;
   Duration timeout{};
   Duration wait{};
   bench::ReplayOptions replay;
@@ -274,6 +277,8 @@ bench::Setup MakeSetup(const ReplayFlags& flags, const bench::Trace& trace, uint
   setup.set_engine_cache_bytes(
       static_cast<uint64_t>(flags.engine_cache * static_cast<double>(flags.pool.spec.memory_bytes)));
   setup.set_like_state(flags.is_coding());
+  setup.set_packed(flags.store == "kvtarn" && flags.packing && setup.like_state());
+  setup.set_near_copies(flags.store == "kvtarn" && flags.near_copies && !flags.loopback);
   return setup;
 }
 
@@ -281,6 +286,8 @@ bench::Subject PoolSubject(const bench::Pool& pool, const ReplayFlags& flags) {
   ClientOptions options = pool.client_options();
   options.replicas = flags.pool.spec.replicas;
   options.threads = flags.client_threads;
+  if (flags.replay.setup.packed()) options.layout = bench::kStateLayout;
+  options.near_copies = flags.replay.setup.near_copies();
   const auto look = [&pool] {
     const launch::Survey survey = pool.SurveyMeta();
     bench::Subject::Look seen{.marked_slow = bench::MarkedSlow(survey), .unwell = bench::Unwell(survey)};
@@ -532,6 +539,8 @@ void AddBenchReplayCommand(Command& bench) {
   replay.Add("--clients", flags.clients, "Client processes on each server; 0 is one, or without links 24", 0,
              1000);
   replay.Add("--client-threads", flags.client_threads, "Threads of each; 0 is the client's default", 0, 256);
+  replay.Add("--packing", flags.packing, "Pack the bytes of --workload coding; =false stores them raw");
+  replay.Add("--near-copies", flags.near_copies, "Use near copies, unless with --loopback; =false does not");
   replay.AddSize("--buffers", flags.replay.buffer_bytes,
                  "Buffer memory of each; 0 is enough for a pool that keeps up");
   replay.Add("--wait", flags.wait, "A restore waits this long for chunks whose Puts are under way", 0s);

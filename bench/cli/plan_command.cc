@@ -11,6 +11,7 @@
 #include "cli/table.h"
 #include "kvtarn/limits.h"
 #include "node/ssd/write_budget.h"
+#include "pack/format.h"
 
 namespace kvtarn::cli {
 namespace {
@@ -54,7 +55,8 @@ double RestoredTokensPerSecond(const PlanFlags& flags, const bench::Trace& trace
   for (const bench::Request& request : trace)
     tokens += static_cast<double>(request.ids.size()) * flags.chunk_tokens;
   const double spare_bytes_per_s = std::max(0.0, 1 - link_load) * flags.link_gbit_per_s * bench::kGB / 8;
-  return spare_bytes_per_s * tokens / static_cast<double>(bench::OfferedBytes(trace));
+  const double share = flags.pool.packed ? pack::kPackedShare : 1;
+  return spare_bytes_per_s * tokens / (share * static_cast<double>(bench::OfferedBytes(trace)));
 }
 
 Json MakeReport(const PlanFlags& flags, const bench::Trace& trace) {
@@ -127,6 +129,8 @@ void AddPlanCommand(Command& kvtarn) {
   plan.Add("--ssd-writes-per-day", flags.pool.drive_writes_per_day, "The write budget; 0 is no limit");
   plan.Add("--replicas", flags.pool.replicas, "Whole copies of each chunk; 0 is pieces with parity", 0,
            kMaxReplicas);
+  plan.Add("--packed", flags.pool.packed,
+           "The chunks are bfloat16, which clients pack; give their raw sizes");
   plan.AddSize("--chunk-bytes", flags.chunk_bytes, "For trace lines that give no size", 1, kMaxObjectBytes);
   plan.Add("--chunk-tokens", flags.chunk_tokens, "The tokens in a chunk", 1);
   plan.Add("--link", flags.link_gbit_per_s, "Gbit/s of each server's link", 0.001, 1e6);

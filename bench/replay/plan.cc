@@ -7,6 +7,7 @@
 #include "bench/replay/link_limit.h"
 #include "bench/stats.h"
 #include "bench/tape.h"
+#include "pack/format.h"
 
 namespace kvtarn::bench {
 namespace {
@@ -58,9 +59,11 @@ std::vector<std::vector<uint64_t>> TakeHeldByEngines(Trace& trace, const Setup& 
 
 }  // namespace
 
+double PackedShare(const Setup& setup) { return setup.packed() ? pack::kPackedShare : 1; }
+
 uint64_t CacheBytes(const Setup& setup) {
   return static_cast<uint64_t>(static_cast<double>(setup.capacity_bytes()) /
-                               std::max(setup.redundancy(), 1.0));
+                               std::max(setup.redundancy(), 1.0) / PackedShare(setup));
 }
 
 Plan MakePlan(Trace trace, uint64_t run, const Setup& setup) {
@@ -73,8 +76,10 @@ Plan MakePlan(Trace trace, uint64_t run, const Setup& setup) {
   }
   const std::vector<std::vector<uint64_t>> held = TakeHeldByEngines(trace, setup);
   const std::vector<uint32_t> ideal = IdealPrefixes(trace, CacheBytes(setup));
-  const std::vector<uint32_t> ideal_raw = IdealPrefixes(trace, setup.capacity_bytes());
-  const std::vector<uint32_t> ideal_three_quarters = IdealPrefixes(trace, setup.capacity_bytes() / 4 * 3);
+  const auto whole_bytes =
+      static_cast<uint64_t>(static_cast<double>(setup.capacity_bytes()) / PackedShare(setup));
+  const std::vector<uint32_t> ideal_raw = IdealPrefixes(trace, whole_bytes);
+  const std::vector<uint32_t> ideal_three_quarters = IdealPrefixes(trace, whole_bytes / 4 * 3);
 
   Plan plan{.scripts = std::vector<Script>(clients)};
   std::vector<double> restore_bytes;

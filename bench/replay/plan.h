@@ -34,7 +34,10 @@ struct Plan {
 // is routed, if there are servers with links, and otherwise goes to the next in turn.
 Plan MakePlan(Trace trace, uint64_t run, const Setup& setup);
 
-// The capacity that redundancy leaves.
+// What the store keeps and moves for each byte of a caller's, before redundancy.
+double PackedShare(const Setup& setup);
+
+// The callers' bytes that fit in the capacity that redundancy leaves.
 uint64_t CacheBytes(const Setup& setup);
 
 }  // namespace kvtarn::bench

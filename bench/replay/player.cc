@@ -28,6 +28,7 @@ class Player {
     DispatchUntil([&] { return Now() >= std::min(stage_.warmed_up, stage_.tally.end.load()); });
     const double cpu_s = *CpuSeconds(getpid());
     const double checking_s = checking_s_;
+    const uint64_t near_bytes = stage_.store.NearBytes();
     DispatchUntil([&] { return AllBegun() && unfinished_ == 0; });
 
     Record record;
@@ -35,6 +36,7 @@ class Player {
     (*record.mutable_cpu_s())["harness"] = checking_s_ - checking_s;
     (*record.mutable_cpu_s())["client"] = *CpuSeconds(getpid()) - cpu_s - (checking_s_ - checking_s);
     for (const auto& [name, count] : stage_.store.Counters()) (*record.mutable_counters())[name] = count;
+    (*record.mutable_traffic())["near_bytes"] = stage_.store.NearBytes() - near_bytes;
     record.set_buffer_bytes(stage_.buffers.size());
     return record;
   }

@@ -61,6 +61,7 @@ class Summary {
     }
     if (record_.counters().contains("bytes_rebuilt"))
       report["rebuilt_share"] = Figure(Ratio(Counter("bytes_rebuilt"), Counter("bytes_restored")));
+    if (setup_.near_copies()) report["near_share"] = Figure(NearShare());
     AddCpu(report);
     if (!record_.fault().empty()) report["fault"] = FaultCost();
     if (setup_.surge() > 1) report["surge"] = SurgeCost(setup_, all_);
@@ -105,6 +106,7 @@ class Summary {
                      {"clients", setup_.clients()},
                      {"machines", setup_.parts()},
                      {"cores", record_.cores()}};
+    if (setup_.like_state()) report["packed"] = setup_.packed();
     if (!has_links_) return report;
     report.update({{"servers", setup_.servers()},
                    {"link_gbit_per_s", Figure(setup_.link_gbit_per_s())},
@@ -148,6 +150,11 @@ class Summary {
     return record_.counters().contains(name) ? static_cast<double>(record_.counters().at(name)) : 0;
   }
 
+  // Of the bytes restored after the warm-up.
+  double NearShare() const {
+    return Ratio(Traffic("near_bytes"), RestoredBetween(all_, warm_up_s_, kInfinite));
+  }
+
   Report Links() const {
     const double could_carry = LinkBytesPerS(setup_) * setup_.servers() * (setup_.seconds() - warm_up_s_);
     return {{"used_out", Figure(Ratio(Traffic("link_bytes_sent"), could_carry))},
@@ -159,7 +166,8 @@ class Summary {
     const double stored = StoredBetween(all_, warm_up_s_, setup_.seconds());
     Report report = Report::object();
     if (record_.traffic().contains("link_bytes_sent")) {
-      const double restores = RestoredBetween(all_, warm_up_s_, setup_.seconds()) * RemoteShare(setup_);
+      const double restores = RestoredBetween(all_, warm_up_s_, setup_.seconds()) * (1 - NearShare()) *
+                              PackedShare(setup_) * RemoteShare(setup_);
       report["on_links"] = Figure(Ratio(Traffic("link_bytes_sent") - restores, stored));
     }
     if (record_.traffic().contains("payload_bytes_received")) {
@@ -369,6 +377,7 @@ std::string Brief(const Report& report) {
       "{puts/refused_share}; for each byte published: links {bytes_per_byte_published/on_links}, SSD "
       "{bytes_per_byte_published/to_ssd}",
       "fill {fill/median}; nodes marked slow {nodes_marked_slow}; share rebuilt from parity {rebuilt_share}",
+      "share restored from near copies {near_share}",
       "{fault/what}: other servers' p99 {fault/other_servers/p99_ms} ms (link limit "
       "{fault/other_servers/link_limit_p99_ms}), failed {fault/other_servers/errors}; all: p99 "
       "{fault/p99_after_ms} ms, failed {fault/errors}, misses of saved data {fault/misses_of_saved_data}",

@@ -49,6 +49,7 @@ def main_job(flags: str, cases: dict[str, str] | None = None) -> Corner:
         "short slowdown p99": "shortest_quarter_slowdown/p99",
         "hits": "hit_rate/bytes",
         "ideal hits": "hit_rate/ideal_lru",
+        "near": "near_share",
         "Puts refused": "puts/refused_share",
         "CPU s/GB": "cpu_s_per_gb/total",
         "cores busy": "harness/cores_busy_share",

@@ -6,6 +6,7 @@
 #include "bench/stats.h"
 #include "bench/tape.h"
 #include "node/ssd/promoter.h"
+#include "pack/format.h"
 
 namespace kvtarn::bench {
 namespace {
@@ -15,6 +16,12 @@ constexpr double kReadsPerServer = 20'000;
 constexpr double kPutsPerServer = 2'500;
 constexpr uint32_t kFewestServers = 3;
 constexpr double kFill = 0.99;
+
+// Of a chunk as it is read.
+uint32_t ObjectBytes(const PoolSize& pool, const Request& request) {
+  const uint32_t raw_bytes = request.chunk_bytes;
+  return pool.packed ? static_cast<uint32_t>(pack::PackedBytes(raw_bytes).value_or(raw_bytes)) : raw_bytes;
+}
 
 uint32_t StoredBytes(const PoolSize& pool, uint32_t chunk_bytes) {
   const uint32_t pieces =
@@ -45,13 +52,14 @@ class Playback {
     const size_t count = tiers_.Restore(Instant{} + request.arrival, IdsOf(request));
     const double chunks = static_cast<double>(count) * WeightOf(request);
     totals_.reads_per_s += chunks;
+    totals_.network_bytes_per_s += chunks * ObjectBytes(pool_, request);
     restored_bytes_per_s_ += chunks * request.chunk_bytes;
     offered_bytes_per_s_ += static_cast<double>(request.size_bytes()) * WeightOf(request);
     return count;
   }
 
   void Publish(const Request& request, size_t first) {
-    const uint32_t stored_bytes = StoredBytes(pool_, request.chunk_bytes);
+    const uint32_t stored_bytes = StoredBytes(pool_, ObjectBytes(pool_, request));
     const size_t added =
         tiers_.Publish(Instant{} + request.arrival + kPublishDelay, IdsOf(request), first, stored_bytes);
     const double chunks = static_cast<double>(added) * WeightOf(request);
@@ -64,7 +72,6 @@ class Playback {
   Estimate Totals() const {
     Estimate totals = totals_;
     totals.hit_rate = Ratio(restored_bytes_per_s_, offered_bytes_per_s_);
-    totals.network_bytes_per_s += restored_bytes_per_s_;
     const double servers = std::max(totals.reads_per_s / kReadsPerServer, totals.puts_per_s / kPutsPerServer);
     totals.metadata_servers =
         static_cast<uint32_t>(std::clamp<double>(std::ceil(servers), kFewestServers, UINT32_MAX));

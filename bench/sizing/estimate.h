@@ -11,6 +11,7 @@ struct PoolSize {
   uint64_t ssd_bytes = 0;
   double drive_writes_per_day = 0;  // Zero means no limit.
   uint32_t replicas = 0;            // Whole copies. Zero means pieces.
+  bool packed = false;              // The trace's chunks are state that packs.
 };
 
 // Of the trace's time after the warm-up (bench/replay/plan.h). Rates are the whole pool's.

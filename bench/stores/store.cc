@@ -42,6 +42,7 @@ class PoolStore : public Store {
   }
 
   std::map<std::string, uint64_t> Counters() const override { return client_.Counters(); }
+  uint64_t NearBytes() const override { return Counters().at("bytes_from_near_copies"); }
 
  private:
   Client client_;

@@ -41,6 +41,8 @@ class Store {
   virtual void Restore(Restoring call) = 0;
   virtual void Publish(Publishing call) = 0;
   virtual std::map<std::string, uint64_t> Counters() const { return {}; }
+  // Of the bytes that it has restored, those that came from near copies.
+  virtual uint64_t NearBytes() const { return 0; }
 };
 
 // Called in each client process. Every chunk will lie on the tape, and every buffer within `buffers`.

@@ -59,6 +59,7 @@ Writer Write(const Member& member, const Pool& pool, const Tape& tape, const Sto
   client_options.replicas = static_cast<int>(setup.replicas());
   client_options.timeout = options.timeout;
   client_options.threads = 1;
+  client_options.near_copies = false;
   Client client(client_options);
   client.Lookup(keys);  // The miss that sets off a real storm.
 
