@@ -17,6 +17,7 @@
 #include "client/sharing/sharing_thread.h"
 #include "net/machine.h"
 #include "net/thread.h"
+#include "pack/format.h"
 
 namespace kvtarn {
 namespace {
@@ -83,6 +84,12 @@ bool Overlap(std::span<const Buffer> buffers) {
   return std::ranges::adjacent_find(ranges, runs_into) != ranges.end();
 }
 
+std::optional<Layout> Checked(const std::optional<Layout>& layout) {
+  Require(!layout || pack::IsValid(*layout),
+          "a layout's planes, block_tokens and row must be at least 1, and a block at most ", kMaxObjectBytes >> 20, " MiB");
+  return layout;
+}
+
 Duration CheckedKeep(std::chrono::nanoseconds term) {
   Require(term >= 0s && term <= kLongestKeep, "the time to keep must be from 0 to ", kLongestKeep.count(),
           " seconds");
@@ -122,6 +129,7 @@ class Client::Impl {
   Impl(const ClientOptions& options, const Impl* inherited)
       : name_space(options.name_space),
         timeout(options.timeout),
+        layout(Checked(options.layout)),
         identity(CheckedIdentity(options, inherited != nullptr ? &inherited->identity : nullptr)),
         thread(
             Checked(options, inherited != nullptr ? inherited->thread.whereabouts() : client::Whereabouts()),
@@ -201,6 +209,7 @@ class Client::Impl {
 
   const std::string name_space;
   const Duration timeout;
+  const std::optional<Layout> layout;
   const net::Identity identity;
   std::optional<client::sharing::SharingThread> sharing;
   client::ClientThread thread;
@@ -295,6 +304,7 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
   }
   client::PublishRequest request{.keys = impl_->Hash(keys, buffers.size()),
                                  .buffers = {buffers.begin(), buffers.end()}};
+  request.layout = options.layout ? Checked(options.layout) : impl_->layout;
   request.keep_for = CheckedKeep(options.keep_for);
   request.position.depth = static_cast<uint32_t>(options.prefix.size());
   for (const auto& key : options.prefix) request.prefix.push_back(impl_->Hash(key).key);

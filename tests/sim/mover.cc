@@ -1,5 +1,7 @@
 #include "sim/mover.h"
 
+#include <numeric>
+
 #include "sim/bytes.h"
 #include "sim/node_host.h"
 
@@ -29,6 +31,7 @@ void SimMover::Abandon() {
   endpoint_.reset();
   stage_.scheduler.random() = dice;
   started_.clear();
+  working_.clear();
 }
 
 Instant SimMover::Poll(Instant now) {
@@ -53,6 +56,45 @@ TransferId SimMover::Start(Transfer transfer, Done done) {
   });
 }
 
+// It waits its turn, and then its parts run in any order, each as an event.
+WorkId SimMover::StartWork(Work work, WorkDone done) {
+  const WorkId id{++last_work_};
+  std::vector<size_t> parts(work.parts);
+  std::iota(parts.begin(), parts.end(), 0);
+  working_[id] = {std::move(work), std::move(done), std::move(parts)};
+  const Duration wait = stage_.scheduler.Spread(1us, stage_.scheduler.Chance(0.1) ? 20ms : 500us);
+  owner_.PostAfter(wait, [this, id](Instant) { BeginPart(id); });
+  return id;
+}
+
+void SimMover::CancelWork(WorkId work) {
+  const auto found = working_.find(work);
+  if (found == working_.end() || found->second.waiting.empty()) return;
+  found->second.waiting.clear();
+  found->second.whole = false;
+  BeginPart(work);
+}
+
+void SimMover::BeginPart(WorkId work) {
+  const auto found = working_.find(work);
+  if (found == working_.end() || std::exchange(found->second.busy, true)) return;
+  std::vector<size_t>& waiting = found->second.waiting;
+  if (waiting.empty()) {
+    return Report([this, work](Instant now) {
+      const Working over = std::move(working_.extract(work).mapped());
+      over.done(now, over.whole);
+    });
+  }
+  std::swap(waiting[stage_.scheduler.random().Below(waiting.size())], waiting.back());
+  Report([this, work, part = waiting.back()](Instant) {
+    Working& working = working_.at(work);
+    working.work.run(part);
+    working.busy = false;
+    BeginPart(work);
+  });
+  waiting.pop_back();
+}
+
 void SimMover::KeepLentPages(std::span<const std::byte> memory) {
   for (const auto& [id, socket] : sockets_) socket->KeepLentPages(memory);
   std::erase_if(closed_, [](const auto& socket) { return socket.expired(); });
@@ -75,7 +117,8 @@ void SimMover::NoteWriter(const WritePart& part) {
   const uint64_t keys = std::max(part.request.object().member_count(), 1U);
   const uint64_t stride = SizeOf(part.from) / keys;
   for (uint64_t member = 0; member < keys; ++member) {
-    PutFacts* put = stage_.ledger.WriterOf(Slice(part.from, member * stride, stride));
+    const ConstPieces bytes = Slice(part.from, member * stride, stride);
+    PutFacts* put = object.packed ? stage_.ledger.PackerOf(bytes) : stage_.ledger.WriterOf(bytes);
     if (put == nullptr)
       return stage_.scheduler.Fail("bytes", "an object's first piece begins with the bytes of no Put");
     object.puts.push_back(put);
@@ -116,6 +159,9 @@ bool SimMover::Uses(std::span<const std::byte> memory) const {
   const auto writes = [&](const WritePart& part) {
     return uses(part.from) || std::ranges::any_of(part.xor_with, uses);
   };
+  for (const auto& [id, working] : working_) {
+    if (working.work.borrows != nullptr && Overlap(std::span(working.work.borrows, 1), memory)) return true;
+  }
   return std::ranges::any_of(started_, [&](const Started& started) {
     return std::ranges::any_of(started.transfer.reads, reads) ||
            std::ranges::any_of(started.transfer.writes, writes);

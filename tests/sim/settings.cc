@@ -75,6 +75,7 @@ Settings Settings::Draw(uint64_t seed) {
                      .queue = dice.Between(20ms, 50ms),
                      .packet_bytes = dice.Between(500, 1500)};
   }
+  settings.packs = settings.object_bytes >= 512 && dice.Chance(0.35);
   return settings;
 }
 
@@ -86,7 +87,7 @@ std::string Settings::Describe() const {
   const auto ms = [](Duration duration) { return duration / 1ms; };
   return absl::StrCat(metas, " metas, ", nodes, " nodes of ", memory_bytes, "+", drives, "x", ssd_bytes,
                       " bytes in ", racks, " racks, ", clients, " clients, ", shards, " shards, ", lanes,
-                      " lanes, ", replicas, " replicas, groups of ", group_keys, "; in ms: max_lease ",
+                      " lanes, ", replicas, " replicas, groups of ", group_keys, packs ? ", packed" : "", "; in ms: max_lease ",
                       ms(timing.max_lease), ", grace ", ms(timing.grace), ", claim_term ",
                       ms(timing.claim_term), ", node_absent ", ms(timing.node_absent), ", copy_silence ",
                       ms(timing.copy_silence), ", resend ", ms(timing.resend));
