@@ -170,10 +170,12 @@ absl::Status Pool::SetQuotas(uint64_t limit_bytes, uint32_t tenants) const {
 }
 
 ClientOptions Pool::client_options() const {
-  return {.address = address_,
-          .name_space = NamespaceOfTenant(0),
-          .token = narrow_token_.empty() ? identity_.token : narrow_token_,
-          .tls_dir = identity_.tls_dir};
+  ClientOptions options{.address = address_,
+                        .name_space = NamespaceOfTenant(0),
+                        .token = narrow_token_.empty() ? identity_.token : narrow_token_,
+                        .tls_dir = identity_.tls_dir};
+  options.near_copies = false;  // Only `replay` wants them. The others' readers stand for many servers.
+  return options;
 }
 
 absl::StatusOr<launch::Survey> Pool::TakeSurvey(Duration patience) const {
