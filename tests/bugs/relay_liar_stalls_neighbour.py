@@ -24,7 +24,7 @@ from multiprocessing.synchronize import Event
 import kvtarn
 from greedy import FORK, HOUR_US, start
 from harness import BINARY, MIB, run, save, wait_until
-from lib import TOKEN, Message, NodeLine, Raw, judge_restores, key_of, time_restores
+from lib import TOKEN, NodeLine, Raw, judge_restores, key_of, time_restores
 from verdict import verdict
 
 META, LIAR, OBJECTS, AT_ONCE = "10.9.0.1:7001", "liar/model", 96, 8
@@ -63,9 +63,7 @@ liars, victims = (
 def ask(numbers: range, overdue_us: Synchronized) -> None:
     meta, relay = Raw(META, liars, LIAR), NodeLine("10.9.0.2:7100", liars, LIAR)
     for key in itertools.cycle(key_of(f"p-{number}", LIAR) for number in numbers):
-        # Two readers on one server share a copy in their node.
-        meta.put(Message(lookups=[dict(key=key, will_read=True, local_node="home-node")] * 2))
-        answer = meta.until("lookup_answers", 2)[1]
+        answer = meta.join_crowd(key, "home-node")
         if (copy := answer.locations[0]).relay and copy.local:
             read = dict(
                 key=key, replica=copy.replica, offset=MIB * 3 // 4, length=1, relay=True, plan=answer.plan

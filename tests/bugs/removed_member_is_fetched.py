@@ -10,7 +10,6 @@ import os
 import struct
 import sys
 import time
-from typing import Any
 
 import kvtarn
 from harness.wire import BLOCK_BYTES, namespace_id
@@ -39,10 +38,10 @@ if relay:
     pool.add_node("relay")
 token = pool.token(f"--read={NAME}")
 with Raw(pool.address, token, NAME) as meta:
-    # Two readers on one server share a copy in their node.
-    readers: list[dict[str, Any]] = [{"will_read": True, "local_node": "relay"}] * 2 if relay else [{}]
-    meta.put(Message(lookups=[{"key": grouped(kept)} | reader for reader in readers]))
-    hit = meta.until("lookup_answers", len(readers))[-1]
+    meta.put(Message(lookups=[{"key": grouped(kept)}]))
+    [hit] = meta.until("lookup_answers")
+    if relay:
+        hit = meta.join_crowd(grouped(kept), "relay")
 assert hit.object.member_count == 2
 if "control" in sys.argv:
     assert client.remove(kept)

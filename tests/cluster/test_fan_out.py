@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import MIB, Pool, missing, payload, save, wait_until
 from harness.web import scrape
-from harness.wire import BUSY, NO_REPLICA, OK, Line, Message, NodeLine, key_of, message_type, namespace_id
+from harness.wire import BUSY, NO_REPLICA, OK, Line, NodeLine, key_of, message_type, namespace_id
 
 # So that the crowd outruns the replicas on any machine.
 SLOW_LINKS = ["--max-rate=8MiB", "--threads=1"]
@@ -63,8 +63,7 @@ def test_a_plan_serves_only_its_own_namespace_copy_and_node(make_pool: Callable[
     data, key = save(owner, "hot", 1, MIB)["hot-0"], key_of("hot-0", "default")
     relay, bystander = (pool[name] for name in set(pool.names("node")) - pool.holders_of("hot-0"))
     with Line.logged_in(pool.address, token, "default") as meta:
-        meta.put(Message(lookups=[{"key": key, "will_read": True, "local_node": relay.name}] * 2))
-        answer = meta.until("lookup_answers", 2)[1]
+        answer = meta.join_crowd(key, relay.name)
     read = {
         "key": key,
         "replica": answer.locations[0].replica,

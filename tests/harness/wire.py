@@ -195,6 +195,15 @@ class Line:
             items += getattr(self.get(), name)
         return items
 
+    def join_crowd(self, key: Any, node: str) -> Any:
+        """Says that it will read the key until that makes a crowd. Returns the answer that names its node."""
+        for _ in range(1000):
+            self.put(Message(lookups=[{"key": key, "will_read": True, "local_node": node}] * 16))
+            for answer in self.until("lookup_answers", 16):
+                if any(place.relay and place.local for place in answer.locations[:1]):
+                    return answer
+        raise AssertionError(f"no reader was sent through {node}")
+
     def locations(self, keys: list) -> list:
         """Of each key's replicas, in no order."""
         self.put(Message(lookups=[{"tag": 1, "key": key, "term_us": 1} for key in keys]))
