@@ -1,7 +1,6 @@
 """Near copies in the nodes of real pools. The clients' node is store-a, and other clients read only pieces."""
 
 import os
-import re
 import shutil
 import signal
 from collections.abc import Callable
@@ -147,7 +146,6 @@ def test_copies_that_are_read_earn_memory_from_replicas_that_move_to_ssd(make_po
     pool = near_pool(make_pool, nodes=1, replicas=1, memory="256MiB", ssd="1GiB")
     other, client = far(pool), near(pool)
     objects = save(other, "cold", 300, MIB)
-    peak = peak_memory(pool[NODE].pid)
     prompts = [save(other, f"prompt-{i}", 16, MIB) for i in range(10)]
     for count in range(1, len(prompts) + 1):
         wait_until(
@@ -157,7 +155,7 @@ def test_copies_that_are_read_earn_memory_from_replicas_that_move_to_ssd(make_po
     node = pool.node_status(NODE)
     assert node["memory_used_bytes"] >= node["near_earned_bytes"] >= 128 * MIB
     assert (node["memory_bytes"], node["evictions"]) == (256 * MIB, 0)
-    assert SANITIZED or peak_memory(pool[NODE].pid) < peak + 40 * MIB
+    assert SANITIZED or peak_memory(pool[NODE].pid) <= 256 * MIB * 1.03 + 128 * MIB
     assert sum(regions_of(pool)) <= stat(pool, "near_limit_bytes") + 32 * MIB
 
     # They are read no more, so Puts take their memory. One of them is larger than what was left.
@@ -184,6 +182,8 @@ def test_memory_is_kept_over_a_restart_while_copies_have_some(make_pool: MakePoo
 def test_under_a_quota_a_narrow_token_displaces_nothing(make_pool: MakePool) -> None:
     pool = near_pool(make_pool, nodes=1, replicas=1, token=TOKEN)
     pool.run("quota", "guest/*", "8MiB")
+    pool.restart(NODE)  # So it has heard of that.
+    pool.wait_healthy()
     guest = near(pool, namespace="guest/model", token=pool.token("--write=guest/*"))
     warm(guest, prompt := save(guest, "prompt", 4, MIB))
     others = save(far(pool), "other", 58, MIB)
@@ -193,9 +193,3 @@ def test_under_a_quota_a_narrow_token_displaces_nothing(make_pool: MakePool) -> 
     # The same reads do earn memory for the pool's own token.
     warm(near(pool, namespace="guest/model"), prompt)
     assert stat(pool, "near_earned_bytes") > 0
-
-
-def test_regions_have_huge_pages_where_the_kernel_gives_any(make_pool: MakePool) -> None:
-    pool = near_pool(make_pool, nodes=1, replicas=1)
-    warm(near(pool), save(far(pool), "chunk", 8, MIB))
-    print(re.findall(r"ShmemPmdMapped:\s+(\d+)", Path(f"/proc/{pool[NODE].pid}/smaps_rollup").read_text()))

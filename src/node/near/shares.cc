@@ -41,9 +41,9 @@ void Earnings::Hit(Instant now, uint64_t bytes) {
   credit_ = std::min(credit_ + std::min(bytes, memory_bytes_), worth_ + memory_bytes_ / kSlackShare);
 }
 
-void Earnings::Missed(Instant now, const Key& key, uint64_t bytes) {
+void Earnings::Missed(Instant now, const Key& key, uint64_t bytes, uint64_t usable_bytes) {
   if (!left_.Has(key)) return;
-  worth_ = std::min(worth_ + bytes / kGainShare, memory_bytes_);
+  worth_ = std::max(worth_, std::min(worth_ + bytes / kGainShare, usable_bytes));
   Hit(now, bytes);
 }
 

@@ -24,7 +24,8 @@ class Earnings {
 
   // What its keeper has seen.
   void Hit(Instant now, uint64_t bytes);
-  void Missed(Instant now, const Key& key, uint64_t bytes);
+  // Pages come later than the misses that earn them, so those earn no more than the region can use.
+  void Missed(Instant now, const Key& key, uint64_t bytes, uint64_t usable_bytes);
   void Left(const Key& key, uint64_t bytes) { left_.Add(key, bytes); }
   // Its part of what the pool has seen.
   void Charge(const NearLoan::Evidence& evidence);

@@ -112,7 +112,7 @@ class EarningsTest : public testing::Test {
   void Earn(uint64_t pages) {
     for (uint64_t n = 0; n < 2 * pages; ++n) {
       earnings_.Left(KeyOf(n), kLoanBytes);
-      earnings_.Missed(now_, KeyOf(n), kLoanBytes);
+      earnings_.Missed(now_, KeyOf(n), kLoanBytes, kBytes);
     }
   }
   uint64_t pages() const { return earnings_.Bytes(now_) / kLoanBytes; }
@@ -124,13 +124,19 @@ class EarningsTest : public testing::Test {
 TEST_F(EarningsTest, OnlyAMissThatALittleMoreMemoryWouldHaveSparedEarnsAny) {
   for (uint64_t n = 0; n < kPages; ++n) {
     earnings_.Hit(now_, kLoanBytes);
-    earnings_.Missed(now_, KeyOf(n), kLoanBytes);
+    earnings_.Missed(now_, KeyOf(n), kLoanBytes, kBytes);
     earnings_.Left(KeyOf(n), kLoanBytes);
   }
-  for (uint64_t n = 0; n < kPages / 4 * 3; ++n) earnings_.Missed(now_, KeyOf(n), kLoanBytes);
+  for (uint64_t n = 0; n < kPages / 4 * 3; ++n) earnings_.Missed(now_, KeyOf(n), kLoanBytes, kBytes);
   EXPECT_EQ(pages(), 0);
-  for (uint64_t n = kPages / 4 * 3; n < kPages; ++n) earnings_.Missed(now_, KeyOf(n), kLoanBytes);
+  for (uint64_t n = kPages / 4 * 3; n < kPages; ++n) earnings_.Missed(now_, KeyOf(n), kLoanBytes, kBytes);
   EXPECT_EQ(pages(), kPages / 8);
+}
+
+TEST_F(EarningsTest, MissesOfOneSmallPromptEarnNoMoreThanItCanUse) {
+  earnings_.Left(KeyOf(1), kLoanBytes);
+  for (int i = 0; i < 100; ++i) earnings_.Missed(now_, KeyOf(1), kLoanBytes, 3 * kLoanBytes);
+  EXPECT_EQ(pages(), 3);
 }
 
 TEST_F(EarningsTest, AMissInThePoolCostsEightTimesAsMuch) {

@@ -110,7 +110,8 @@ std::shared_ptr<Regions::Region> Regions::RegionFor(const near::Guest& guest) {
   hooks.missed = [this, &region](const near::Item& item) {
     ++counts_.misses;
     if (IsObjectSize(item.size_bytes))
-      region.earnings.Missed(region.asked_at = Now(), item.key, item.size_bytes);
+      region.earnings.Missed(region.asked_at = Now(), item.key, item.size_bytes,
+ region.wanted_pages * kLoanBytes);
   };
   hooks.left = [&region](const near::Item& item) { region.earnings.Left(item.key, item.size_bytes); };
   region.keeper.emplace(region.memory->region(), Timing(), std::move(hooks));
@@ -131,7 +132,9 @@ net::Task<void> Regions::Serve(near::Guest guest, std::function<void()> stir) {
       BalanceNow();
       stir();
     }
+    const uint64_t earned = WantOf(*region, Now()).earned;
     region->keeper->Receive(Now(), rank, notes);
+    if (WantOf(*region, Now()).earned > earned) stir();
   };
   co_await guest.link->ReceiveAll(deliver);
   region->keeper->Forget(rank);
@@ -147,8 +150,9 @@ bool Regions::Expect(Region& region, std::span<const near::Note> notes) const {
       bytes += near::SlotBytes(note.item.size_bytes);
   }
   const uint64_t pages = PagesFor(std::min(bytes + std::clamp(bytes, kLeastAhead, kMostAhead), memory_bytes_));
-  if (pages <= region.wanted_pages) return false;
-  return std::exchange(region.wanted_pages, pages) <= region.due_pages;  // Or it would get none.
+  const uint64_t before = region.wanted_pages;
+  if (bytes > region.keeper->used_bytes()) region.wanted_pages = std::max(pages, region.pages);
+  return region.wanted_pages > before && before <= region.due_pages;  // Or it would get none.
 }
 
 NearLoan::Pages Regions::WantOf(const Region& region, Instant now) const {
