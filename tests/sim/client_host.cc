@@ -26,12 +26,14 @@ Actor& ClientHost::Boot() {
     std::ranges::fill(memory, std::byte{0xdd});
     mover_.KeepLentPages(memory);
   };
+  if (on_boot) on_boot();
   return client_.emplace(settings, random_.emplace(scheduler_.random().Next()), mover_, counters_.emplace());
 }
 
 void ClientHost::Destroy() {
   mover_.Abandon();
   client_.reset();
+  if (on_destroy) on_destroy();
   for (const auto& [id, call] : std::exchange(calls_, {})) {
     for (const auto& buffer : call.buffers) mover_.KeepLentPages(buffer);
   }
@@ -112,7 +114,7 @@ CallId ClientHost::Restore(Items items, Duration timeout, std::function<void(Rea
                            bool past_gaps) {
   return Begin(timeout, [=, this](client::CallStart start, Call& call) {
     client::RestoreRequest request{
-        .keys = KeysOf(items), .past_gaps = past_gaps, .optional = true, .wait = wait};
+        .keys = KeysOf(items), .past_gaps = past_gaps, .optional = true, .wait = wait, .shared = !past_gaps};
     for (const Item& item : items) {
       request.buffers.push_back(
           [this, &buffer = call.buffers.emplace_back(), expected = item.size_bytes](size_t size) {
@@ -124,12 +126,12 @@ CallId ClientHost::Restore(Items items, Duration timeout, std::function<void(Rea
     }
     // A chunk that is announced must be right from then on, whatever becomes of the rest of its run.
     request.on_ready = [=, this, &call](size_t count) {
-      for (size_t i = 0; i < count; ++i) CheckBytes(items[i], call.buffers[i]);
+      for (size_t i = 0; i < count; ++i) CheckBytes(items[i], call, call.buffers[i]);
     };
     client_->Restore(start, std::move(request), [=, this, &call](ReadResult result) {
       CheckRead(items, call, result);
       for (size_t i = 0; i < std::min(items.size(), result.found.size()); ++i) {
-        if (result.found[i]) CheckBytes(items[i], call.buffers[i]);
+        if (result.found[i]) CheckBytes(items[i], call, call.buffers[i]);
       }
       End(start.id, [done, result] { done(result); });
     });
@@ -158,11 +160,14 @@ void ClientHost::CheckRead(const Items& items, const Call& call, const ReadResul
   }
 }
 
-void ClientHost::CheckBytes(const Item& item, const std::vector<std::byte>& bytes) {
+void ClientHost::CheckBytes(const Item& item, const Call& call, const std::vector<std::byte>& bytes) {
   const PutFacts* put = stage_.ledger.WriterOf({bytes});
   if (put == nullptr || put->bytes != bytes || put->key.key != item.key.key ||
       put->key.binding != item.key.binding || !put->shown) {
     scheduler_.Fail("bytes", name(), " returned what no completed Put of the key wrote");
+  } else if (put->last_shown_at < call.began_at) {
+    // What leaders show is held to every Remove, Clear and age. This holds near copies to the same.
+    scheduler_.Fail("stale", name(), " returned bytes that no leader has shown since its call began");
   }
 }
 

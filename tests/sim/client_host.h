@@ -30,6 +30,13 @@ class ClientHost final : public Process {
   void Cancel(CallId call);
   void BreakConnectionsTo(const Process& node) override { mover_.BreakConnectionsTo(node); }
 
+  // For its keeper of near copies.
+  client::Rank& rank() { return client_->rank(); }
+  bool Uses(std::span<const std::byte> memory) const { return mover_.Uses(memory); }
+  void NoteDamaged(std::span<const std::byte> memory) { mover_.NoteDamaged(memory); }
+  std::function<void()> on_boot;
+  std::function<void()> on_destroy;
+
   // These count from its next start.
   client::Settings settings;
   EndpointSettings endpoint_settings;
@@ -56,7 +63,7 @@ class ClientHost final : public Process {
   void WatchDeadline(CallId id);
   Pieces Scatter(std::span<std::byte> memory);
   void CheckRead(const Items& items, const Call& call, const ReadResult& result);
-  void CheckBytes(const Item& item, const std::vector<std::byte>& bytes);
+  void CheckBytes(const Item& item, const Call& call, const std::vector<std::byte>& bytes);
   void CheckPut(const PutFacts& put, const Call& call);
 
   Stage& stage_;

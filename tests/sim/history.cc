@@ -249,6 +249,7 @@ void History::CheckShown(const Request& request, const ObjectFacts& object) {
                            ", which no Put completed");
   }
   if (!put->shown) put->shown = scheduler_.now();
+  put->last_shown_at = scheduler_.now();
   if (put->result == PutResult::kRefused || put->result == PutResult::kExists) {
     scheduler_.Fail("refused", "object ", Raw(object.id), " is shown, and its Put said ",
                     std::string(ToString(*put->result)));

@@ -35,6 +35,7 @@ struct PutFacts {
   std::vector<ObjectFacts*> attempts;
   std::optional<PutResult> result;
   std::optional<Time> shown;  // When a leader first told somebody of one of its objects.
+  Time last_shown_at{};
 };
 
 struct ReplicaFacts {

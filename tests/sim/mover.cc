@@ -138,6 +138,14 @@ void SimMover::NoteGarbled(const wire::Read& request) {
   }
 }
 
+void SimMover::NoteDamaged(std::span<const std::byte> memory) {
+  for (Started& started : started_) {
+    for (const ReadPart& part : started.transfer.reads)
+      started.garbled |=
+          std::ranges::any_of(part.into, [&](const auto& piece) { return Overlap(piece, memory); });
+  }
+}
+
 // A socket checks the bytes as they were sent. These are the same as they were read, which for a loan is
 // later.
 void SimMover::CheckLanded(const Started& started, const std::vector<PartResult>& results) {

@@ -30,6 +30,8 @@ class SimMover final : public Mover, private Carrier {
 
   // Whether a transfer or work that has not ended reads or writes any of this memory.
   bool Uses(std::span<const std::byte> memory) const;
+  // A fault has changed this memory, in which bytes may have landed.
+  void NoteDamaged(std::span<const std::byte> memory);
   // Call this before any memory that a transfer has used is freed, or gets new pages.
   void KeepLentPages(std::span<const std::byte> memory);
   void BreakConnectionsTo(const Process& node);

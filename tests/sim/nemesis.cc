@@ -105,6 +105,29 @@ void Nemesis::Start() {
     return passes;
   };
   Plan();
+  for (KeeperHost& keeper : world_.keepers) TroubleNearCopies(keeper, dice_.Between(0, 63));
+}
+
+// Each bit of `kinds` allows one kind of fault. Half of them are sprung as the keeper gives out a slot.
+void Nemesis::TroubleNearCopies(KeeperHost& keeper, uint64_t kinds) {
+  const auto strike = [this, &keeper, kinds](ClientHost& rank, uint64_t offset) {
+    Process& victim = dice_.Chance(0.5) ? static_cast<Process&>(rank) : keeper;
+    const uint64_t kind = kinds & 1 << dice_.Between(0, 5);
+    if (kind & 1) Pause(victim);
+    if (kind & 2) Stop(victim, Length() / 4);
+    if (kind & 4) keeper.Damage(offset, dice_.Between(1, world_.settings.object_bytes));
+    if (kind & 8) keeper.Damage(dice_.random().Below(world_.settings.near_bytes), 1);
+    if (kind & 16) keeper.SetLimit(dice_.Between(0, world_.settings.near_bytes * 3 / 2));
+    if (kind & 32) keeper.GarbleBoard();
+  };
+  Later(dice_.Between(0s, gap_), [this, &keeper, kinds, strike] {
+    TroubleNearCopies(keeper, kinds);
+    if (dice_.Chance(0.5)) return strike(*dice_.Pick(keeper.clients()), 0);
+    keeper.on_answer = [this, strike, sprung = false](ClientHost& rank, const near::Note& answer) mutable {
+      if (answer.kind == near::Note::Kind::kPong || std::exchange(sprung, true)) return;
+      Later(dice_.Spread(1us, 5ms), [strike, &rank, offset = answer.offset] { strike(rank, offset); });
+    };
+  });
 }
 
 void Nemesis::Plan() {

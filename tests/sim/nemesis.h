@@ -16,7 +16,10 @@ class Nemesis {
   void NeverRecover() { recovers_ = false; }
   void Start();
   // Faults in progress stay until World::Heal.
-  void Stop() { stopped_ = true; }
+  void Stop() {
+    stopped_ = true;
+    for (KeeperHost& keeper : world_.keepers) keeper.on_answer = nullptr;
+  }
 
  private:
   // Each undoes itself after a while. Those that do not suit the victim choose their own.
@@ -32,6 +35,7 @@ class Nemesis {
   };
 
   void Plan();
+  void TroubleNearCopies(KeeperHost& keeper, uint64_t kinds);
   bool Passes(const Packet& packet);
   void Spring(const Packet& packet, Process& victim);
   void Strike(Process& victim);

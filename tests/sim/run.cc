@@ -168,6 +168,9 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
   Require(world, "space stays reserved or pinned",
           [&] { return std::ranges::all_of(world.nodes, &NodeHost::Tidy); });
 
+  Require(world, "a slot stays pinned",
+          [&] { return std::ranges::all_of(world.keepers, &KeeperHost::idle); });
+
   // It fits only on a node from which everything else has been evicted.
   if (world.settings.replicas == 0) {
     client.Kill();

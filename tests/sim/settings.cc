@@ -76,6 +76,11 @@ Settings Settings::Draw(uint64_t seed) {
                      .packet_bytes = dice.Between(500, 1500)};
   }
   settings.packs = settings.object_bytes >= 512 && dice.Chance(0.35);
+  if (dice.Chance(0.4)) {
+    settings.near = dice.Chance(0.7) ? Settings::Near::kByNode : Settings::Near::kByRank;
+    settings.keepers = dice.Chance(0.7) ? 1 : 2;
+    settings.near_bytes = settings.object_bytes * dice.Between(1, dice.Chance(0.5) ? 6 : 24);
+  }
   return settings;
 }
 
@@ -88,9 +93,10 @@ std::string Settings::Describe() const {
   return absl::StrCat(metas, " metas, ", nodes, " nodes of ", memory_bytes, "+", drives, "x", ssd_bytes,
                       " bytes in ", racks, " racks, ", clients, " clients, ", shards, " shards, ", lanes,
                       " lanes, ", replicas, " replicas, groups of ", group_keys, packs ? ", packed" : "",
-                      "; in ms: max_lease ", ms(timing.max_lease), ", grace ", ms(timing.grace),
-                      ", claim_term ", ms(timing.claim_term), ", node_absent ", ms(timing.node_absent),
-                      ", copy_silence ", ms(timing.copy_silence), ", resend ", ms(timing.resend));
+                      near != Near::kNone ? ", near copies" : "", "; in ms: max_lease ", ms(timing.max_lease),
+                      ", grace ", ms(timing.grace), ", claim_term ", ms(timing.claim_term), ", node_absent ",
+                      ms(timing.node_absent), ", copy_silence ", ms(timing.copy_silence), ", resend ",
+                      ms(timing.resend));
 }
 
 }  // namespace kvtarn::sim

@@ -37,7 +37,12 @@ struct Settings {
   Timing timing;
   bool packs = false;       // Most clients have a layout.
   uint32_t group_keys = 0;  // The most in a group. Zero if no key is grouped.
-  Port port;                // Of every process, when no fault has changed it.
+  // Who keeps near copies. With two keepers, the clients are on two servers.
+  enum class Near { kNone, kByNode, kByRank };
+  Near near = Near::kNone;
+  uint32_t keepers = 1;
+  uint64_t near_bytes = 8000;  // Of each region.
+  Port port;                   // Of every process, when no fault has changed it.
 };
 
 }  // namespace kvtarn::sim

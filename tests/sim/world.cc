@@ -15,6 +15,9 @@ World::World(uint64_t seed, const Settings& chosen, bool tracing) : Stage(seed, 
   for (const Address& address : MetaAddresses()) metas.emplace_back(*this, address);
   for (uint32_t i = 0; i < settings.nodes; ++i) nodes.emplace_back(*this, absl::StrCat("node", i));
   for (uint32_t i = 0; i < settings.clients; ++i) clients.emplace_back(*this, absl::StrCat("client", i));
+  if (settings.near == Settings::Near::kNone) return;
+  for (uint32_t i = 0; i < settings.keepers; ++i) keepers.emplace_back(*this, absl::StrCat("keeper", i));
+  for (uint32_t i = 0; i < settings.clients; ++i) keepers[i % settings.keepers].Serve(clients[i]);
 }
 
 World::~World() {

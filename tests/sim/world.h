@@ -3,6 +3,7 @@
 
 #include "launch/survey.h"
 #include "sim/client_host.h"
+#include "sim/keeper_host.h"
 #include "sim/meta_host.h"
 #include "sim/node_host.h"
 
@@ -67,6 +68,7 @@ class World : public Stage {
   std::deque<MetaHost> metas;
   std::deque<NodeHost> nodes;
   std::deque<ClientHost> clients;
+  std::deque<KeeperHost> keepers;
 
  private:
   uint64_t Total(uint64_t (wire::MetaStatus::Shard::*count)() const);

@@ -1,0 +1,152 @@
+#include "near/keeper.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace kvtarn::near {
+namespace {
+
+using enum Note::Kind;
+
+constexpr uint64_t kPage = 4096;
+constexpr uint64_t kPages = 64;
+
+Item ItemOf(uint64_t key, uint64_t pages = 1) {
+  return {.key = {.high = key << 33, .low = key}, .object = ObjectId{key}, .size_bytes = pages * kPage};
+}
+
+class KeeperTest : public testing::Test {
+ protected:
+  KeeperTest() { keeper_.SetLimit(8 * kPage); }
+
+  // Returns the last answer.
+  Note Tell(const Note& note, uint64_t rank = 1) {
+    answers_.clear();
+    keeper_.Receive(now_, RankId{rank}, std::span(&note, 1));
+    return answers_.empty() ? Note{} : answers_.back().second;
+  }
+
+  Note Want(const Item& item, uint64_t use = 0, uint64_t depth = 0) {
+    ++wants_;
+    return Tell(
+        {.kind = kWant, .want = {wants_}, .item = item, .use = use != 0 ? use : ~wants_, .depth = depth});
+  }
+
+  // Returns whether it was there.
+  bool Restore(const Item& item, uint64_t use = 0, uint64_t depth = 0) {
+    const Note answer = Want(item, use, depth);
+    Tell({kFilled, answer.want});
+    Tell({kRelease, answer.want});
+    return answer.kind == kReady;
+  }
+
+  std::vector<std::byte> memory_ = std::vector<std::byte>(kPages * kPage);
+  std::array<uint32_t, 256> words_{};
+  const Region region_{memory_, Board(words_)};
+  Instant now_ = Instant{} + 1h;
+  uint64_t wants_ = 0;
+  std::vector<std::pair<RankId, Note>> answers_;
+  std::vector<uint64_t> left_;
+  Keeper keeper_{region_,
+                 Timing{},
+                 {.send =
+                      [this](RankId rank, std::span<const Note> notes) {
+                        for (const Note& note : notes) answers_.emplace_back(rank, note);
+                      },
+                  .left = [this](const Item& item) { left_.push_back(item.key.low); }}};
+};
+
+TEST_F(KeeperTest, TheLeastRecentlyUsedPromptGoesFirstFromItsTail) {
+  for (uint64_t key = 1; key <= 8; ++key) EXPECT_FALSE(Restore(ItemOf(key), key <= 4 ? 1 : 2, key));
+  for (uint64_t key = 1; key <= 4; ++key) EXPECT_TRUE(Restore(ItemOf(key), 3, key));
+  for (uint64_t key = 11; key <= 15; ++key) Restore(ItemOf(key));
+  EXPECT_EQ(left_, (std::vector<uint64_t>{8, 7, 6, 5, 4}));
+  EXPECT_TRUE(region_.board.Shows(ItemOf(3).key));
+  EXPECT_FALSE(region_.board.Shows(ItemOf(4).key));
+}
+
+TEST_F(KeeperTest, ASlotServesOnlyItsVeryObject) {
+  Restore(ItemOf(1));
+  std::array others = {ItemOf(1), ItemOf(1), ItemOf(1)};
+  others[0].object = ObjectId{2};
+  others[1].checksum.low = 1;
+  others[2].binding.low = 1;
+  for (const Item& other : others) EXPECT_FALSE(Restore(other));
+  EXPECT_TRUE(Restore(ItemOf(1)));
+}
+
+TEST_F(KeeperTest, ALowerLimitWaitsForPinsAndAHigherOneGivesRoom) {
+  for (uint64_t key = 1; key <= 8; ++key) Restore(ItemOf(key));
+  const Note pinned = Want(ItemOf(7));
+  keeper_.SetLimit(2 * kPage);
+  EXPECT_EQ(keeper_.reach(), 7 * kPage);
+  EXPECT_EQ(keeper_.used_bytes(), 3 * kPage);
+  Tell({kRelease, pinned.want});
+  EXPECT_EQ(keeper_.reach(), 2 * kPage);
+  EXPECT_EQ(left_.size(), 6);
+
+  EXPECT_EQ(Want(ItemOf(9, 2)).kind, kNoSlot);
+  EXPECT_EQ(left_.back(), 9);
+  keeper_.SetLimit(4 * kPage);
+  EXPECT_EQ(region_.board.limit_bytes(), 4 * kPage);
+  EXPECT_EQ(Want(ItemOf(9, 2)).offset, 2 * kPage);
+}
+
+TEST_F(KeeperTest, ALargeItemDoesNotEmptyARegionOfSmallOnes) {
+  keeper_.SetLimit(kPages * kPage);
+  for (uint64_t key = 0; key < kPages; ++key) Restore(ItemOf(key));
+  for (uint64_t key = 0; key < kPages; key += 2) Restore(ItemOf(key));
+  EXPECT_EQ(Want(ItemOf(100, 4)).kind, kFill);
+  EXPECT_LE(left_.size(), 10);
+}
+
+TEST_F(KeeperTest, ARankFillsHalfOfTheRoomAtMost) {
+  for (uint64_t key = 1; key <= 5; ++key) EXPECT_EQ(Want(ItemOf(key)).kind, key <= 4 ? kFill : kNoSlot);
+}
+
+TEST_F(KeeperTest, NoNotesMakeItGiveOutBytesThatAnotherMayWriteOrLoseRoom) {
+  Random random(1);
+  std::map<std::pair<RankId, WantId>, uint64_t> sizes;                         // Of the wants that are open.
+  std::map<std::pair<RankId, WantId>, std::pair<uint64_t, uint64_t>> filling;  // From and to.
+  uint64_t fills = 0;
+  for (int step = 0; step < 200'000; ++step) {
+    now_ += random.Chance(0.01) ? 300ms : 1ms;
+    const RankId rank{random.Below(4)};
+    Note note{.kind = static_cast<Note::Kind>(random.Chance(0.3) ? 0 : random.Below(13)),
+              .want = {random.Below(6)},
+              .item = ItemOf(random.Below(12), 1 + random.Below(3) * random.Below(3)),
+              .use = random.Below(400),
+              .depth = random.Below(4)};
+    if (random.Chance(0.02)) note.item.size_bytes = random.Next() >> random.Below(64);
+    const std::pair pin(rank, note.want);
+    if ((note.kind == kWant || note.kind == kOffer) && !sizes.emplace(pin, note.item.size_bytes).second)
+      continue;
+    if (note.kind == kRelease || note.kind == kDamaged) sizes.erase(pin);
+    if (note.kind == kRelease || note.kind == kDamaged || note.kind == kFilled) filling.erase(pin);
+    Tell(note, Raw(rank));
+    for (const auto& [to, answer] : answers_) {
+      if (answer.kind != kFill) continue;
+      const uint64_t end = answer.offset + sizes.at({to, answer.want});
+      ASSERT_LE(end, keeper_.limit_bytes());
+      for (const auto& [other, range] : filling)
+        ASSERT_TRUE(end <= range.first || range.second <= answer.offset);
+      filling[{to, answer.want}] = {answer.offset, end};
+      ++fills;
+    }
+    if (random.Chance(0.01)) keeper_.SetLimit(random.Below((kPages + 8) * kPage));
+    for (const auto& [other, range] : filling) ASSERT_LE(range.second, keeper_.reach());
+  }
+  EXPECT_GT(fills, 5'000);
+
+  for (uint64_t rank = 0; rank < 4; ++rank) keeper_.Forget(RankId{rank});
+  EXPECT_TRUE(keeper_.idle());
+  keeper_.SetLimit(kPages * kPage);
+  for (const uint64_t key : {100, 101, 102, 103}) EXPECT_FALSE(Restore(ItemOf(key, kPages / 2)));
+  EXPECT_TRUE(Restore(ItemOf(103, kPages / 2)));
+  keeper_.SetLimit(0);
+  EXPECT_EQ(keeper_.used_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace kvtarn::near
