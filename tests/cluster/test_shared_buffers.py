@@ -1,4 +1,4 @@
-"""Clients on one host that restore through shared buffers (docs/shared-buffers.md)."""
+"""Clients on one host that restore through shared buffers (docs/near-copies.md)."""
 
 import contextlib
 import os
