@@ -29,6 +29,7 @@ void NearSlots::Filled(size_t index) {
   const auto want = wants_.find(index);
   if (want == wants_.end() || want->second.state != State::kFilling) return;
   Set(index, want->second, State::kHeld);
+  begun_ |= terms_.in_step;
   if (rank_.keeping_) rank_.outbox_.push_back({Kind::kFilled, {number_, index}});
 }
 
@@ -142,7 +143,7 @@ void NearSlots::Hear(const near::Note& answer) {
       slots.size() - answer.offset < entry.item.size_bytes)
     return DoWithout(index);
   if (fill && entry.state != State::kSent) KVTARN_REACHED("rank_took_over_a_fill");
-  begun_ |= !fill && entry.state != State::kSent;
+  begun_ |= terms_.in_step && !fill && entry.state != State::kSent;
   moved_ = true;
   entry.region = rank_.keeping_->region;
   Set(index, entry, fill ? State::kFilling : State::kHeld);
