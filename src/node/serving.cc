@@ -110,6 +110,7 @@ std::unique_ptr<Source> StorageNode::OpenRead(Instant now, const wire::Read& req
 void StorageNode::CountUse(Instant now, Replica& replica, const wire::Read& request) {
   replica.tier == wire::SSD ? counters_.set_ssd_reads(counters_.ssd_reads() + 1)
                             : counters_.set_memory_reads(counters_.memory_reads() + 1);
+  if (replica.tier == wire::SSD) near_loan_.ReadFromSsd(request.length());
   if (request.offset() == 0) {
     ssd_.ReadBegins(replica, now);
     EvictorOf(replica).Credit(replica);

@@ -10,7 +10,7 @@ import time
 
 import numpy
 from harness import MIB, free_address, save, wait_until
-from lib import new_pool
+from lib import gather_crowd, new_pool
 from verdict import verdict
 
 pool = new_pool(nodes=0, replicas=1, memory="32MiB", meta_flag=["--shards=8"])
@@ -40,16 +40,19 @@ for crowd in range(6):
         client.publish(keys, chunks)
         written += keys
     for _ in range(0 if "control" in sys.argv or crowd == 5 else 4):
+        gather_crowd(pool, keys, list(addresses))
         for call in [reader.start_restore(keys, numpy.zeros_like(chunks)) for reader in readers]:
             call.result()
     time.sleep(4)  # For the copies to go.
 show("full")
+assert "control" in sys.argv or pool.total("ssd_loan_bytes") > 0, "no copy displaced anything"
 old.clear()
 time.sleep(5)
 show("cleared")
 held = [key for key in written if client.probe([key]).count]
 time.sleep(3)
 for _ in range(4):
+    gather_crowd(pool, keys, list(addresses))
     for call in [reader.start_restore(keys, numpy.zeros_like(chunks)) for reader in readers]:
         call.result()
 time.sleep(4)

@@ -1,4 +1,4 @@
-"""Two readers on one server evict objects from a pool whose SSDs are nearly empty. No Put is made meanwhile.
+"""A crowd's readers evict objects from a pool whose SSDs are nearly empty. No Put is made meanwhile.
 
 They share copies in their own node, which may take half of its memory. What those push out is charged to the
 write budget, which is the default one and is full at first. From 90% down it refuses objects, and they are
@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy
 from harness import MIB
-from lib import new_pool
+from lib import gather_crowd, new_pool
 from verdict import verdict
 
 pool = new_pool(nodes=6, memory="64MiB", ssd="512MiB", node_flag=["--ssd-writes-per-day=3"])
@@ -27,12 +27,14 @@ own = {} if "control" in sys.argv else {"local_node": pool.names("node")[0]}
 readers = [pool.client(**own) for _ in range(2)]
 with ThreadPoolExecutor(len(readers)) as threads:
     for _ in range(3):
+        gather_crowd(pool, hot, list(own.values()))
         list(
             threads.map(
                 lambda reader: reader.restore(hot, numpy.empty((len(hot), MIB), numpy.uint8)), readers
             )
         )
 time.sleep(2)
+assert not own or pool.total("ssd_used_bytes") > 0, "no copy displaced anything"
 lost = sum(not client.probe([key]).count for key in cold)
 fullest = max(node["ssd_used_bytes"] / node["ssd_bytes"] for node in pool.status()["nodes"])
 verdict(

@@ -1,6 +1,7 @@
 """The project's test harness, and what the scripts about tenants share."""
 
 import collections
+import itertools
 import statistics
 import tempfile
 import time
@@ -23,6 +24,13 @@ def new_pool(**settings):
 def tenant(pool, name, **options):
     """A client of NAME/model, whose token is good for NAME/* alone."""
     return pool.client(namespace=f"{name}/model", token=pool.token(f"--write={name}/*"), **options)
+
+
+def gather_crowd(pool: Pool, keys: list[str], nodes: list[str]) -> None:
+    """For the next 2 s, those nodes' readers get the keys through fan-out copies in them."""
+    with Line(pool.address) as meta:
+        for key, node in itertools.product(keys, nodes):
+            meta.join_crowd(key_of(key, "default"), node)
 
 
 def quota(pool):

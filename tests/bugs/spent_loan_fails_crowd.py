@@ -10,7 +10,7 @@ import time
 
 import numpy
 from harness import MIB
-from lib import new_pool
+from lib import gather_crowd, new_pool
 from verdict import verdict
 
 budget = 0 if "control" in sys.argv else 3
@@ -33,11 +33,13 @@ for crowd in range(6):
     time.sleep(1)  # For a heartbeat.
     before = of_nodes("payload_bytes_received")
     for _ in range(4):
+        gather_crowd(pool, keys, pool.names("node"))
         calls = [reader.start_restore(keys, numpy.zeros_like(chunks)) for reader in readers]
         assert all(call.result().count == len(keys) for call in calls)
     time.sleep(4)  # For the copies to go.
     fetched.append(int(max(of_nodes("payload_bytes_received") - before)))
     print("loans:", of_nodes("ssd_loan_bytes"), "memory used:", of_nodes("memory_used_bytes"))
+assert min(fetched) > 0, "no copy was made"
 verdict(
     max(fetched) >= 2 * len(chunks), f"for prompts of {len(chunks)} MiB, a node fetched up to {fetched} MiB"
 )

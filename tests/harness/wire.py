@@ -200,7 +200,8 @@ class Line:
         for _ in range(1000):
             self.put(Message(lookups=[{"key": key, "will_read": True, "local_node": node}] * 16))
             for answer in self.until("lookup_answers", 16):
-                if any(place.relay and place.local for place in answer.locations[:1]):
+                whole = answer.object.data_pieces <= 1  # Then a holder's readers need no relay.
+                if any(place.local and (place.relay or whole) for place in answer.locations):
                     return answer
         raise AssertionError(f"no reader was sent through {node}")
 

@@ -26,6 +26,8 @@ Shortfall Headroom::Measure(bool only_needed, bool may_evict) {
   waiting_bytes_ = writers_.waiting_bytes();
   if (!may_evict && !ssd_.takes_writes()) return {};
   Shortfall shortfall = ShortfallOf(free_bytes_, waiting_bytes_, only_needed ? 0 : WantedBytes());
+  // Near copies wait for a page, which must be made free however large the replicas are.
+  if (memory_.ceded_bytes() > memory_.lent_bytes()) shortfall.ahead_limit = UINT64_MAX;
   if (!ssd_.takes_writes()) return shortfall;
   if (!may_evict && ssd_.wants_retry()) {
     // The node is passed over, so only a demotion of its own can show that the file system has room again.

@@ -48,6 +48,15 @@ NearLoan::Pages NearLoan::Ask(Pages wanted) {
   return told_;
 }
 
+uint64_t NearLoan::Depth() const {
+  uint64_t bytes = table_.memory().whole_bytes();
+  for (size_t i = 0; i < ssd_.drive_count(); ++i) {
+    const auto drive = static_cast<DriveId>(i);
+    if (ssd_.store(drive).in_service()) bytes += table_.CapacityOf(drive);
+  }
+  return bytes / table_.memory().whole_bytes();
+}
+
 bool NearLoan::Borrow() {
   if (table_.near_pages() >= Allowed().all || !table_.LendNearPage()) return false;
   Cede();

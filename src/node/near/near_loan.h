@@ -23,6 +23,7 @@ class NearLoan {
   struct Evidence {
     uint64_t arrived_bytes = 0;
     uint64_t returned_bytes = 0;  // The part of those that had lately left.
+    uint64_t ssd_read_bytes = 0;
   };
 
   NearLoan(ReplicaTable& table, const ReservationQueue& writers, const Headroom& headroom, const SsdTier& ssd,
@@ -43,12 +44,15 @@ class NearLoan {
   bool Borrow();
   // Once the regions have freed as many.
   void Return(uint64_t pages);
+  // How many times its memory the node can hold, with its drives.
+  uint64_t Depth() const;
   Evidence TakeEvidence() { return std::exchange(evidence_, {}); }
 
   // ---- For the node ----
 
   void Arrived(const Object& object);
   void Left(const Object& object);
+  void ReadFromSsd(uint64_t bytes) { evidence_.ssd_read_bytes += in_use_ ? bytes : 0; }
   void Poll();
   bool needs_poll() const { return needs_poll_; }
   uint64_t earned_bytes() const { return std::min(table_.near_pages(), told_.earned) * kLoanBytes; }

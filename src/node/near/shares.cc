@@ -7,10 +7,14 @@
 namespace kvtarn::node {
 namespace {
 
-// A restore of a copy that has lately left earns one part in so many of its size.
-constexpr uint64_t kGainShare = 2;
+// A restore of a copy that has lately left earns one part in so many of its size, times the square of the
+// depth.
+constexpr uint64_t kGainShare = 4;
+constexpr uint64_t kMostDepth = 6;
 // A miss in the pool costs so many times as much as a read over the link.
 constexpr uint64_t kPriceOfAMiss = 8;
+// A near hit saves as much as it costs to read so many times its size from SSD in place of memory.
+constexpr uint64_t kSsdReadsForAHit = 2;
 // A burst of Puts may be so large a share of the memory before it takes any from copies that are being read.
 constexpr uint64_t kSlackShare = 16;
 
@@ -36,6 +40,10 @@ uint64_t MostToEarn(Scope::Level level, bool pool_has_quotas, uint64_t memory_by
   return level == Scope::Level::kWrite ? memory_bytes : FanOutRoom(memory_bytes, /*tenant=*/1);
 }
 
+void Earnings::SetDepth(uint64_t depth) { depth_ = std::clamp<uint64_t>(depth, 1, kMostDepth); }
+
+uint64_t Earnings::Step(uint64_t bytes) const { return bytes * depth_ * depth_ / kGainShare; }
+
 void Earnings::Hit(Instant now, uint64_t bytes) {
   read_at_ = now;
   credit_ = std::min(credit_ + std::min(bytes, memory_bytes_), worth_ + memory_bytes_ / kSlackShare);
@@ -43,13 +51,14 @@ void Earnings::Hit(Instant now, uint64_t bytes) {
 
 void Earnings::Missed(Instant now, const Key& key, uint64_t bytes, uint64_t usable_bytes) {
   if (!left_.Has(key)) return;
-  worth_ = std::max(worth_, std::min(worth_ + bytes / kGainShare, usable_bytes));
-  Hit(now, bytes);
+  const uint64_t gain = Step(bytes);
+  worth_ = std::max(worth_, std::min(worth_ + gain, usable_bytes));
+  Hit(now, std::max(bytes, gain));
 }
 
 void Earnings::Charge(const NearLoan::Evidence& evidence) {
-  worth_ -= std::min(worth_, evidence.returned_bytes * kPriceOfAMiss / kGainShare);
-  credit_ -= std::min(credit_, evidence.arrived_bytes);
+  worth_ -= std::min(worth_, Step(evidence.returned_bytes * kPriceOfAMiss));
+  credit_ -= std::min(credit_, evidence.arrived_bytes + evidence.ssd_read_bytes / kSsdReadsForAHit);
 }
 
 std::vector<uint64_t> Divide(NearLoan::Pages given, std::span<const NearLoan::Pages> wanted) {

@@ -22,6 +22,9 @@ class Earnings {
 
   Earnings(uint64_t memory_bytes, uint64_t secret) : memory_bytes_(memory_bytes), left_(memory_bytes, secret) {}
 
+  // As NearLoan::Depth. The less of the node's capacity its memory is, the less a wrong step costs, and the
+  // larger each step is.
+  void SetDepth(uint64_t depth);
   // What its keeper has seen.
   void Hit(Instant now, uint64_t bytes);
   // Pages come later than the misses that earn them, so those earn no more than the region can use.
@@ -33,12 +36,15 @@ class Earnings {
   uint64_t Bytes(Instant now) const { return now < read_at_ + kMemory ? std::min(worth_, credit_) : 0; }
 
  private:
+  uint64_t Step(uint64_t bytes) const;
+
   uint64_t memory_bytes_;
+  uint64_t depth_ = 1;
   Ghosts left_;
   // The size at which a little more would save as much as it would cost.
   uint64_t worth_ = 0;
-  // Reads add to this, and the pool's new replicas use it up. So those take the place of copies that nobody
-  // reads, and not of other replicas.
+  // Hits add to this, and the pool's new replicas use it up. So those take the place of copies that nobody
+  // reads, and not of other replicas. So do reads from SSD, where the copies have pushed the replicas.
   uint64_t credit_ = 0;
   Instant read_at_ = Instant::min();
 };

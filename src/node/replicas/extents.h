@@ -45,6 +45,7 @@ class ExtentAllocator {
   // The same two, whatever the loan.
   uint64_t whole_bytes() const { return capacity_; }
   uint64_t unused_bytes() const { return free_; }
+  uint64_t lent_bytes() const { return lent_; }
   uint64_t ceded_bytes() const { return ceded_; }
 
  private:

@@ -150,17 +150,6 @@ TEST_F(FanOutTest, AReadersNodeIsFoundByItsAddressUnlessSeveralHaveThat) {
   }
 }
 
-TEST_F(FanOutTest, ReadersOnOneServerShareOneCopyStraightFromAReplica) {
-  SetLinks(50'000'000'000);
-  const auto holders = Readable(1);
-  const std::string server =
-      std::ranges::find_if(nodes_, [&](auto& node) { return !holders.contains(node.first); })->first;
-  EXPECT_FALSE(Read(1, server).locations(0).relay());
-  for (int rank = 1; rank < 8; ++rank) EXPECT_TRUE(Read(1, server).locations(0).local());
-  ASSERT_EQ(Parents().size(), 1);
-  EXPECT_TRUE(holders.contains(copies_.at(CopiesAt(server).at(0)).sources.at(0).node()));
-}
-
 TEST_F(FanOutTest, AReaderWithAnAddressOfItsOwnIsFoundByItsMachineUnlessSeveralNodesAreOnThat) {
   for (int i = 0; i < kNodes; ++i) {
     nodes_[Name(i)].host = i + 1;

@@ -110,7 +110,7 @@ class EarningsTest : public testing::Test {
   static Key KeyOf(uint64_t n) { return {NamespaceId{}, n, n}; }
 
   void Earn(uint64_t pages) {
-    for (uint64_t n = 0; n < 2 * pages; ++n) {
+    for (uint64_t n = 0; n < 4 * pages; ++n) {
       earnings_.Left(KeyOf(n), kLoanBytes);
       earnings_.Missed(now_, KeyOf(n), kLoanBytes, kBytes);
     }
@@ -130,7 +130,7 @@ TEST_F(EarningsTest, OnlyAMissThatALittleMoreMemoryWouldHaveSparedEarnsAny) {
   for (uint64_t n = 0; n < kPages / 4 * 3; ++n) earnings_.Missed(now_, KeyOf(n), kLoanBytes, kBytes);
   EXPECT_EQ(pages(), 0);
   for (uint64_t n = kPages / 4 * 3; n < kPages; ++n) earnings_.Missed(now_, KeyOf(n), kLoanBytes, kBytes);
-  EXPECT_EQ(pages(), kPages / 8);
+  EXPECT_EQ(pages(), kPages / 16);
 }
 
 TEST_F(EarningsTest, MissesOfOneSmallPromptEarnNoMoreThanItCanUse) {
@@ -139,10 +139,17 @@ TEST_F(EarningsTest, MissesOfOneSmallPromptEarnNoMoreThanItCanUse) {
   EXPECT_EQ(pages(), 3);
 }
 
+TEST_F(EarningsTest, WithLargeDrivesEachStepIsLarger) {
+  earnings_.SetDepth(20);
+  earnings_.Left(KeyOf(1), kLoanBytes);
+  earnings_.Missed(now_, KeyOf(1), kLoanBytes, kBytes);
+  EXPECT_EQ(pages(), 9);
+}
+
 TEST_F(EarningsTest, AMissInThePoolCostsEightTimesAsMuch) {
   Earn(8);
   earnings_.Charge({.returned_bytes = kLoanBytes});
-  EXPECT_EQ(pages(), 4);
+  EXPECT_EQ(pages(), 6);
 }
 
 TEST_F(EarningsTest, PutsTakeThePlaceOfCopiesThatNobodyReads) {
@@ -154,6 +161,8 @@ TEST_F(EarningsTest, PutsTakeThePlaceOfCopiesThatNobodyReads) {
   EXPECT_EQ(pages(), 8);
   earnings_.Charge({.arrived_bytes = 7 * kLoanBytes});
   EXPECT_EQ(pages(), 3);
+  earnings_.Charge({.ssd_read_bytes = 4 * kLoanBytes});
+  EXPECT_EQ(pages(), 1);
   now_ += Earnings::kMemory;
   EXPECT_EQ(pages(), 0);
 }

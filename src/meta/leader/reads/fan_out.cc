@@ -69,7 +69,7 @@ FanOut::HotObject* FanOut::CountReader(const Record& record, const wire::Lookup&
     if (!readers_node || !CanRelay(leadership_.fleet(), *readers_node)) return nullptr;
     const auto has_copy_at_home = [&](const Tree& tree) { return tree.members.contains(*readers_node); };
     const bool at_home = found != hot_.end() && std::ranges::any_of(found->second.trees, has_copy_at_home);
-    return at_home ? CrowdOf(object) : nullptr;
+    return at_home ? &found->second : nullptr;
   }
   if (found == hot_.end()) {
     if (!hot_shares_.HasPlaceFor(request.tenant())) return nullptr;

@@ -184,7 +184,8 @@ void Regions::Plan(Instant now) {
       const double part =
           earned_bytes > 0 ? static_cast<double>(region->earnings.Bytes(now)) / earned_bytes : 1;
       const auto of = [&](uint64_t bytes) { return static_cast<uint64_t>(part * static_cast<double>(bytes)); };
-      region->earnings.Charge({of(evidence.arrived_bytes), of(evidence.returned_bytes)});
+      region->earnings.SetDepth(node.near_loan().Depth());
+      region->earnings.Charge({of(evidence.arrived_bytes), of(evidence.returned_bytes), of(evidence.ssd_read_bytes)});
       wanted.push_back(WantOf(*region, now));
       sum.all += wanted.back().all;
       sum.earned += wanted.back().earned;
