@@ -94,15 +94,16 @@ class GroupKeeper::Impl {
     }
     acceptor_.close();
     for (const auto& [rank, link] : ranks_) link->HangUp();
+    keeper_.reset();
     memory_.reset();
-    io_.stop();
   }
 
   net::Task<void> Accept() {
-    for (uint64_t number = 1;; ++number) {
+    for (uint64_t number = 1; keeper_; ++number) {
       asio::error_code error;
       Local::socket socket =
           co_await acceptor_.async_accept(asio::redirect_error(asio::use_awaitable, error));
+      if (!keeper_) break;
       if (error) {
         co_await net::Sleep(kAcceptPause);
       } else {
@@ -114,10 +115,12 @@ class GroupKeeper::Impl {
 
   net::Task<void> Serve(RankId rank, std::shared_ptr<Link> link) {
     const absl::Status greeted = co_await link->Greet(Link::Side::kKeeper, secret_());
-    if (greeted.ok() && link->SendFile(memory_->file())) {
-      const auto deliver = [&](std::span<const near::Note> notes) { keeper_->Receive(Now(), rank, notes); };
+    if (greeted.ok() && keeper_ && link->SendFile(memory_->file())) {
+      const auto deliver = [&](std::span<const near::Note> notes) {
+        if (keeper_) keeper_->Receive(Now(), rank, notes);
+      };
       co_await link->ReceiveAll(deliver);
-      keeper_->Forget(rank);
+      if (keeper_) keeper_->Forget(rank);
     }
     ranks_.erase(rank);
   }
@@ -126,7 +129,7 @@ class GroupKeeper::Impl {
   asio::io_context io_;
   Local::acceptor acceptor_{io_};
   std::unique_ptr<SharedMemory> memory_;
-  std::optional<near::Keeper> keeper_;
+  std::optional<near::Keeper> keeper_;  // Until it resigns.
   std::map<RankId, std::shared_ptr<Link>> ranks_;
   mutable std::mutex mutex_;
   absl::Status status_;
