@@ -19,8 +19,7 @@ constexpr double kFill = 0.99;
 
 // Of a chunk as it is read.
 uint32_t ObjectBytes(const PoolSize& pool, const Request& request) {
-  const uint32_t raw_bytes = request.chunk_bytes;
-  return pool.packed ? static_cast<uint32_t>(pack::PackedBytes(raw_bytes).value_or(raw_bytes)) : raw_bytes;
+  return static_cast<uint32_t>(std::ceil(request.chunk_bytes * (pool.packed ? pack::kPackedShare : 1)));
 }
 
 uint32_t StoredBytes(const PoolSize& pool, uint32_t chunk_bytes) {

@@ -49,7 +49,7 @@ PublishCall::PublishCall(Context& context, PromptMemory& prompts, Instant now, I
 void PublishCall::ChooseForm(PutKey& key) const {
   key.has_layout = layout_.has_value();
   if (layout_ && pack::LooksLikeState(*layout_, key.bytes))
-    key.packed_bytes = static_cast<uint32_t>(pack::PackedBytes(SizeOf(key.bytes)).value());
+    key.packed_bytes = static_cast<uint32_t>(pack::PackedBytes(*layout_, SizeOf(key.bytes)).value());
 }
 
 // A run's keys are of one group, one size and one form, and all different. Any other key is alone in its list.

@@ -1,16 +1,16 @@
 #include "pack/format.h"
 
+#include <algorithm>
+
 #include "kvtarn/limits.h"
 
 namespace kvtarn::pack {
 namespace {
 
-// Large objects get nothing extra, which would cost each of their pieces another granule.
-constexpr uint64_t kLeastLargeBytes = 64 << 10;
-constexpr uint64_t kSmallExtraBytes = 64;
-constexpr uint64_t kLeastRawBytes = 256;
-static_assert(kSmallExtraBytes % kPackedStep != 0, "The remainder tells small from large");
-static_assert(kLeastRawBytes / kRawStep * kPackedStep + kSmallExtraBytes < kLeastRawBytes);
+// There is room to patch at least one value in so many.
+constexpr uint64_t kValuesPerPatch = 40;
+// Nothing is packed that would still take more than this of its size.
+constexpr double kMostShare = 15.0 / 16;
 
 constexpr uint64_t CeilDiv(uint64_t a, uint64_t b) { return (a + b - 1) / b; }
 constexpr uint64_t RoundUp(uint64_t a, uint64_t b) { return CeilDiv(a, b) * b; }
@@ -25,9 +25,8 @@ bool IsValid(const Layout& layout) {
 }
 
 std::optional<Geometry> Geometry::Of(const Layout& layout, uint64_t raw_bytes) {
-  const std::optional<uint64_t> stored_bytes = PackedBytes(raw_bytes);
-  if (!IsValid(layout) || !stored_bytes) return std::nullopt;
-  Geometry it{.layout = layout, .values = raw_bytes / kValueBytes, .stored_bytes = *stored_bytes};
+  if (!IsValid(layout) || raw_bytes > kMaxObjectBytes) return std::nullopt;
+  Geometry it{.layout = layout, .values = raw_bytes / kValueBytes};
   it.channels = uint64_t{layout.planes} * layout.row;
   if (raw_bytes % (it.channels * layout.block_tokens * kValueBytes) != 0) return std::nullopt;
 
@@ -35,20 +34,16 @@ std::optional<Geometry> Geometry::Of(const Layout& layout, uint64_t raw_bytes) {
   it.bases_at = kEndsAt + it.tiles * sizeof(uint32_t);
   it.words_at = RoundUp(it.bases_at + it.channels, it.tiles > 1 ? kLineBytes : kValueBytes);
   it.patches_at = it.words_at + WordsFor(it.values) * kValueBytes;
-  if (it.patches_at > it.stored_bytes) return std::nullopt;
+  const auto usual_words = static_cast<uint64_t>(static_cast<double>(it.values) * kPackedShare);
+  it.stored_bytes =
+      std::max(usual_words * kValueBytes, it.patches_at + CeilDiv(it.values, kValuesPerPatch) * kValueBytes);
+  if (static_cast<double>(it.stored_bytes) > static_cast<double>(raw_bytes) * kMostShare) return std::nullopt;
   return it;
 }
 
-std::optional<uint64_t> PackedBytes(uint64_t raw_bytes) {
-  if (raw_bytes < kLeastRawBytes || raw_bytes > kMaxObjectBytes || raw_bytes % kRawStep != 0)
-    return std::nullopt;
-  return raw_bytes / kRawStep * kPackedStep + (raw_bytes < kLeastLargeBytes ? kSmallExtraBytes : 0);
-}
-
-std::optional<uint64_t> RawBytes(uint64_t packed_bytes) {
-  const uint64_t extra = packed_bytes % kPackedStep == 0 ? 0 : kSmallExtraBytes;
-  const uint64_t raw_bytes = (packed_bytes - extra) / kPackedStep * kRawStep;
-  return PackedBytes(raw_bytes) == packed_bytes ? std::optional(raw_bytes) : std::nullopt;
+std::optional<uint64_t> PackedBytes(const Layout& layout, uint64_t raw_bytes) {
+  const std::optional<Geometry> geometry = Geometry::Of(layout, raw_bytes);
+  return geometry ? std::optional(geometry->stored_bytes) : std::nullopt;
 }
 
 }  // namespace kvtarn::pack

@@ -56,10 +56,12 @@ static_assert(kTileValues % kUnitValues == 0 && (kPatchedBits << 1 | (kTileValue
 // The values after the last whole unit have eleven bits each too, end to end.
 constexpr uint64_t WordsFor(uint64_t values) { return (values * kKeptWidth + 15) / 16; }
 
+// Of the raw size. An object of fewer than about 100 tokens takes more, for its bases and its header.
+inline constexpr double kPackedShare = 23.0 / 32;
+
 // Where everything lies in one packed object. It follows from the layout and the raw size alone.
 struct Geometry {
-  // Nothing if such an object is not packed: it has no packed size, is not a whole number of blocks, or has
-  // too few tokens to pay for its bases.
+  // Nothing if such an object is not packed: it is not a whole number of blocks, or would hardly shrink.
   static std::optional<Geometry> Of(const Layout& layout, uint64_t raw_bytes);
 
   uint64_t raw_bytes() const { return values * kValueBytes; }
@@ -80,13 +82,7 @@ struct Geometry {
 // Whether every dimension is at least one, and a block fits in an object.
 bool IsValid(const Layout& layout);
 
-inline constexpr uint64_t kRawStep = 32;
-inline constexpr uint64_t kPackedStep = 23;
-inline constexpr double kPackedShare = double{kPackedStep} / kRawStep;
-
-// The size of the packed form, and its inverse. It is 23/32 of the raw size, which must be a multiple of 32.
-// A small object gets a little more, for its header. No two raw sizes have the same packed size.
-std::optional<uint64_t> PackedBytes(uint64_t raw_bytes);
-std::optional<uint64_t> RawBytes(uint64_t packed_bytes);
+// The size of the packed form, if there is one. It never depends on the values.
+std::optional<uint64_t> PackedBytes(const Layout& layout, uint64_t raw_bytes);
 
 }  // namespace kvtarn::pack

@@ -33,6 +33,7 @@ constexpr Tag kTag;
 constexpr size_t kLanes = hn::MaxLanes(kTag);
 constexpr size_t kHosts = kKeptWidth;
 constexpr size_t kLines = kUnitValues / kLineValues;
+constexpr size_t kUnitsAhead = 8;
 
 HWY_INLINE Vector All(uint16_t value) { return hn::Set(kTag, value); }
 
@@ -40,6 +41,16 @@ HWY_INLINE Vector Read(const void* from) {
   Vector vector;
   std::memcpy(&vector.raw, from, kLanes * kValueBytes);
   return vector;
+}
+
+// One core has too few misses in flight without this. The address need not be valid.
+template <size_t kCount>
+HWY_INLINE void PrefetchLines(const std::byte* base, size_t offset) {
+#pragma GCC unroll 16
+  for (size_t line = 0; line < kCount; ++line) {
+    const uintptr_t address = reinterpret_cast<uintptr_t>(base) + offset + line * kLineBytes;
+    __builtin_prefetch(std::bit_cast<const void*>(address), 0, 2);
+  }
 }
 
 HWY_INLINE void Write(Vector vector, void* to) { std::memcpy(to, &vector.raw, kLanes * kValueBytes); }
@@ -58,6 +69,7 @@ HWY_INLINE void PackGuest(const uint16_t* values, std::byte* words, Vector& last
 
 // Takes the bases from one unit, and marks the values that need a patch.
 HWY_INLINE void Subtract(const std::byte* raw, const uint16_t* bases, uint16_t* values, uint32_t* marks) {
+#pragma GCC unroll 4
   for (size_t line = 0; line < kLines; ++line) {
     uint32_t marked = 0;
     for (size_t lane = 0; lane < kLineValues; lane += kLanes) {
@@ -74,10 +86,12 @@ HWY_INLINE void Subtract(const std::byte* raw, const uint16_t* bases, uint16_t* 
 }
 
 size_t PackUnits(const std::byte* raw, const uint16_t* const* bases, size_t units, std::byte* words,
-                 uint16_t* patches) {
+                 uint16_t* patches, const std::byte* later) {
   HWY_ALIGN uint16_t values[kTileValues];
   uint32_t marks[kTileValues / kLineValues];
   for (size_t unit = 0; unit < units; ++unit) {
+    PrefetchLines<kLines>(later, unit * kLines * kLineBytes);
+    PrefetchLines<kHosts>(words, (unit + kUnitsAhead) * kHosts * kLineBytes);
     Subtract(raw + unit * kUnitValues * kValueBytes, bases[unit], values + unit * kUnitValues,
              marks + unit * kLines);
     for (size_t lane = 0; lane < kLineValues; lane += kLanes) {
@@ -106,6 +120,7 @@ size_t PackUnits(const std::byte* raw, const uint16_t* const* bases, size_t unit
         *place++ = static_cast<uint16_t>(first + std::countr_zero(marked));
     } while (marked != 0);
   }
+#pragma GCC unroll 4
   for (size_t i = 0; i < count; ++i) patches[i] |= (values[patches[i]] & kPatchedBits) << 1;
   return count;
 }
@@ -127,12 +142,10 @@ HWY_INLINE void UnpackGuest(const std::byte* words, Vector last_host, const uint
   Deliver(guest, kHosts + kGuest, bases, values);
 }
 
-void UnpackUnits(const std::byte* words, const uint16_t* const* all_bases, size_t units, uint16_t* all_values,
-                 const std::byte* later) {
+void UnpackUnits(const std::byte* words, const uint16_t* const* all_bases, size_t units,
+                 uint16_t* all_values) {
   for (size_t unit = 0; unit < units; ++unit) {
-#pragma GCC unroll 11
-    for (size_t line = 0; line < kHosts; ++line)
-      __builtin_prefetch(later + (unit * kHosts + line) * kLineBytes, 0, 2);
+    PrefetchLines<kHosts>(words, (unit + kUnitsAhead) * kHosts * kLineBytes);
     for (size_t lane = 0; lane < kLineValues; lane += kLanes) {
       const std::byte* from = words + (unit * kUnitWords + lane) * kValueBytes;
       const uint16_t* bases = all_bases[unit] + lane;
@@ -155,8 +168,8 @@ HWY_INLINE Vector Exponent(const uint16_t* values) {
 // A base lies a fixed way under the mean exponent. A zero counts as only somewhat under the largest.
 void ChooseBases(const uint16_t* lines, size_t count, uint8_t* bases) {
   constexpr uint16_t kDeepest = 11;
-  constexpr size_t kSixteenthsUnderMean = 64;
-  const auto under_mean = static_cast<uint16_t>(count * kSixteenthsUnderMean / 16);
+  constexpr size_t kUnderMean = 4;
+  const auto under_mean = static_cast<uint16_t>(count * kUnderMean);
   uint16_t sums[kLineValues];
   for (size_t lane = 0; lane < kLineValues; lane += kLanes) {
     Vector largest = hn::Zero(kTag);

@@ -17,12 +17,12 @@ inline constexpr size_t kPatchSlack = 4;
 
 struct Kernels {
   std::string_view name;
-  // Packs the whole units of one tile, and returns how many patches they needed.
+  // Packs the whole units of one tile, and returns how many patches they needed. It prefetches a tile at
+  // `later`.
   size_t (*pack)(const std::byte* raw, const uint16_t* const* bases, size_t units, std::byte* words,
-                 uint16_t* patches);
-  // The reverse, but for the patches. It prefetches as many bytes at `later` as it reads at `words`.
-  void (*unpack)(const std::byte* words, const uint16_t* const* bases, size_t units, uint16_t* values,
-                 const std::byte* later);
+                 uint16_t* patches, const std::byte* later);
+  // The reverse, but for the patches.
+  void (*unpack)(const std::byte* words, const uint16_t* const* bases, size_t units, uint16_t* values);
   // Chooses the base exponents of one line of channels, from so many lines of their values, end to end.
   void (*choose)(const uint16_t* lines, size_t count, uint8_t* bases);
   // Writes past the cache. Other threads see the bytes after StreamFence.

@@ -186,8 +186,9 @@ class Packer::Impl {
     raw_.Read(tile * kTileBytes, values * kValueBytes, raw);
     const uint16_t* const* const bases = walk.NextTile(values);
     std::byte* const words = &stored_[WordsOfTileAt(geometry_, tile)];
+    const std::byte* const later = raw_.From(std::min(tile + 2, geometry_.tiles - 1) * kTileBytes).data();
 
-    size_t count = kernels_.pack(raw, bases, units, words, patches);
+    size_t count = kernels_.pack(raw, bases, units, words, patches, later);
     count += PackTail(raw, bases, units * kUnitValues, values, words + units * kUnitWords * kValueBytes,
                       patches + count);
     all_patches.insert(all_patches.end(), patches, patches + count);

@@ -12,8 +12,6 @@
 namespace kvtarn::pack {
 namespace {
 
-constexpr size_t kPrefetchTiles = 2;
-
 // Takes tiles to the caller's buffer. A cache line that two of them share is held back for the second, since
 // writing part of a line waits for the rest of it to be read.
 class Output {
@@ -140,9 +138,7 @@ class Unpacker::Impl {
     const size_t units = count / kUnitValues;
     const uint16_t* const* const bases = walk.NextTile(count);
     const std::byte* const words = &stored_[WordsOfTileAt(geometry_, tile)];
-    const std::byte* const later = &stored_[WordsOfTileAt(
-        geometry_, tile + kPrefetchTiles < geometry_.tiles - 1 ? tile + kPrefetchTiles : tile)];
-    kernels_.unpack(words, bases, units, values, later);
+    kernels_.unpack(words, bases, units, values);
     UnpackTail(words + units * kUnitWords * kValueBytes, bases, units * kUnitValues, count, values);
     Patch(stored_.data() + geometry_.patches_at + bounds[0] * kValueBytes, bounds[1] - bounds[0], values);
     return count;

@@ -79,7 +79,7 @@ void Ledger::MakeState(PutFacts& put, const Layout& layout) {
     if (!overflows || at / 2 % 7 != 0) put.bytes[at] = (put.bytes[at] & std::byte{0x81}) | std::byte{0x3c};
   }
   if (!pack::LooksLikeState(layout, {put.bytes})) return;
-  put.packed.resize(*pack::PackedBytes(put.bytes.size()));
+  put.packed.resize(*pack::PackedBytes(layout, put.bytes.size()));
   if (!pack::Pack(layout, {put.bytes}, put.packed)) return put.packed.clear();
   by_header_[{put.packed.begin(), put.packed.begin() + pack::kHeaderBytes}] = &put;
 }
