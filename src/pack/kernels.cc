@@ -165,19 +165,27 @@ HWY_INLINE Vector Exponent(const uint16_t* values) {
   return hn::ShiftRight<kExponentShift + 1>(hn::ShiftLeft<1>(Read(values)));
 }
 
-// A base lies a fixed way under the mean exponent. A zero counts as only somewhat under the largest.
+// A base lies a fixed way under the mean exponent. So that zeros and one huge value do not move that far,
+// each exponent counts as near the second largest.
 void ChooseBases(const uint16_t* lines, size_t count, uint8_t* bases) {
-  constexpr uint16_t kDeepest = 11;
+  constexpr uint16_t kMostBelow = 10;
+  constexpr uint16_t kMostAbove = 2;
   constexpr size_t kUnderMean = 4;
   const auto under_mean = static_cast<uint16_t>(count * kUnderMean);
   uint16_t sums[kLineValues];
   for (size_t lane = 0; lane < kLineValues; lane += kLanes) {
     Vector largest = hn::Zero(kTag);
-    for (size_t i = 0; i < count; ++i) largest = hn::Max(largest, Exponent(lines + i * kLineValues + lane));
-    const Vector least = hn::SaturatedSub(largest, All(kDeepest));
+    Vector second = largest;
+    for (size_t i = 0; i < count; ++i) {
+      const Vector exponent = Exponent(lines + i * kLineValues + lane);
+      second = hn::Max(second, hn::Min(largest, exponent));
+      largest = hn::Max(largest, exponent);
+    }
+    const Vector least = hn::SaturatedSub(second, All(kMostBelow));
+    const Vector most = hn::Add(second, All(kMostAbove));
     Vector sum = hn::Zero(kTag);
     for (size_t i = 0; i < count; ++i)
-      sum = hn::Add(sum, hn::Max(least, Exponent(lines + i * kLineValues + lane)));
+      sum = hn::Add(sum, hn::Clamp(Exponent(lines + i * kLineValues + lane), least, most));
     Write(hn::SaturatedSub(sum, All(under_mean)), sums + lane);
   }
   const uint64_t inverse = (uint64_t{1} << 32) / count + 1;

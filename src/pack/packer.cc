@@ -10,8 +10,10 @@
 namespace kvtarn::pack {
 namespace {
 
-// Bases are chosen from so many tokens, spread evenly over the object.
+// Bases are chosen from so many tokens, one from each equal stretch of the object. Their places in those
+// differ, or a prompt that repeats itself could show the same token in all.
 constexpr uint64_t kSampledTokens = 32;
+constexpr uint64_t kSampleSkew = 11;
 
 // Where a token's values of one plane begin.
 uint64_t RowAt(const Layout& layout, uint64_t plane, uint64_t token) {
@@ -27,7 +29,8 @@ std::vector<uint8_t> ChooseBases(const Geometry& geometry, const Scattered<const
   const uint64_t tokens = geometry.values / geometry.channels;
   const uint64_t samples = std::min(tokens, kSampledTokens);
   std::array<uint64_t, kSampledTokens> rows_at{};
-  for (uint64_t i = 0; i < samples; ++i) rows_at[i] = RowAt(layout, 0, (2 * i + 1) * tokens / (2 * samples));
+  for (uint64_t i = 0; i < samples; ++i)
+    rows_at[i] = RowAt(layout, 0, i * tokens / samples + (1 + kSampleSkew * i) % (tokens / samples));
 
   std::vector<uint8_t> bases(geometry.channels + kLineValues);
   uint16_t lines[kMostLines][kSampledTokens][kLineValues] = {};
