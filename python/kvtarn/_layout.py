@@ -38,7 +38,7 @@ class Layout:
             object.__setattr__(self, name, _length(name, getattr(self, name)))
         if self.block_bytes > MAX_OBJECT_BYTES:
             raise ValueError(
-                f"a block of this layout has {self.block_bytes} bytes, and an object at most {MAX_OBJECT_BYTES}"
+                f"this layout's block has {self.block_bytes} bytes, and an object at most {MAX_OBJECT_BYTES}"
             )
 
     @property

@@ -5,6 +5,7 @@ import importlib
 import json
 import select
 import uuid
+from collections.abc import Callable
 
 import huggingface_hub
 import pytest
@@ -20,6 +21,7 @@ from lmcache.v1.distributed.l2_adapters import create_l2_adapter
 from lmcache.v1.distributed.l2_adapters.native_plugin_l2_adapter import NativePluginL2AdapterConfig
 from lmcache.v1.multiprocess.config import MPServerConfig
 from lmcache.v1.multiprocess.token_hasher import TokenHasher
+from made_up_state import packed_bytes, scaled_by_channel
 
 SIZE = 40 << 10
 SEAL = SEAL_MARK + "0" * 32  # As the guard inside an engine adds to a model's name.
@@ -91,6 +93,19 @@ def test_a_partial_hit_is_reported_key_by_key(new_adapter):
         new_adapter("partial", engine=f"vllm 0.32.0 --max-model-len 2048 {GUARDED}").lookup(keys)
         == [False] * 4
     )
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
+def test_bfloat16_is_packed_by_its_channels(new_adapter: Callable[..., Adapter], dtype: torch.dtype) -> None:
+    adapter, shape = new_adapter(f"packed {dtype}"), torch.Size([2, 3, 256, 128])
+    keys, stored, loaded = make_object_keys(2), objects(2, 2 * shape.numel()), objects(2, 2 * shape.numel())
+    for one in stored:
+        one.raw_data.view(torch.bfloat16).copy_(scaled_by_channel(shape, [2]).flatten())
+        one.metadata.shapes, one.metadata.dtypes = [shape], [dtype]
+    assert adapter.store(keys, stored)
+    assert adapter.load(keys, loaded) == [True, True]
+    assert all(torch.equal(loaded[n].raw_data, stored[n].raw_data) for n in range(2))
+    assert packed_bytes(adapter.l2._client._cache) == (4 * shape.numel() if dtype == torch.bfloat16 else 0)
 
 
 def test_keys_cover_the_model_the_rank_the_group_the_salt_and_the_tokens(new_adapter):

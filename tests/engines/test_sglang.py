@@ -20,6 +20,7 @@ import torch
 import transformers
 from harness import PATIENCE_S, Pool, all_paused, all_stopped, wait_until
 from kvtarn.engines import _weights
+from made_up_state import packed_bytes, scaled_by_channel
 from prometheus_client import REGISTRY
 from sglang.srt.layers.rotary_embedding.rope_variant import Phi3LongRoPEScaledRotaryEmbedding
 from sglang.srt.lora.lora_registry import LoRARef
@@ -176,6 +177,27 @@ def test_pages_go_out_and_come_back_to_other_places(extra, kind, layout):
     assert reader.batch_get_v1(keys, slots(into)) == [True] * 128
     assert contents(target, into) == contents(source, out_of)
     assert contents(target, untouched) == before
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16])
+@pytest.mark.parametrize(
+    ("kind", "layout"),
+    [
+        *(("mha", layout) for layout in ("layer_first", "page_first", "page_first_direct", "page_head")),
+        *(("mla", layout) for layout in ("layer_first", "page_first", "page_first_direct")),
+    ],
+)
+def test_bfloat16_is_packed_by_its_channels(extra: dict, kind: str, layout: str, dtype: torch.dtype) -> None:
+    source, target = (host_pool(device_pool(kind, dtype), layout) for _ in range(2))
+    of_tokens = (source.size, source.page_num, PAGE)
+    axes = [axis for axis, length in enumerate(source.kv_buffer.shape) if length in of_tokens]
+    source.kv_buffer.view(torch.bfloat16).copy_(scaled_by_channel(source.kv_buffer.shape, axes))
+    writer, reader = backend(source, extra), backend(target, extra)
+    keys = [f"page {n}" for n in range(8)]
+    assert writer.batch_set_v1(keys, slots(range(8))) == [True] * 8
+    assert reader.batch_get_v1(keys, slots(range(8, 16))) == [True] * 8
+    assert contents(target, range(8, 16)) == (saved := contents(source, range(8)))
+    assert packed_bytes(writer._cache) == (sum(map(len, saved)) if dtype == torch.bfloat16 else 0)
 
 
 def test_a_miss_ends_the_prefix(extra):

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Self
 
-from kvtarn import MAX_KEYS_PER_CALL, Buffer, Call, Client, Completions, Key, ReadResult, Rejected
+from kvtarn import MAX_KEYS_PER_CALL, Buffer, Call, Client, Completions, Key, Layout, ReadResult, Rejected
 from kvtarn._keys import check_tenant
 from kvtarn.engines import _weights
 from kvtarn.engines._metrics import Tally
@@ -34,11 +34,14 @@ class Settings:
     timeout: float = 5.0
     lookup_timeout: float = 0.5
     local_node: str | None = None
+    packing: bool = True
 
     def __post_init__(self) -> None:
         check_tenant(self.tenant)
         if not isinstance(self.harmless, list | tuple) or not all(isinstance(s, str) for s in self.harmless):
             raise ValueError("kvtarn: harmless must be a list of the names of an engine's settings")
+        if type(self.packing) is not bool:
+            raise ValueError("kvtarn: packing must be true or false")
         if not 0 < self.lookup_timeout <= 60:
             raise ValueError("kvtarn: lookup_timeout must be over 0 and at most 60 seconds")
 
@@ -167,7 +170,7 @@ class Cache:
             local_node=settings.local_node,
             **sharing,
         )
-        self._lookup_timeout = settings.lookup_timeout
+        self._lookup_timeout, self._packs = settings.lookup_timeout, settings.packing
         self._completions = completions
         self._breaker = Breaker()
         self._complaints: set[type] = set()
@@ -180,11 +183,21 @@ class Cache:
         """The options are those of the client's restore()."""
         return self._start(self._client.start_restore, [keys, buffers], **options)
 
-    def save(self, keys: Sequence[Key], buffers: Sequence[Buffer], prefix: Sequence[Key] = ()) -> Transfer:
+    def save(
+        self,
+        keys: Sequence[Key],
+        buffers: Sequence[Buffer],
+        prefix: Sequence[Key] = (),
+        layout: Layout | None = None,
+    ) -> Transfer:
         """`prefix` is the keys before these in the prompt. A key that someone else saved first counts as
         saved."""
         return self._start(
-            self._client.start_publish, [keys, buffers], guarded=False, prefix=prefix[-MAX_KEYS_PER_CALL:]
+            self._client.start_publish,
+            [keys, buffers],
+            guarded=False,
+            prefix=prefix[-MAX_KEYS_PER_CALL:],
+            layout=layout if self._packs else None,
         )
 
     def refuse(self, size: int, reason: Exception) -> Transfer:

@@ -330,7 +330,7 @@ class Saver(_Thread[Save, Save]):
             self._ring.fill(slots[-1], chunk)
             keys += self._ring.keys(chunk)
             buffers += self._ring.objects(chunk, slots[-1])
-        transfer = self._cache.save(keys, buffers, save.prefix)
+        transfer = self._cache.save(keys, buffers, save.prefix, self._ring.layout(chunks))
         self._calls.append((save, transfer, slots, [len(buffer) for buffer in buffers]))
         save.prefix += keys
         save.copied += len(chunks)

@@ -9,6 +9,9 @@ from typing import NamedTuple
 
 import torch
 
+from kvtarn import Layout
+from kvtarn.engines._packing import commonest, layout_of
+
 _WORDS = (torch.int64, torch.int32, torch.int16, torch.uint8)
 
 
@@ -45,6 +48,9 @@ class BlockGroup:
         self._stacks = _stacked([page.view(word) for page in pages])
         self._widths = [stack[0, 0].numel() for stack in self._stacks]
         self.block_bytes = sum(self._widths) * word.itemsize * len(tags)
+        self.layout = layout_of(
+            (t.dtype, (t.shape[1], t.shape[2] // len(tags), *t.shape[3:])) for t in layers
+        )
 
     def parts(self, objects: torch.Tensor, wanted: slice) -> list[torch.Tensor]:
         """Views of some blocks in a chunk's objects, which lie end to end, in the shape of each stack."""
@@ -128,6 +134,9 @@ class Ring:
 
     def is_shared(self, chunk: Chunk) -> bool:
         return self._groups[chunk.group].is_shared
+
+    def layout(self, chunks: Sequence[Chunk]) -> Layout | None:
+        return commonest(self._groups[chunk.group].layout for chunk in chunks)
 
     def size_of(self, chunk: Chunk) -> int:
         return self._groups[chunk.group].block_bytes * chunk.stored_blocks

@@ -25,13 +25,15 @@ import torch
 from lmcache.v1.distributed.l2_adapters.config import L2AdapterConfigBase
 from lmcache.v1.distributed.l2_adapters.native_connector_l2_adapter import NativeConnectorL2Adapter
 from lmcache.v1.distributed.storage_manager import StorageManager
+from lmcache.v1.memory_management import MemoryObj
 from lmcache.v1.multiprocess.config import MPServerConfig
 
-from kvtarn import Call, Completions, group_keys
+from kvtarn import Call, Completions, Layout, group_keys
 from kvtarn.engines import _files, _identity, _rope
 from kvtarn.engines._cache import Cache, Settings, Transfer
 from kvtarn.engines._callers import held_by_callers
 from kvtarn.engines._metrics import Exported
+from kvtarn.engines._packing import commonest, layout_of
 
 # The engines' flags under which LMCache's keys do not name the state, each with what would go wrong.
 _ADAPTERS = "LMCache's keys do not cover a LoRA adapter's weights"
@@ -189,7 +191,8 @@ class KvtarnConnector:
         )
 
     def submit_batch_set(self, keys: list[str], buffers: list[memoryview]) -> int:
-        return self._submit("save", keys, buffers, lambda ours: self._cache.save(ours, buffers))
+        layout = _layout_of_batch()
+        return self._submit("save", keys, buffers, lambda ours: self._cache.save(ours, buffers, (), layout))
 
     def drain_completions(self) -> list[tuple[int, bool, str, list[bool]]]:
         """For each batch that has ended: its id, whether it is ok, why not, and the result for each key."""
@@ -268,6 +271,15 @@ class KvtarnConnector:
             batch.transfer.count_load(self._tally, batch.sizes)
         else:
             batch.transfer.count_saves(self._tally, batch.sizes)
+
+
+def _layout_of_batch() -> Layout | None:
+    """LMCache passes bare memory, while its caller holds the objects. Each is [K or V, layer, token, row]."""
+    lists = (held for held in held_by_callers(list) if held and issubclass(type(held[0]), MemoryObj))
+    described = (one.metadata for one in next(lists, []))
+    return commonest(
+        layout_of(zip(it.dtypes or [it.dtype], it.shapes or [it.shape], strict=False)) for it in described
+    )
 
 
 def _settings_of_lmcache() -> dict[str, Any]:

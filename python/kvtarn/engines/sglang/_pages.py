@@ -7,7 +7,8 @@ from typing import Any, NoReturn
 import torch
 from sglang.srt.mem_cache.hicache_storage import HiCacheStorageConfig, PoolName, l3_page_span
 
-from kvtarn import MAX_OBJECT_BYTES
+from kvtarn import MAX_OBJECT_BYTES, Layout
+from kvtarn.engines._packing import layout_of
 
 # By exact name, since their subclasses keep part of the state in other buffers.
 _ATTENTION_POOLS = ("MHATokenToKVPoolHost", "AsymmetricMHATokenToKVPoolHost")
@@ -66,6 +67,7 @@ class Pages:
         self.object_bytes = sum(sizes)
         if self.object_bytes > MAX_OBJECT_BYTES:
             refuse(f"pages of {self.object_bytes} bytes")
+        self.layout = _layout_of(pool, self.shards, self.object_bytes)
 
         total = ranks * self.shards
         self.description = f"{total} x {kind} {pool.layout} {pool.dtype} {self._span} {sizes}"
@@ -97,6 +99,19 @@ class Pages:
         if index < 0 or start + size > len(self._memory[index]):
             raise ValueError("a page lies outside the pool's buffers")
         return self._memory[index][start : start + size]
+
+
+def _layout_of(pool: Any, shards: int, object_bytes: int) -> Layout | None:
+    """A page has one half for keys and one for values, or is all latent. Other pools have no one row."""
+    halves = {"MHATokenToKVPoolHost": 2, "MLATokenToKVPoolHost": 1}.get(type(pool).__name__)
+    if halves is None:
+        return None
+    if pool.layout == "page_head":
+        planes = halves * pool.head_num // shards
+    else:
+        planes = halves * (1 if pool.layout == "page_first" else pool.layer_num)
+    row = object_bytes // pool.dtype.itemsize // planes // pool.page_size
+    return layout_of([(pool.dtype, (planes, pool.page_size, row))])
 
 
 def refuse(what: str) -> NoReturn:

@@ -149,7 +149,7 @@ class KvtarnStorage(HiCacheStorage):
         before = self._pages[PoolName.KV].keys(self._names.of(prefix))
 
         def save(pages: Pages, hashes: list[str], objects: list[Buffer]) -> Transfer:
-            return self._cache.save(pages.keys(self._names.of(hashes, prefix)), objects, before)
+            return self._cache.save(pages.keys(self._names.of(hashes, prefix)), objects, before, pages.layout)
 
         return self._move(transfers, save, "save")
 
