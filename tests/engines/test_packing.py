@@ -3,7 +3,7 @@
 import contextlib
 import os
 import uuid
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import pytest
@@ -21,27 +21,24 @@ BLOCK_TOKENS, CHUNK_BLOCKS = 16, 16
 DOCS = Path(__file__).parents[2] / "docs"
 
 
-@contextlib.contextmanager
-def mover(
-    cache: Cache, layers: Sequence[torch.Tensor], shards: int, kind: type[Saver | Loader]
-) -> Iterator[tuple[Saver | Loader, list[Chunk]]]:
-    """For all of the layers' blocks. Each layer is [block, kernel's block, head, token, width]."""
+def ring_of(layers: Sequence[torch.Tensor], shards: int) -> Ring:
+    """Each layer is [block, kernel's block, head, token, width]."""
     group = BlockGroup(layers, [bytes([shard]) for shard in range(shards)])
-    size, starts = group.block_bytes * CHUNK_BLOCKS, range(0, len(layers[0]), CHUNK_BLOCKS)
-    chunks = [Chunk(b"%d" % n, 0, CHUNK_BLOCKS, list(range(n, n + CHUNK_BLOCKS))) for n in starts]
-    with contextlib.closing(kind(cache, Ring([group], CPU, size, 8 * size), Tally(), PATIENCE_S)) as thread:
-        yield thread, chunks
+    size = group.block_bytes * CHUNK_BLOCKS
+    return Ring([group], CPU, size, 8 * size)
 
 
 def round_trip(pool: Pool, layers: Sequence[torch.Tensor], shards: int, *, packing: bool = True) -> int:
     """Checks that every bit comes back, and returns how many bytes were packed."""
     settings = Settings(address=pool.address, revision="r", timeout=PATIENCE_S, packing=packing)
+    starts = range(0, len(layers[0]), CHUNK_BLOCKS)
+    chunks = [Chunk(b"%d" % n, 0, CHUNK_BLOCKS, list(range(n, n + CHUNK_BLOCKS))) for n in starts]
     back = [torch.zeros_like(layer) for layer in layers]
     with contextlib.closing(Cache(settings, uuid.uuid4().hex)) as cache:
-        with mover(cache, layers, shards, Saver) as (saver, chunks):
+        with contextlib.closing(Saver(cache, ring_of(layers, shards), Tally(), PATIENCE_S)) as saver:
             saver.start(save := Save(0, chunks, [], Mark(CPU)))
             assert save.ended.wait(PATIENCE_S)
-        with mover(cache, back, shards, Loader) as (loader, chunks):
+        with contextlib.closing(Loader(cache, ring_of(back, shards), Tally(), PATIENCE_S)) as loader:
             loader.start(load := Load("prompt", chunks, Mark(CPU), None))
             wait_until(loader.take_results, "the load ends")
         assert load.outcome == "whole"

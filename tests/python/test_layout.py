@@ -2,13 +2,14 @@
 
 import asyncio
 import pickle
+from typing import Any
 
 import kvtarn
 import numpy
 import pytest
 from harness import Pool
 
-SIZES = {"planes": 3, "block_tokens": 16, "row": 64}
+SIZES: dict[str, Any] = {"planes": 3, "block_tokens": 16, "row": 64}
 LAYOUT = kvtarn.Layout("bfloat16", **SIZES)
 
 
@@ -36,7 +37,7 @@ def state(layout: kvtarn.Layout = LAYOUT, blocks: int = 16) -> numpy.ndarray:
 )
 def test_a_bad_layout_is_explained(change: dict, error: type[Exception], message: str) -> None:
     with pytest.raises(error, match=message):
-        kvtarn.Layout(**{"dtype": "bfloat16"} | SIZES | change)
+        kvtarn.Layout(**SIZES | {"dtype": "bfloat16"} | change)
 
 
 def test_a_layout_is_a_value() -> None:
@@ -46,9 +47,9 @@ def test_a_layout_is_a_value() -> None:
 
 def test_only_a_layout_is_taken_for_one(client: kvtarn.Client) -> None:
     with pytest.raises(TypeError, match=r"must be a kvtarn\.Layout or None, not tuple"):
-        kvtarn.Client(client.address, layout=(3, 16, 64))
+        kvtarn.Client(client.address, layout=(3, 16, 64))  # type: ignore[arg-type]
     with pytest.raises(TypeError, match=r"must be a kvtarn\.Layout or None, not str"):
-        client.publish(["a"], [b"A"], layout="bfloat16")
+        client.publish(["a"], [b"A"], layout="bfloat16")  # type: ignore[arg-type]
 
 
 def test_state_is_packed_and_a_reader_needs_no_layout(shared_pool: Pool, client: kvtarn.Client) -> None:
