@@ -6,42 +6,12 @@
 #include "base/check.h"
 #include "pack/codec.h"
 #include "pack/kernels.h"
+#include "pack/output.h"
 #include "pack/scattered.h"
 #include "pack/tiles.h"
 
 namespace kvtarn::pack {
 namespace {
-
-// Takes tiles to the caller's buffer. A cache line that two of them share is held back for the second, since
-// writing part of a line waits for the rest of it to be read.
-class Output {
- public:
-  Output(const Scattered<std::byte>& raw, uint64_t offset, const Kernels& kernels)
-      : raw_(raw), kernels_(kernels), written_(offset) {}
-
-  uint16_t* tile() { return &values_[kLineValues]; }
-
-  // Only the last may be less than a whole tile.
-  void Write(size_t tile_bytes, bool is_last) {
-    const std::byte* const from = reinterpret_cast<const std::byte*>(tile()) - held_;
-    size_t length = held_ + tile_bytes;
-    held_ = is_last ? 0 : reinterpret_cast<uintptr_t>(raw_.From(written_ + length).data()) % kLineBytes;
-    length -= held_;
-    raw_.ForEach(written_, length, [&](std::span<std::byte> stretch, uint64_t at) {
-      kernels_.stream(from + at, stretch.size(), stretch.data());
-    });
-    written_ += length;
-    std::memcpy(values_.data(), &values_[kTileValues], kLineBytes);
-  }
-
- private:
-  const Scattered<std::byte>& raw_;
-  const Kernels& kernels_;
-  uint64_t written_;
-  size_t held_ = 0;
-  // The last line of the tile before, and then the tile.
-  alignas(kLineBytes) std::array<uint16_t, kLineValues + kTileValues> values_{};
-};
 
 // Unpacks the values of a tile after its last whole unit.
 void UnpackTail(const std::byte* words, const uint16_t* const* bases, size_t first, size_t end,
@@ -99,16 +69,11 @@ class Unpacker::Impl {
     const std::vector<uint32_t> bounds = PatchBounds(first, end);
     if (bounds.empty()) return;
 
-    PayloadSummer summer(first * kTileBytes, std::min(end * kTileBytes, raw_.size()) - first * kTileBytes);
+    const uint64_t offset = first * kTileBytes;
+    Output output(raw_, offset, std::min(end * kTileBytes, raw_.size()) - offset, kernels_);
     BaseWalk walk(geometry_.layout, bases_, first * kTileValues);
-    Output output(raw_, first * kTileBytes, kernels_);
-    for (uint64_t tile = first; tile < end; ++tile) {
-      const size_t count = UnpackTile(tile, &bounds[tile - first], walk, output.tile());
-      output.Write(count * kValueBytes, tile + 1 == end);
-      summer.Add(std::as_bytes(std::span(output.tile(), count)));
-    }
-    StreamFence();
-    sums_[part] = summer.sum();
+    for (uint64_t tile = first; tile < end; ++tile) UnpackTile(tile, &bounds[tile - first], walk, output);
+    sums_[part] = output.Finish();
   }
 
   bool Finish() const {
@@ -132,16 +97,21 @@ class Unpacker::Impl {
     return bounds;
   }
 
-  // Returns how many values the tile has.
-  size_t UnpackTile(uint64_t tile, const uint32_t* bounds, BaseWalk& walk, uint16_t* values) const {
+  void UnpackTile(uint64_t tile, const uint32_t* bounds, BaseWalk& walk, Output& output) const {
+    constexpr size_t kHalfUnits = kTileValues / kUnitValues / 2;
     const size_t count = ValuesOfTile(geometry_, tile);
     const size_t units = count / kUnitValues;
     const uint16_t* const* const bases = walk.NextTile(count);
     const std::byte* const words = &stored_[WordsOfTileAt(geometry_, tile)];
-    kernels_.unpack(words, bases, units, values);
+    uint16_t* const values = output.tile();
+    for (size_t unit = 0; unit < units; unit += kHalfUnits) {
+      kernels_.unpack(words + unit * kUnitWords * kValueBytes, bases + unit,
+                      std::min(kHalfUnits, units - unit), values + unit * kUnitValues);
+      output.Step();
+    }
     UnpackTail(words + units * kUnitWords * kValueBytes, bases, units * kUnitValues, count, values);
     Patch(stored_.data() + geometry_.patches_at + bounds[0] * kValueBytes, bounds[1] - bounds[0], values);
-    return count;
+    output.Accept(count * kValueBytes);
   }
 
   const Kernels& kernels_ = ChosenKernels();

@@ -1,6 +1,7 @@
 """kvtarn.Layout, and what it does to a publish."""
 
 import asyncio
+import dataclasses
 import pickle
 from typing import Any
 
@@ -37,7 +38,7 @@ def state(layout: kvtarn.Layout = LAYOUT, blocks: int = 16) -> numpy.ndarray:
 )
 def test_a_bad_layout_is_explained(change: dict, error: type[Exception], message: str) -> None:
     with pytest.raises(error, match=message):
-        kvtarn.Layout(**SIZES | {"dtype": "bfloat16"} | change)
+        dataclasses.replace(LAYOUT, **change)
 
 
 def test_a_layout_is_a_value() -> None:
