@@ -193,6 +193,17 @@ void ChooseBases(const uint16_t* lines, size_t count, uint8_t* bases) {
     bases[lane] = static_cast<uint8_t>(sums[lane] * inverse >> 32);
 }
 
+void FetchBytes(const std::byte* from, size_t bytes, void* to) {
+  auto* const into = static_cast<std::byte*>(to);
+  const size_t end = bytes - bytes % kLineBytes;
+  for (size_t at = 0; at < end; at += kLineBytes) {
+    PrefetchLines<1>(from, at + kUnitsAhead * kLines * kLineBytes);
+    for (size_t lane = 0; lane < kLineBytes; lane += kLanes * kValueBytes)
+      Write(Read(from + at + lane), into + at + lane);
+  }
+  if (end < bytes) std::memcpy(into + end, from + end, bytes - end);
+}
+
 void StreamBytes(const std::byte* from, size_t bytes, std::byte* to) {
   constexpr hn::CappedTag<uint32_t, kLineBytes / sizeof(uint32_t)> kWide;
   const size_t head = std::min(bytes, -reinterpret_cast<uintptr_t>(to) % kLineBytes);
@@ -209,7 +220,9 @@ void StreamBytes(const std::byte* from, size_t bytes, std::byte* to) {
 
 }  // namespace
 
-Kernels Table() { return {hwy::TargetName(HWY_TARGET), PackUnits, UnpackUnits, ChooseBases, StreamBytes}; }
+Kernels Table() {
+  return {hwy::TargetName(HWY_TARGET), PackUnits, UnpackUnits, ChooseBases, FetchBytes, StreamBytes};
+}
 
 }  // namespace kvtarn::pack::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -25,6 +25,8 @@ struct Kernels {
   void (*unpack)(const std::byte* words, const uint16_t* const* bases, size_t units, uint16_t* values);
   // Chooses the base exponents of one line of channels, from so many lines of their values, end to end.
   void (*choose)(const uint16_t* lines, size_t count, uint8_t* bases);
+  // Copies from memory, and prefetches what follows.
+  void (*fetch)(const std::byte* from, size_t bytes, void* to);
   // Writes past the cache. Other threads see the bytes after StreamFence.
   void (*stream)(const std::byte* from, size_t bytes, std::byte* to);
 };

@@ -1,7 +1,7 @@
-// Sums unpacked tiles, and takes them to the caller's buffer.
+// Sums tiles, and takes them to the caller's buffer.
 //
 // A core can have only about a KiB of writes on their way to memory, and stalls at more. So a tile is written
-// a little at a time, between the steps of unpacking the next (journal/codec.md).
+// a little at a time, between the steps of making the next (journal/codec.md).
 #pragma once
 
 #include <array>
@@ -15,12 +15,12 @@ namespace kvtarn::pack {
 
 class Output {
  public:
-  // For one part of the raw bytes.
-  Output(const Scattered<std::byte>& raw, uint64_t offset, uint64_t length, const Kernels& kernels)
-      : raw_(raw), kernels_(kernels), summer_(offset, length), written_(offset) {}
+  // For the bytes of `raw` from this offset on.
+  Output(const Scattered<std::byte>& raw, uint64_t offset, PayloadSummer& summer, const Kernels& kernels)
+      : raw_(raw), kernels_(kernels), summer_(summer), written_(offset) {}
   Output(const Output&) = delete;
 
-  // Where to unpack the next tile.
+  // Where to make the next tile.
   uint16_t* tile() { return &tiles_[next_][kLineValues]; }
 
   // Does about half of the work on the tile before.
@@ -41,12 +41,10 @@ class Output {
     next_ = 1 - next_;
   }
 
-  // Gives the sum of all that was written.
-  Checksum Finish() {
+  void Finish() {
     Sum(kTileBytes);
     Write(SIZE_MAX, /*is_end=*/true);
     StreamFence();
-    return summer_.sum();
   }
 
  private:
@@ -78,7 +76,7 @@ class Output {
   size_t next_ = 0;
   const Scattered<std::byte>& raw_;
   const Kernels& kernels_;
-  PayloadSummer summer_;
+  PayloadSummer& summer_;
   std::span<const std::byte> unsummed_;
   std::span<const std::byte> unwritten_;
   uint64_t written_;

@@ -70,10 +70,12 @@ class Unpacker::Impl {
     if (bounds.empty()) return;
 
     const uint64_t offset = first * kTileBytes;
-    Output output(raw_, offset, std::min(end * kTileBytes, raw_.size()) - offset, kernels_);
+    PayloadSummer summer(offset, std::min(end * kTileBytes, raw_.size()) - offset);
+    Output output(raw_, offset, summer, kernels_);
     BaseWalk walk(geometry_.layout, bases_, first * kTileValues);
     for (uint64_t tile = first; tile < end; ++tile) UnpackTile(tile, &bounds[tile - first], walk, output);
-    sums_[part] = output.Finish();
+    output.Finish();
+    sums_[part] = summer.sum();
   }
 
   bool Finish() const {

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <thread>
 
+#include "pack/copy.h"
 #include "pack/kernels.h"
 #include "unit/pack/state.h"
 
@@ -126,6 +127,21 @@ TEST_P(EachInstructionSet, StaysWithinItsBuffers) {
 
     std::ranges::copy(RandomBytes(state.size(), 1), raw.bytes().begin());
     EXPECT_FALSE(Pack(layout, {raw.bytes()}, stored.bytes()));
+  }
+}
+
+TEST_P(EachInstructionSet, CopiesAndSumsRawBytes) {
+  for (const size_t size : {1, 63, 2049, 4096, 4097, 300'001}) {
+    for (const size_t longest : {100, 1'000'000}) {
+      const Bytes bytes = RandomBytes(size, size);
+      const Fenced from(size);
+      std::ranges::copy(bytes, from.bytes().begin());
+      Bytes to(size);
+      PayloadSummer summer(0, size);
+      CopyAndSum(from.bytes(), Scatter(to, longest, size), summer);
+      EXPECT_TRUE(to == bytes) << size;
+      EXPECT_EQ(summer.sum(), PayloadSum({bytes})) << size;
+    }
   }
 }
 
