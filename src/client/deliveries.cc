@@ -1,19 +1,14 @@
 #include "client/deliveries.h"
 
-#include <cstring>
-
 #include "base/parity.h"
 #include "base/probe.h"
-#include "base/stream_copy.h"
 #include "pack/codec.h"
+#include "pack/copy.h"
 
 namespace kvtarn::client {
 namespace {
 
 constexpr uint64_t kBlocksOfPart = 4;
-// Raw bytes are read once, into a tile that stays in the nearest cache, and are summed and written from
-// there.
-constexpr size_t kTileBytes = 16 << 10;
 // So much may be out of callers' buffers at a time, and one object more. It is held only while it is
 // unpacked.
 constexpr uint64_t kMostMovedOutBytes = 16 << 20;
@@ -40,10 +35,12 @@ class StoredSum {
     const uint64_t offset = part / PartsOf(stride_) * stride_ + within;
     const uint64_t length = std::min(PartBytes(), stride_ - within);
     PayloadSummer summer(uint64_t{form_.member} * stride_ + within, length, BlockGrid(stride_));
-    Pieces into = copy != nullptr ? Slice(*copy, offset, length) : Pieces{};
-    std::span<std::span<std::byte>> rest = into;
-    for (const std::span<const std::byte> bytes : Slice(padded_, offset, length))
-      copy != nullptr ? SumAndCopy(bytes, summer, rest) : summer.Add(bytes);
+    uint64_t at = offset;
+    for (const std::span<const std::byte> bytes : Slice(padded_, offset, length)) {
+      const bool is_copied = copy != nullptr && at < form_.size_bytes;  // The padding is not.
+      is_copied ? pack::CopyAndSum(bytes, Slice(*copy, at, bytes.size()), summer) : summer.Add(bytes);
+      at += bytes.size();
+    }
     sums_[part] = summer.sum();
   }
 
@@ -54,19 +51,6 @@ class StoredSum {
   }
 
  private:
-  // The padding has no place in `into`.
-  static void SumAndCopy(std::span<const std::byte> from, PayloadSummer& summer,
-                         std::span<std::span<std::byte>>& into) {
-    alignas(64) std::array<std::byte, kTileBytes> tile;
-    for (size_t size = 0; !from.empty(); from = from.subspan(size)) {
-      size = std::min({from.size(), tile.size(), into.empty() ? SIZE_MAX : into.front().size()});
-      std::memcpy(tile.data(), from.data(), size);
-      summer.Add({tile.data(), size});
-      if (!into.empty()) StreamCopy({tile.data(), size}, into.front().data());
-      into = Advance(into, size);
-    }
-  }
-
   const StoredForm form_;
   const uint32_t stride_;
   ConstPieces padded_;
@@ -76,7 +60,7 @@ class StoredSum {
 }  // namespace
 
 struct Deliveries::Open {
-  bool Prepare();
+  bool Prepare(const ProvedSums& proved);
   size_t part_count() const { return unpacker ? unpacker->part_count() : sum->part_count(); }
   void RunPart(size_t part);
   bool IsRight() const;
@@ -96,13 +80,14 @@ struct Deliveries::Open {
 //   1. The sum is taken with the unpacker's private copy of the header, so it proves that copy to be the
 //   writer's.
 //   2. The header has the sum of the raw bytes, which the unpacker compares with those that it delivers.
-bool Deliveries::Open::Prepare() {
+bool Deliveries::Open::Prepare(const ProvedSums& proved) {
   ConstPieces stored = {delivery.from};
   if (delivery.form.is_packed()) {
     header = pack::ReadHeader(delivery.from);
     if (header) unpacker = pack::Unpacker::Open(*header, delivery.from, delivery.into);
     if (!unpacker) return false;
     if (delivery.landed_privately) return true;
+    if (proved.Has(delivery.form.checksum, delivery.form.binding, header->raw_sum)) return true;
     if (!KVTARN_MUTANT("header_read_twice"))
       stored = {std::as_bytes(std::span(&*header, 1)), delivery.from.subspan(pack::kHeaderBytes)};
   }
@@ -177,7 +162,7 @@ void Deliveries::MoveOut(DeliveryId id, Open& open) {
 }
 
 void Deliveries::Run(DeliveryId id, Open& open) {
-  if (!open.Prepare()) return EndSoon(id, Delivered::kBad);
+  if (!open.Prepare(proved_)) return EndSoon(id, Delivered::kBad);
   open.work = mover_.StartWork({open.part_count(), SizeOf(open.delivery.into), open.delivery.due,
                                 std::bind_front(&Open::RunPart, &open), open.first_byte()},
                                [this, id, &open](Instant now, bool whole) {
@@ -195,6 +180,8 @@ void Deliveries::EndSoon(DeliveryId id, Delivered result) {
 
 void Deliveries::End(Instant now, DeliveryId id, Delivered result) {
   const std::unique_ptr<Open> open = std::move(open_.extract(id).mapped());
+  if (const StoredForm& form = open->delivery.form; result == Delivered::kGood && open->sum && open->header)
+    proved_.Add(form.checksum, form.binding, open->header->raw_sum);
   if (open->moved_out) moved_out_bytes_ -= std::exchange(open->moved_out, nullptr)->size();
   MoveOutMore();
   open->done(now, result);

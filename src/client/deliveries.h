@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/object.h"
+#include "client/proved_sums.h"
 #include "client/staging.h"
 #include "peer/mover.h"
 
@@ -63,6 +64,7 @@ class Deliveries {
 
   Mover& mover_;
   Staging& staging_;
+  ProvedSums proved_;
   std::map<DeliveryId, std::unique_ptr<Open>> open_;
   std::map<DeliveryId, Open*> waiting_;  // To be moved out of the caller's buffer, since the staging is full.
   uint64_t moved_out_bytes_ = 0;
