@@ -47,12 +47,12 @@ class Keeper {
   uint64_t reach() const;
   uint64_t used_bytes() const { return used_bytes_; }
   size_t slot_count() const { return slots_.size(); }
-  bool idle() const { return pinned_slots_ == 0; }
+  bool idle() const { return pins_ == 0; }
 
  private:
   using Offset = uint64_t;
   using PinId = std::pair<RankId, WantId>;
-  // The least goes first: by the call that last used it, the deepest of a call's, and then the oldest.
+  // The least goes first: by its last use, the deepest of one use, and then the oldest.
   using Age = std::tuple<uint64_t, uint64_t, uint64_t>;
 
   struct Slot {
@@ -73,7 +73,7 @@ class Keeper {
     Instant heard_at{};
     std::map<WantId, Pin> pins;
     uint64_t filling_bytes = 0;
-    absl::btree_map<uint64_t, uint64_t> uses;  // The place of each of its latest calls among all ranks'.
+    absl::btree_map<uint64_t, uint64_t> uses;  // The place of each of its latest uses among all ranks'.
     bool silent = false;
     std::vector<Note> unsent;
   };
@@ -101,7 +101,7 @@ class Keeper {
 
   uint64_t limit_ = 0;
   uint64_t used_bytes_ = 0;
-  size_t pinned_slots_ = 0;
+  size_t pins_ = 0;
   std::map<Offset, Slot> slots_;
   absl::flat_hash_map<Item, Offset> named_;
   absl::btree_map<Age, Offset> unpinned_;  // All are ready, and below the limit.
