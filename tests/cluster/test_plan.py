@@ -31,6 +31,16 @@ def test_a_loop_hits_only_in_a_pool_that_holds_it_with_its_redundancy(tmp_path: 
     assert plan(trace, "--nodes=8", "--memory=80MiB", "--replicas=2")["hit_rate"] == 0
 
 
+def test_packed_state_needs_less_memory_and_less_of_the_links(tmp_path: Path) -> None:
+    trace, pool = write_trace(tmp_path / "trace", prompts=100), ["--nodes=8", "--memory=58MiB", "--link=1"]
+    assert plan(trace, *pool)["hit_rate"] == 0
+    report = plan(trace, *pool, "--packed")
+    assert report["hit_rate"] == 1
+    assert report["link_load"] == pytest.approx(10 * CHUNKS * MIB * 23 / 32 * 8 / 8e9, rel=0.01)
+    spare_bytes_per_s = (1 - report["link_load"]) * 1e9 / 8
+    assert report["restored_tokens_per_s"] == pytest.approx(spare_bytes_per_s / (MIB * 23 / 32) * 256)
+
+
 def test_the_write_budget_limits_what_an_ssd_adds(tmp_path: Path) -> None:
     trace, pool = write_trace(tmp_path / "trace", prompts=100), ["--nodes=8", "--memory=8MiB", "--ssd=80MiB"]
     assert plan(trace, *pool, "--ssd-writes-per-day=0")["hit_rate"] == 1

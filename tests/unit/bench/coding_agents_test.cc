@@ -12,6 +12,7 @@
 #include "bench/replay/samples.h"
 #include "bench/state_bytes.h"
 #include "bench/tape.h"
+#include "pack/codec.h"
 
 namespace kvtarn::bench {
 namespace {
@@ -113,6 +114,19 @@ TEST(StateBytes, TheyPackNoBetterThanRealState) {
   const double ratio = 16 / (11 + 8 * (1 - within_seven));
   EXPECT_LE(ratio, 1.427);
   EXPECT_GE(ratio, 1.41);
+}
+
+TEST(StateBytes, EveryChunkPacksToTheShareThatTheIdealLruIsGiven) {
+  const Tape tape(8 << 20, 256 << 10, Tape::Kind::kState);
+  bench::Setup setup;
+  setup.set_packed(true);
+  for (uint64_t id = 0; id < 100; ++id) {
+    const ConstPieces chunk = {tape.Chunk(id, 256 << 10)};
+    std::vector<std::byte> stored(pack::PackedBytes(kStateLayout, SizeOf(chunk)).value());
+    EXPECT_TRUE(pack::LooksLikeState(kStateLayout, chunk) && pack::Pack(kStateLayout, chunk, stored));
+    setup.set_capacity_bytes(stored.size());
+    EXPECT_EQ(CacheBytes(setup), SizeOf(chunk));
+  }
 }
 
 TEST(StateBytes, AWrongByteOrAnotherChunkIsNoticed) {
