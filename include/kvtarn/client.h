@@ -103,12 +103,12 @@ struct ClientOptions {
   // The most connections to storage nodes, however many nodes there are. Zero means a quarter of the files
   // that the process may open (RLIMIT_NOFILE).
   int max_connections = 0;
-  // Clients on one host that give the same name here, and have the same user, address, namespace and token,
-  // restore through shared buffers. What several of them want then crosses the link once, so eight wait about
-  // as long as one. Off, since it costs a copy. Turn it on for ranks that hold the same state. See
-  // journal/shared-buffers.md.
+  // Clients on one host that give the same name here restore in step, through their node's near copies or
+  // through buffers of their own. What several of them want then crosses the link once, so eight wait about
+  // as long as one. Off, since it costs a second lookup, and memory if there is no node. Turn it on for ranks
+  // that hold the same state. See docs/near-copies.md and journal/shared-buffers.md.
   std::string share_with;
-  // The size of those buffers, if this client is the one that keeps them.
+  // The room that they ask of their node, or the size of those buffers if this client keeps them.
   size_t shared_bytes = size_t{1} << 30;
   // Says how the state that this client publishes is laid out, so that it can be packed without loss into
   // 23/32 of its size, on links and in the pool. Buffers keep their raw size, and a reader needs no layout. A
@@ -138,7 +138,7 @@ struct CallOptions {
   // way. Off, since it pays only where computing them takes longer. Turn it on for agents, whose next turn
   // often comes before the last is saved. journal/waiting-for-puts.md has the gain.
   std::chrono::nanoseconds wait = {};
-  // Restore only: goes through the shared buffers, if the client has them and `past_gaps` is off. Turn it off
+  // Restore only: is in step with the other ranks of `share_with`, unless `past_gaps` is on. Turn it off
   // for keys that no other process restores.
   bool shared = true;
   // Lookup only: also prefetches, on nodes whose drives have writes and time to spare. Off, since it gains

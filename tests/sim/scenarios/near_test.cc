@@ -1,6 +1,7 @@
 // Near copies change only where a restore's bytes come from, whatever becomes of their keeper, their filler
 // or their slot.
 #include "sim/scenarios/scenario.h"
+#include "wire/joint_lookups.h"
 
 namespace kvtarn::sim {
 namespace {
@@ -74,7 +75,8 @@ class Near : public Scenario {
   // From now on, the lookups by which leaders count a reader of pieces.
   const uint64_t& CountReaders() {
     world().network.on_sent.push_back([this](const Packet& packet) {
-      readers_ += std::ranges::count_if(packet.message->lookups(), &wire::Lookup::will_read);
+      for (const wire::Lookup& lookup : packet.message->lookups())
+        readers_ += lookup.will_read() ? KeysIn(lookup) : 0;
     });
     return readers_;
   }
