@@ -359,7 +359,8 @@ void RestoreCall::Found(size_t chunk, const wire::LookupAnswer& hit, Instant ask
   ReadOf(chunk).Found(chunks_[chunk], hit, asked_at, term);
   if (lookups_[chunk].route == Route::kNone || ReadOf(chunk).object().id == before) return;
   // Its read has started over with another object, which its slot is not for.
-  if (slots_ && !KVTARN_MUTANT("slot_outlasts_its_object")) slots_->Release(chunk);
+  if (lookups_[chunk].route == Route::kSlotWanted && KVTARN_MUTANT("slot_outlasts_its_object")) return;
+  if (slots_) slots_->Release(chunk);
   lookups_[chunk].route = Route::kToRead;
 }
 

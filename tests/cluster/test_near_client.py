@@ -1,0 +1,100 @@
+"""A client's side of near copies (docs/near-copies.md), in a real pool."""
+
+import mmap
+import random
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+
+import kvtarn
+import numpy
+import pytest
+from harness import KIB, MIB, Pool, wait_until
+
+COUNT, SIZE = 6, 1280 * KIB
+KEYS = [f"chunk-{n}" for n in range(COUNT)]
+LAYOUTS = {"raw": None, "packed": kvtarn.Layout("bfloat16", planes=2, block_tokens=16, row=128)}
+STATE = numpy.random.default_rng(1).integers(1 << 16, size=(COUNT, SIZE // 2), dtype="u2") & 0x81FF | 0x3C00
+
+
+@pytest.fixture
+def near_pool(make_pool: Callable[..., Pool]) -> Pool:
+    return make_pool(meta=1, nodes=4, memory="256MiB", near_copies=True)
+
+
+def near_bytes_of_a_restore(client: kvtarn.Client, meanwhile: Callable[[], None] = lambda: None) -> int:
+    before, buffers = client.counters()["bytes_from_near_copies"], numpy.zeros_like(STATE)
+    call = client.start_restore(KEYS, buffers)
+    while not call.done():
+        meanwhile()
+    assert call.result().count == COUNT and numpy.array_equal(buffers, STATE)
+    return client.counters()["bytes_from_near_copies"] - before
+
+
+def map_region(pool: Pool) -> mmap.mmap:
+    files = Path(f"/proc/{pool['store-a'].pid}/fd").iterdir()
+    (region,) = (file for file in files if "memfd:kvtarn-shared-buffers" in str(file.resolve()))
+    with region.open("r+b") as file:
+        return mmap.mmap(file.fileno(), 0)
+
+
+@pytest.mark.parametrize("form", LAYOUTS)
+def test_a_publish_leaves_copies_that_a_restore_and_a_get_find(near_pool: Pool, form: str) -> None:
+    writer = near_pool.client(local_node="store-a", layout=LAYOUTS[form])
+    reader = near_pool.client(local_node="store-a")
+
+    def first_restore_is_near() -> bool:
+        assert writer.clear() and all(put.cached for put in writer.publish(KEYS, STATE))
+        return near_bytes_of_a_restore(reader) == STATE.nbytes
+
+    # A client does without a node that it has yet to meet, or that is slow to answer.
+    wait_until(first_restore_is_near, "the copies that a publish leaves")
+    assert (writer.counters()["bytes_packed"] > 0) == (form == "packed")
+
+    def get_is_near() -> bool:
+        before = reader.counters()["bytes_from_near_copies"]
+        assert reader.get(KEYS[0]) == STATE[0].tobytes()
+        return reader.counters()["bytes_from_near_copies"] - before == SIZE
+
+    wait_until(get_is_near, "a get of a near copy")
+
+
+@pytest.mark.parametrize("form", LAYOUTS)
+def test_every_byte_is_right_while_the_region_is_overwritten(near_pool: Pool, form: str) -> None:
+    writer = near_pool.client(near_copies=False, layout=LAYOUTS[form])
+    assert all(put.cached for put in writer.publish(KEYS, STATE))
+    reader = near_pool.client(local_node="store-a")
+    wait_until(lambda: near_bytes_of_a_restore(reader) == STATE.nbytes, "near copies")
+    with map_region(near_pool) as region:
+
+        def overwrite() -> None:
+            region[random.randrange(8 * MIB)] ^= 1
+
+        def has_met_many() -> bool:
+            near_bytes_of_a_restore(reader, overwrite)
+            return reader.counters()["bad_near_copies"] >= 5 * COUNT
+
+        wait_until(has_met_many, "damaged copies")
+    wait_until(lambda: near_bytes_of_a_restore(reader) == STATE.nbytes, "sound copies again")
+    assert reader.counters()["guards_fired_under_lease"] == 0
+
+
+def test_ranks_keep_their_own_buffers_only_while_their_node_is_away(near_pool: Pool) -> None:
+    assert all(put.cached for put in near_pool.client(near_copies=False).publish(KEYS, STATE))
+    name = uuid.uuid4().hex
+    first, second = (
+        near_pool.client(local_node="store-a", share_with=name, shared_bytes=16 * MIB) for _ in range(2)
+    )
+
+    def they_share() -> bool:
+        near_bytes_of_a_restore(first)
+        return near_bytes_of_a_restore(second) == STATE.nbytes
+
+    def node_has_them() -> bool:
+        return they_share() and near_pool.node_status("store-a")["near_bytes"] == STATE.nbytes
+
+    wait_until(node_has_them, "copies in the node")
+    near_pool.kill("store-a")
+    wait_until(they_share, "a keeper among the ranks")
+    near_pool.restart("store-a")
+    wait_until(node_has_them, "the ranks to move back")
