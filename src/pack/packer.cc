@@ -10,8 +10,10 @@
 namespace kvtarn::pack {
 namespace {
 
-// Bases are chosen from so many tokens, spread evenly over the object.
+// Bases are chosen from so many tokens, one from each equal stretch of the object. Their places in those
+// differ, or a prompt that repeats itself could show the same token in all.
 constexpr uint64_t kSampledTokens = 32;
+constexpr uint64_t kSampleSkew = 11;
 
 // Where a token's values of one plane begin.
 uint64_t RowAt(const Layout& layout, uint64_t plane, uint64_t token) {
@@ -27,7 +29,8 @@ std::vector<uint8_t> ChooseBases(const Geometry& geometry, const Scattered<const
   const uint64_t tokens = geometry.values / geometry.channels;
   const uint64_t samples = std::min(tokens, kSampledTokens);
   std::array<uint64_t, kSampledTokens> rows_at{};
-  for (uint64_t i = 0; i < samples; ++i) rows_at[i] = RowAt(layout, 0, (2 * i + 1) * tokens / (2 * samples));
+  for (uint64_t i = 0; i < samples; ++i)
+    rows_at[i] = RowAt(layout, 0, i * tokens / samples + (1 + kSampleSkew * i) % (tokens / samples));
 
   std::vector<uint8_t> bases(geometry.channels + kLineValues);
   uint16_t lines[kMostLines][kSampledTokens][kLineValues] = {};
@@ -186,8 +189,9 @@ class Packer::Impl {
     raw_.Read(tile * kTileBytes, values * kValueBytes, raw);
     const uint16_t* const* const bases = walk.NextTile(values);
     std::byte* const words = &stored_[WordsOfTileAt(geometry_, tile)];
+    const std::byte* const later = raw_.From(std::min(tile + 2, geometry_.tiles - 1) * kTileBytes).data();
 
-    size_t count = kernels_.pack(raw, bases, units, words, patches);
+    size_t count = kernels_.pack(raw, bases, units, words, patches, later);
     count += PackTail(raw, bases, units * kUnitValues, values, words + units * kUnitWords * kValueBytes,
                       patches + count);
     all_patches.insert(all_patches.end(), patches, patches + count);
