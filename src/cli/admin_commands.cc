@@ -120,7 +120,10 @@ absl::Status Explain(AdminFlags& flags) {
   if (found.replicas_size() > 0) {
     const Duration lease = FromMicros(found.leased_for_us());
     const Duration idle = FromMicros(found.idle_us());
-    rows.push_back({"  size", FormatSize(found.object().size_bytes())});
+    const uint64_t unpacked =
+        uint64_t{found.object().unpacked_bytes()} * FromWire(found.object()).key_count();
+    rows.push_back({"  size", FormatSize(found.object().size_bytes()) +
+                                  (unpacked > 0 ? ", packed from " + FormatSize(unpacked) : "")});
     rows.push_back(
         {"  last use", idle > 0s ? FormatDuration(idle) + " ago" : "none that its leader knows of"});
     rows.push_back({"  leased", lease > 0s ? "for another " + FormatDuration(lease) : "no"});

@@ -103,8 +103,7 @@ bool Deliveries::Open::Prepare() {
     if (header) unpacker = pack::Unpacker::Open(*header, delivery.from, delivery.into);
     if (!unpacker) return false;
     if (delivery.landed_privately) return true;
-    if (!KVTARN_MUTANT("header_read_twice"))
-      stored = {std::as_bytes(std::span(&*header, 1)), delivery.from.subspan(pack::kHeaderBytes)};
+    stored = {std::as_bytes(std::span(&*header, 1)), delivery.from.subspan(pack::kHeaderBytes)};
   }
   sum.emplace(delivery.form, stored);
   return true;
