@@ -10,6 +10,7 @@
 
 #include "client/agenda.h"
 #include "client/backlog.h"
+#include "client/near/near_offers.h"
 #include "client/packing.h"
 #include "client/prompt_group.h"
 #include "client/put.h"
@@ -76,7 +77,6 @@ class PublishCall final : public Call {
   Put& PutAt(size_t put) { return accounts_.at(put).put; }
   void Watch(Instant now);
   void Review(size_t put);
-  void OnStored(const StoredChunk& chunk);
   void PackMore(Instant now);
   void AwaitStaging(bool awaits);
   void OnPacked(Instant now, size_t put);
@@ -109,6 +109,8 @@ class PublishCall final : public Call {
   size_t borrowed_ = 0;            // How much work of the mover's reads the caller's buffers.
   bool short_of_staging_ = false;  // Some publish was, when the Puts were last told.
   bool awaits_staging_ = false;    // This one is.
+
+  NearOffers near_offers_;
 
   absl::btree_set<size_t> offering_;  // The Puts that may have copies to send.
   Offers offers_;

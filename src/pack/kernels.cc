@@ -31,9 +31,9 @@ using Tag = hn::CappedTag<uint16_t, kLineValues>;
 using Vector = hn::Vec<Tag>;
 constexpr Tag kTag;
 constexpr size_t kLanes = hn::MaxLanes(kTag);
-constexpr size_t kLineBytes = kLineValues * kValueBytes;
 constexpr size_t kHosts = kKeptWidth;
 constexpr size_t kLines = kUnitValues / kLineValues;
+constexpr size_t kUnitsAhead = 8;
 
 HWY_INLINE Vector All(uint16_t value) { return hn::Set(kTag, value); }
 
@@ -41,6 +41,16 @@ HWY_INLINE Vector Read(const void* from) {
   Vector vector;
   std::memcpy(&vector.raw, from, kLanes * kValueBytes);
   return vector;
+}
+
+// One core has too few misses in flight without this. The address need not be valid.
+template <size_t kCount>
+HWY_INLINE void PrefetchLines(const std::byte* base, size_t offset) {
+#pragma GCC unroll 16
+  for (size_t line = 0; line < kCount; ++line) {
+    const uintptr_t address = reinterpret_cast<uintptr_t>(base) + offset + line * kLineBytes;
+    __builtin_prefetch(std::bit_cast<const void*>(address), 0, 2);
+  }
 }
 
 HWY_INLINE void Write(Vector vector, void* to) { std::memcpy(to, &vector.raw, kLanes * kValueBytes); }
@@ -58,13 +68,13 @@ HWY_INLINE void PackGuest(const uint16_t* values, std::byte* words, Vector& last
 }
 
 // Takes the bases from one unit, and marks the values that need a patch.
-HWY_INLINE void Subtract(const std::byte* raw, const uint16_t* const* bases, uint16_t* values,
-                         uint32_t* marks) {
+HWY_INLINE void Subtract(const std::byte* raw, const uint16_t* bases, uint16_t* values, uint32_t* marks) {
+#pragma GCC unroll 4
   for (size_t line = 0; line < kLines; ++line) {
     uint32_t marked = 0;
     for (size_t lane = 0; lane < kLineValues; lane += kLanes) {
       const size_t at = line * kLineValues + lane;
-      const Vector value = hn::Sub(Read(raw + at * kValueBytes), Read(bases[line] + lane));
+      const Vector value = hn::Sub(Read(raw + at * kValueBytes), Read(bases + at));
       Write(value, values + at);
       uint64_t bits = 0;
       hn::StoreMaskBits(kTag, hn::Ne(hn::And(value, All(kPatchedBits)), hn::Zero(kTag)),
@@ -76,11 +86,13 @@ HWY_INLINE void Subtract(const std::byte* raw, const uint16_t* const* bases, uin
 }
 
 size_t PackUnits(const std::byte* raw, const uint16_t* const* bases, size_t units, std::byte* words,
-                 uint16_t* patches) {
+                 uint16_t* patches, const std::byte* later) {
   HWY_ALIGN uint16_t values[kTileValues];
   uint32_t marks[kTileValues / kLineValues];
   for (size_t unit = 0; unit < units; ++unit) {
-    Subtract(raw + unit * kUnitValues * kValueBytes, bases + unit * kLines, values + unit * kUnitValues,
+    PrefetchLines<kLines>(later, unit * kLines * kLineBytes);
+    PrefetchLines<kHosts>(words, (unit + kUnitsAhead) * kHosts * kLineBytes);
+    Subtract(raw + unit * kUnitValues * kValueBytes, bases[unit], values + unit * kUnitValues,
              marks + unit * kLines);
     for (size_t lane = 0; lane < kLineValues; lane += kLanes) {
       const uint16_t* from = values + unit * kUnitValues + lane;
@@ -108,42 +120,43 @@ size_t PackUnits(const std::byte* raw, const uint16_t* const* bases, size_t unit
         *place++ = static_cast<uint16_t>(first + std::countr_zero(marked));
     } while (marked != 0);
   }
+#pragma GCC unroll 4
   for (size_t i = 0; i < count; ++i) patches[i] |= (values[patches[i]] & kPatchedBits) << 1;
   return count;
 }
 
-HWY_INLINE void Deliver(Vector kept, size_t line, size_t lane, const uint16_t* const* bases,
-                        uint16_t* values) {
-  Write(hn::Add(kept, Read(bases[line] + lane)), values + line * kLineValues + lane);
+HWY_INLINE void Deliver(Vector kept, size_t line, const uint16_t* bases, uint16_t* values) {
+  Write(hn::Add(kept, Read(bases + line * kLineValues)), values + line * kLineValues);
 }
 
 template <int kGuest>
-HWY_INLINE void UnpackGuest(const std::byte* words, Vector last_host, size_t lane,
-                            const uint16_t* const* bases, uint16_t* values) {
+HWY_INLINE void UnpackGuest(const std::byte* words, Vector last_host, const uint16_t* bases,
+                            uint16_t* values) {
   const Vector low = Read(words + 2 * kGuest * kLineBytes);
   const Vector high = Read(words + (2 * kGuest + 1) * kLineBytes);
-  Deliver(hn::And(low, All(kKeptBits)), 2 * kGuest, lane, bases, values);
-  Deliver(hn::And(high, All(kKeptBits)), 2 * kGuest + 1, lane, bases, values);
+  Deliver(hn::And(low, All(kKeptBits)), 2 * kGuest, bases, values);
+  Deliver(hn::And(high, All(kKeptBits)), 2 * kGuest + 1, bases, values);
   Vector guest = hn::And(hn::ShiftRight<10>(low), All(kPatchedBits >> 10));
   guest = hn::OrAnd(guest, hn::ShiftRight<5>(high), All(kPatchedBits >> 5));
   guest = hn::OrAnd(guest, hn::ShiftLeft<5 - kGuest>(last_host), All(0x8000));
-  Deliver(guest, kHosts + kGuest, lane, bases, values);
+  Deliver(guest, kHosts + kGuest, bases, values);
 }
 
-void UnpackUnits(const std::byte* words, const uint16_t* const* bases, size_t units, uint16_t* values,
-                 const std::byte* later) {
-  for (size_t unit = 0; unit < units; ++unit, bases += kLines, values += kUnitValues) {
-    for (size_t line = 0; line < kHosts; ++line)
-      __builtin_prefetch(later + (unit * kHosts + line) * kLineBytes, 0, 2);
+void UnpackUnits(const std::byte* words, const uint16_t* const* all_bases, size_t units,
+                 uint16_t* all_values) {
+  for (size_t unit = 0; unit < units; ++unit) {
+    PrefetchLines<kHosts>(words, (unit + kUnitsAhead) * kHosts * kLineBytes);
     for (size_t lane = 0; lane < kLineValues; lane += kLanes) {
       const std::byte* from = words + (unit * kUnitWords + lane) * kValueBytes;
+      const uint16_t* bases = all_bases[unit] + lane;
+      uint16_t* values = all_values + unit * kUnitValues + lane;
       const Vector last_host = Read(from + (kHosts - 1) * kLineBytes);
-      Deliver(hn::And(last_host, All(kKeptBits)), kHosts - 1, lane, bases, values);
-      UnpackGuest<0>(from, last_host, lane, bases, values);
-      UnpackGuest<1>(from, last_host, lane, bases, values);
-      UnpackGuest<2>(from, last_host, lane, bases, values);
-      UnpackGuest<3>(from, last_host, lane, bases, values);
-      UnpackGuest<4>(from, last_host, lane, bases, values);
+      Deliver(hn::And(last_host, All(kKeptBits)), kHosts - 1, bases, values);
+      UnpackGuest<0>(from, last_host, bases, values);
+      UnpackGuest<1>(from, last_host, bases, values);
+      UnpackGuest<2>(from, last_host, bases, values);
+      UnpackGuest<3>(from, last_host, bases, values);
+      UnpackGuest<4>(from, last_host, bases, values);
     }
   }
 }
@@ -152,19 +165,27 @@ HWY_INLINE Vector Exponent(const uint16_t* values) {
   return hn::ShiftRight<kExponentShift + 1>(hn::ShiftLeft<1>(Read(values)));
 }
 
-// A base lies a fixed way under the mean exponent. A zero counts as only somewhat under the largest.
+// A base lies a fixed way under the mean exponent. So that zeros and one huge value do not move that far,
+// each exponent counts as near the second largest.
 void ChooseBases(const uint16_t* lines, size_t count, uint8_t* bases) {
-  constexpr uint16_t kDeepest = 11;
-  constexpr size_t kSixteenthsUnderMean = 64;
-  const auto under_mean = static_cast<uint16_t>(count * kSixteenthsUnderMean / 16);
+  constexpr uint16_t kMostBelow = 10;
+  constexpr uint16_t kMostAbove = 2;
+  constexpr size_t kUnderMean = 4;
+  const auto under_mean = static_cast<uint16_t>(count * kUnderMean);
   uint16_t sums[kLineValues];
   for (size_t lane = 0; lane < kLineValues; lane += kLanes) {
     Vector largest = hn::Zero(kTag);
-    for (size_t i = 0; i < count; ++i) largest = hn::Max(largest, Exponent(lines + i * kLineValues + lane));
-    const Vector least = hn::SaturatedSub(largest, All(kDeepest));
+    Vector second = largest;
+    for (size_t i = 0; i < count; ++i) {
+      const Vector exponent = Exponent(lines + i * kLineValues + lane);
+      second = hn::Max(second, hn::Min(largest, exponent));
+      largest = hn::Max(largest, exponent);
+    }
+    const Vector least = hn::SaturatedSub(second, All(kMostBelow));
+    const Vector most = hn::Add(second, All(kMostAbove));
     Vector sum = hn::Zero(kTag);
     for (size_t i = 0; i < count; ++i)
-      sum = hn::Add(sum, hn::Max(least, Exponent(lines + i * kLineValues + lane)));
+      sum = hn::Add(sum, hn::Clamp(Exponent(lines + i * kLineValues + lane), least, most));
     Write(hn::SaturatedSub(sum, All(under_mean)), sums + lane);
   }
   const uint64_t inverse = (uint64_t{1} << 32) / count + 1;
@@ -172,11 +193,23 @@ void ChooseBases(const uint16_t* lines, size_t count, uint8_t* bases) {
     bases[lane] = static_cast<uint8_t>(sums[lane] * inverse >> 32);
 }
 
+void FetchBytes(const std::byte* from, size_t bytes, void* to) {
+  auto* const into = static_cast<std::byte*>(to);
+  const size_t end = bytes - bytes % kLineBytes;
+  for (size_t at = 0; at < end; at += kLineBytes) {
+    PrefetchLines<1>(from, at + kUnitsAhead * kLines * kLineBytes);
+    for (size_t lane = 0; lane < kLineBytes; lane += kLanes * kValueBytes)
+      Write(Read(from + at + lane), into + at + lane);
+  }
+  if (end < bytes) std::memcpy(into + end, from + end, bytes - end);
+}
+
 void StreamBytes(const std::byte* from, size_t bytes, std::byte* to) {
   constexpr hn::CappedTag<uint32_t, kLineBytes / sizeof(uint32_t)> kWide;
   const size_t head = std::min(bytes, -reinterpret_cast<uintptr_t>(to) % kLineBytes);
   const size_t end = bytes - (bytes - head) % kLineBytes;
   if (head > 0) std::memcpy(to, from, head);
+#pragma GCC unroll 4
   for (size_t at = head; at < end; at += hn::Lanes(kWide) * sizeof(uint32_t)) {
     hn::Vec<decltype(kWide)> vector;
     std::memcpy(&vector.raw, from + at, sizeof vector.raw);
@@ -187,7 +220,9 @@ void StreamBytes(const std::byte* from, size_t bytes, std::byte* to) {
 
 }  // namespace
 
-Kernels Table() { return {hwy::TargetName(HWY_TARGET), PackUnits, UnpackUnits, ChooseBases, StreamBytes}; }
+Kernels Table() {
+  return {hwy::TargetName(HWY_TARGET), PackUnits, UnpackUnits, ChooseBases, FetchBytes, StreamBytes};
+}
 
 }  // namespace kvtarn::pack::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -10,8 +10,10 @@
 namespace kvtarn::pack {
 namespace {
 
-// Bases are chosen from so many tokens, spread evenly over the object.
+// Bases are chosen from so many tokens, one from each equal stretch of the object. Their places in those
+// differ, or a prompt that repeats itself could show the same token in all.
 constexpr uint64_t kSampledTokens = 32;
+constexpr uint64_t kSampleSkew = 11;
 
 // Where a token's values of one plane begin.
 uint64_t RowAt(const Layout& layout, uint64_t plane, uint64_t token) {
@@ -27,7 +29,8 @@ std::vector<uint8_t> ChooseBases(const Geometry& geometry, const Scattered<const
   const uint64_t tokens = geometry.values / geometry.channels;
   const uint64_t samples = std::min(tokens, kSampledTokens);
   std::array<uint64_t, kSampledTokens> rows_at{};
-  for (uint64_t i = 0; i < samples; ++i) rows_at[i] = RowAt(layout, 0, (2 * i + 1) * tokens / (2 * samples));
+  for (uint64_t i = 0; i < samples; ++i)
+    rows_at[i] = RowAt(layout, 0, i * tokens / samples + (1 + kSampleSkew * i) % (tokens / samples));
 
   std::vector<uint8_t> bases(geometry.channels + kLineValues);
   uint16_t lines[kMostLines][kSampledTokens][kLineValues] = {};
@@ -63,7 +66,7 @@ size_t PackTail(const std::byte* raw, const uint16_t* const* bases, size_t first
   for (size_t at = first; at < end; ++at) {
     uint16_t value = 0;
     std::memcpy(&value, raw + at * kValueBytes, kValueBytes);
-    value -= bases[at / kLineValues][at % kLineValues];
+    value -= bases[at / kUnitValues][at % kUnitValues];
     if (value & kPatchedBits) patches[count++] = static_cast<uint16_t>((value & kPatchedBits) << 1 | at);
     pending |= uint32_t{std::rotl(static_cast<uint16_t>(value & kKeptBits), 1)} << pending_bits;
     if ((pending_bits += kKeptWidth) >= 16) {
@@ -116,7 +119,7 @@ class Packer::Impl {
     std::call_once(chosen_, [&] {
       const std::vector<uint8_t> exponents = ChooseBases(geometry_, raw_, kernels_);
       Store(exponents, geometry_.bases_at);
-      bases_ = BasesAsValues(exponents);
+      bases_ = Bases(geometry_.layout, exponents);
     });
     const uint64_t first = parts_.FirstTile(part);
     const uint64_t end = parts_.FirstTile(part + 1);
@@ -186,8 +189,9 @@ class Packer::Impl {
     raw_.Read(tile * kTileBytes, values * kValueBytes, raw);
     const uint16_t* const* const bases = walk.NextTile(values);
     std::byte* const words = &stored_[WordsOfTileAt(geometry_, tile)];
+    const std::byte* const later = raw_.From(std::min(tile + 2, geometry_.tiles - 1) * kTileBytes).data();
 
-    size_t count = kernels_.pack(raw, bases, units, words, patches);
+    size_t count = kernels_.pack(raw, bases, units, words, patches, later);
     count += PackTail(raw, bases, units * kUnitValues, values, words + units * kUnitWords * kValueBytes,
                       patches + count);
     all_patches.insert(all_patches.end(), patches, patches + count);
@@ -200,7 +204,7 @@ class Packer::Impl {
   const Scattered<const std::byte> raw_;
   const std::span<std::byte> stored_;
   std::once_flag chosen_;
-  std::vector<uint16_t> bases_;
+  Bases bases_;
   std::vector<Result> results_;
   std::atomic<uint64_t> patch_count_ = 0;  // Of the parts that have ended.
 };

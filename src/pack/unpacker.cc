@@ -6,15 +6,12 @@
 #include "base/check.h"
 #include "pack/codec.h"
 #include "pack/kernels.h"
+#include "pack/output.h"
 #include "pack/scattered.h"
 #include "pack/tiles.h"
 
 namespace kvtarn::pack {
 namespace {
-
-// So many tiles are unpacked, summed and written at a time.
-constexpr size_t kBatchTiles = 1;
-constexpr size_t kPrefetchTiles = 2;
 
 // Unpacks the values of a tile after its last whole unit.
 void UnpackTail(const std::byte* words, const uint16_t* const* bases, size_t first, size_t end,
@@ -30,7 +27,7 @@ void UnpackTail(const std::byte* words, const uint16_t* const* bases, size_t fir
       pending_bits += 16;
     }
     values[at] = (std::rotr(static_cast<uint16_t>(pending), 1) & kKeptBits) +
-                 bases[at / kLineValues][at % kLineValues];
+                 bases[at / kUnitValues][at % kUnitValues];
     pending >>= kKeptWidth;
     pending_bits -= kKeptWidth;
   }
@@ -38,6 +35,7 @@ void UnpackTail(const std::byte* words, const uint16_t* const* bases, size_t fir
 
 // No word names a place outside a whole tile.
 void Patch(const std::byte* patches, size_t count, uint16_t* tile) {
+#pragma GCC unroll 4
   for (size_t i = 0; i < count; ++i) {
     uint16_t patch = 0;
     std::memcpy(&patch, patches + i * kValueBytes, kValueBytes);
@@ -64,28 +62,19 @@ class Unpacker::Impl {
     std::call_once(read_, [&] {
       std::vector<uint8_t> exponents(geometry_.channels);
       std::memcpy(exponents.data(), &stored_[geometry_.bases_at], exponents.size());
-      bases_ = BasesAsValues(exponents);
+      bases_ = Bases(geometry_.layout, exponents);
     });
     const uint64_t first = parts_.FirstTile(part);
     const uint64_t end = parts_.FirstTile(part + 1);
     const std::vector<uint32_t> bounds = PatchBounds(first, end);
     if (bounds.empty()) return;
 
-    PayloadSummer summer(first * kTileBytes, std::min(end * kTileBytes, raw_.size()) - first * kTileBytes);
+    const uint64_t offset = first * kTileBytes;
+    PayloadSummer summer(offset, std::min(end * kTileBytes, raw_.size()) - offset);
+    Output output(raw_, offset, summer, kernels_);
     BaseWalk walk(geometry_.layout, bases_, first * kTileValues);
-    alignas(64) uint16_t values[kBatchTiles * kTileValues] = {};
-    for (uint64_t tile = first; tile < end;) {
-      const uint64_t offset = tile * kTileBytes;
-      size_t count = 0;
-      for (; tile < end && count < std::size(values); ++tile)
-        count += UnpackTile(tile, &bounds[tile - first], walk, values + count);
-      const std::span<const std::byte> bytes = std::as_bytes(std::span(values, count));
-      raw_.ForEach(offset, bytes.size(), [&](std::span<std::byte> stretch, uint64_t at) {
-        kernels_.stream(&bytes[at], stretch.size(), stretch.data());
-      });
-      summer.Add(bytes);
-    }
-    StreamFence();
+    for (uint64_t tile = first; tile < end; ++tile) UnpackTile(tile, &bounds[tile - first], walk, output);
+    output.Finish();
     sums_[part] = summer.sum();
   }
 
@@ -110,18 +99,21 @@ class Unpacker::Impl {
     return bounds;
   }
 
-  // Returns how many values the tile has.
-  size_t UnpackTile(uint64_t tile, const uint32_t* bounds, BaseWalk& walk, uint16_t* values) const {
+  void UnpackTile(uint64_t tile, const uint32_t* bounds, BaseWalk& walk, Output& output) const {
+    constexpr size_t kHalfUnits = kTileValues / kUnitValues / 2;
     const size_t count = ValuesOfTile(geometry_, tile);
     const size_t units = count / kUnitValues;
     const uint16_t* const* const bases = walk.NextTile(count);
     const std::byte* const words = &stored_[WordsOfTileAt(geometry_, tile)];
-    const std::byte* const later = &stored_[WordsOfTileAt(
-        geometry_, tile + kPrefetchTiles < geometry_.tiles - 1 ? tile + kPrefetchTiles : tile)];
-    kernels_.unpack(words, bases, units, values, later);
+    uint16_t* const values = output.tile();
+    for (size_t unit = 0; unit < units; unit += kHalfUnits) {
+      kernels_.unpack(words + unit * kUnitWords * kValueBytes, bases + unit,
+                      std::min(kHalfUnits, units - unit), values + unit * kUnitValues);
+      output.Step();
+    }
     UnpackTail(words + units * kUnitWords * kValueBytes, bases, units * kUnitValues, count, values);
     Patch(stored_.data() + geometry_.patches_at + bounds[0] * kValueBytes, bounds[1] - bounds[0], values);
-    return count;
+    output.Accept(count * kValueBytes);
   }
 
   const Kernels& kernels_ = ChosenKernels();
@@ -131,7 +123,7 @@ class Unpacker::Impl {
   const std::span<const std::byte> stored_;
   const Scattered<std::byte> raw_;
   std::once_flag read_;
-  std::vector<uint16_t> bases_;
+  Bases bases_;
   std::vector<std::optional<Checksum>> sums_;  // Of each part that has been unpacked.
 };
 
