@@ -15,6 +15,7 @@ from kvtarn.engines._mover import Load, Loader, Save, Saver
 from kvtarn.engines._paged import BlockGroup, Chunk, Mark, Ring
 from made_up_state import packed_bytes, scaled_by_channel
 from transformers import AutoModel, AutoTokenizer
+from vllm_server import AS_ON_A_GPU, Server, connector, running
 
 CPU = torch.device("cpu")
 BLOCK_TOKENS, CHUNK_BLOCKS = 16, 16
@@ -80,3 +81,18 @@ def test_a_pretrained_models_state_takes_under_092_bytes_a_byte_with_parity(
     raw_bytes, pool = sum(layer.nbytes for layer in layers), make_pool(meta=1, nodes=6)
     assert round_trip(pool, layers, 1) == raw_bytes
     assert 0.89 < pool.total("memory_used_bytes") / raw_bytes <= 0.92
+
+
+@pytest.mark.skipif(not torch.cpu._is_amx_tile_supported(), reason="other CPUs' kernels have no one layout")
+def test_vllm_packs_by_default_and_answers_as_it_did(make_pool: Callable[..., Pool], tmp_path: Path) -> None:
+    model, pool = Path(os.environ["PRETRAINED_MODEL"]), make_pool(meta=1, nodes=6)
+    prompt = AutoTokenizer.from_pretrained(model)((DOCS / "promises.md").read_text()).input_ids[:1100]
+    settings = connector(pool.address, wait_for_saves=True, staging_mib=64, timeout=60, lookup_timeout=30)
+    with running(Server(model, tmp_path / "log", settings, "--dtype=bfloat16", **AS_ON_A_GPU)) as (server,):
+        server.ask(prompt)
+        from_its_own_cache = server.ask(prompt)
+        server.forget()
+        assert server.ask(prompt) == from_its_own_cache
+        assert from_its_own_cache.cached_tokens == 1024
+        raw_bytes = server.metric("kvtarn_bytes_total", "loaded")
+    assert 0.89 < pool.total("memory_used_bytes") / raw_bytes < 0.95

@@ -1,6 +1,7 @@
 """A worker's half: says which share of the state it holds, and hands the scheduler's plans to the mover."""
 
 import collections
+import dataclasses
 import platform
 import struct
 import time
@@ -13,7 +14,7 @@ from vllm.distributed import get_pp_group, get_tp_group
 from vllm.platforms import current_platform
 from vllm.v1.worker.worker_base import WorkerBase
 
-from kvtarn import MAX_OBJECT_BYTES
+from kvtarn import MAX_OBJECT_BYTES, Layout
 from kvtarn._keys import GROUP_HEAD_BYTES
 from kvtarn.engines import _identity, _weights
 from kvtarn.engines._cache import Cache
@@ -81,6 +82,7 @@ class Worker:
             )
             if not layers:
                 continue
+            self._groups[-1].layout = as_kernels_keep_it(self._groups[-1].layout)
             chunk_blocks = chunk_tokens(groups, settings.chunk_tokens) // group.block_tokens
             size = self._groups[-1].block_bytes * (1 if group.keeps is Keeps.STATE else chunk_blocks)
             if size // len(tags) > MAX_OBJECT_BYTES:
@@ -285,6 +287,16 @@ def watched_steps(config: VllmConfig) -> Steps:
     if config.parallel_config.world_size_across_dp > 1:
         steps.stop_at_a_failure(held_by_callers(WorkerBase)[0])
     return steps
+
+
+def as_kernels_keep_it(layout: Layout | None) -> Layout | None:
+    """With AMX, a head's page has its keys and then its values, and the keys of 16 tokens are interleaved."""
+    has_amx = current_platform.is_cpu() and torch.cpu._is_amx_tile_supported()
+    if layout is None or not has_amx or layout.block_tokens % 32 != 0:
+        return layout
+    return dataclasses.replace(
+        layout, planes=2 * layout.planes, block_tokens=layout.block_tokens // 16, row=8 * layout.row
+    )
 
 
 def hardware() -> list[Any]:
