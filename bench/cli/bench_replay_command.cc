@@ -22,6 +22,7 @@
 #include "bench/stores/reference.h"
 #include "bench/wide.h"
 #include "net/thread.h"
+#include "pack/format.h"
 
 namespace kvtarn::cli {
 namespace {
@@ -277,7 +278,11 @@ bench::Setup MakeSetup(const ReplayFlags& flags, const bench::Trace& trace, uint
   setup.set_engine_cache_bytes(
       static_cast<uint64_t>(flags.engine_cache * static_cast<double>(flags.pool.spec.memory_bytes)));
   setup.set_like_state(flags.is_coding());
-  setup.set_packed(flags.store == "kvtarn" && flags.packing && setup.like_state());
+  if (flags.store == "kvtarn" && flags.packing && setup.like_state()) {
+    const uint32_t chunk_bytes = trace.front().chunk_bytes;  // They are all alike.
+    setup.set_packed_share(
+        bench::Ratio(pack::PackedBytes(bench::kStateLayout, chunk_bytes).value_or(0), chunk_bytes));
+  }
   setup.set_near_copies(flags.store == "kvtarn" && flags.near_copies && !flags.loopback);
   return setup;
 }
@@ -286,7 +291,7 @@ bench::Subject PoolSubject(const bench::Pool& pool, const ReplayFlags& flags) {
   ClientOptions options = pool.client_options();
   options.replicas = flags.pool.spec.replicas;
   options.threads = flags.client_threads;
-  if (flags.replay.setup.packed()) options.layout = bench::kStateLayout;
+  if (flags.replay.setup.packed_share() > 0) options.layout = bench::kStateLayout;
   options.near_copies = flags.replay.setup.near_copies();
   const auto look = [&pool] {
     const launch::Survey survey = pool.SurveyMeta();

@@ -7,7 +7,6 @@
 #include "bench/replay/link_limit.h"
 #include "bench/stats.h"
 #include "bench/tape.h"
-#include "pack/format.h"
 
 namespace kvtarn::bench {
 namespace {
@@ -59,7 +58,7 @@ std::vector<std::vector<uint64_t>> TakeHeldByEngines(Trace& trace, const Setup& 
 
 }  // namespace
 
-double PackedShare(const Setup& setup) { return setup.packed() ? pack::kPackedShare : 1; }
+double PackedShare(const Setup& setup) { return setup.packed_share() > 0 ? setup.packed_share() : 1; }
 
 uint64_t CacheBytes(const Setup& setup) {
   return static_cast<uint64_t>(static_cast<double>(setup.capacity_bytes()) /

@@ -106,7 +106,7 @@ class Summary {
                      {"clients", setup_.clients()},
                      {"machines", setup_.parts()},
                      {"cores", record_.cores()}};
-    if (setup_.like_state()) report["packed"] = setup_.packed();
+    if (setup_.like_state()) report["packed_share"] = Figure(PackedShare(setup_));
     if (!has_links_) return report;
     report.update({{"servers", setup_.servers()},
                    {"link_gbit_per_s", Figure(setup_.link_gbit_per_s())},

@@ -119,7 +119,7 @@ TEST(StateBytes, TheyPackNoBetterThanRealState) {
 TEST(StateBytes, EveryChunkPacksToTheShareThatTheIdealLruIsGiven) {
   const Tape tape(8 << 20, 256 << 10, Tape::Kind::kState);
   bench::Setup setup;
-  setup.set_packed(true);
+  setup.set_packed_share(pack::kPackedShare);
   for (uint64_t id = 0; id < 100; ++id) {
     const ConstPieces chunk = {tape.Chunk(id, 256 << 10)};
     std::vector<std::byte> stored(pack::PackedBytes(kStateLayout, SizeOf(chunk)).value());
