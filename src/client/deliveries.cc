@@ -88,8 +88,7 @@ bool Deliveries::Open::Prepare(const ProvedSums& proved) {
     if (!unpacker) return false;
     if (delivery.landed_privately) return true;
     if (proved.Has(delivery.form.checksum, delivery.form.binding, header->raw_sum)) return true;
-    if (!KVTARN_MUTANT("header_read_twice"))
-      stored = {std::as_bytes(std::span(&*header, 1)), delivery.from.subspan(pack::kHeaderBytes)};
+    stored = {std::as_bytes(std::span(&*header, 1)), delivery.from.subspan(pack::kHeaderBytes)};
   }
   sum.emplace(delivery.form, stored);
   return true;
