@@ -29,7 +29,7 @@ class DeliveriesTest : public testing::Test, private Mover {
   }
 
   static Bytes Packed(const Bytes& raw) {
-    Bytes stored(*pack::PackedBytes(raw.size()));
+    Bytes stored(*pack::PackedBytes(kLayout, raw.size()));
     EXPECT_TRUE(pack::Pack(kLayout, {raw}, stored));
     return stored;
   }
@@ -123,6 +123,23 @@ TEST_F(DeliveriesTest, AnyChangedByteIsBad) {
       stored[at] ^= std::byte{1};
     }
   }
+}
+
+TEST_F(DeliveriesTest, AnObjectThatWasProvedIsReadOnceAndStillVerified) {
+  const Bytes raw = State();
+  Bytes stored = Packed(raw);
+  const StoredForm form = FormOf(stored, true);
+  ASSERT_EQ(Deliver(form, stored), kGood);
+  stored.back() ^= std::byte{1};  // Padding, which only a sum of the stored bytes reads.
+  EXPECT_EQ(Deliver(form, stored), kGood);
+  EXPECT_TRUE(buffer_ == raw);
+
+  const Bytes other = Packed(State());
+  EXPECT_EQ(Deliver(form, other), kBad);
+  EXPECT_EQ(Deliver(form, other), kBad) << "a failure proves nothing";
+  EXPECT_EQ(Deliver(FormOf(other, true), stored), kBad);
+  stored[stored.size() / 2] ^= std::byte{1};
+  EXPECT_EQ(Deliver(form, stored), kBad);
 }
 
 TEST_F(DeliveriesTest, TheRawChecksumGuardsAgainstAWrongPacker) {
