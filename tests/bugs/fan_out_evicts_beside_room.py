@@ -18,8 +18,8 @@ from verdict import verdict
 pool = new_pool(nodes=6, memory="64MiB", ssd="512MiB", node_flag=["--ssd-writes-per-day=3"])
 client = pool.client()
 cold, hot = [f"cold-{i}" for i in range(200)], [f"hot-{i}" for i in range(40)]
-for keys in (cold, hot):
-    assert all(result.cached for result in client.publish(keys, numpy.ones((len(keys), MIB), numpy.uint8)))
+for keys, writer in (cold, client), (hot, pool.client(replicas=1)):  # A chunk on one node is easily swamped.
+    assert all(result.cached for result in writer.publish(keys, numpy.ones((len(keys), MIB), numpy.uint8)))
 time.sleep(2)
 assert client.probe(cold).count == len(cold)
 
