@@ -7,4 +7,4 @@ readers would have needed a mount in every pod.
 
 **What is left.** A pod with its own network still keeps [its own window](../../docs/transfers.md#several-processes-on-one-server), and its node counts the bytes to it as crossing the link. It was not tried on Kubernetes.
 
-**Test.** `tests/bugs/pod_has_no_node.py`.
+**Test.** `AReaderWithAnAddressOfItsOwnIsFoundByItsMachineUnlessSeveralNodesAreOnThat`, in `tests/unit/meta`. The readers of one server now share a near copy: `tests/bugs/pod_has_no_near_copies.py`.

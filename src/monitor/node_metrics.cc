@@ -20,7 +20,8 @@ void AddSpace(const wire::NodeStats& stats, Exposition& out) {
 }
 
 void AddNearCopies(const wire::NodeStats& stats, Exposition& out) {
-  out.Gauge("near_bytes", "Near copies: what this server's clients last restored or stored.", stats.near_bytes());
+  out.Gauge("near_bytes", "Near copies: what this server's clients last restored or stored.",
+            stats.near_bytes());
   out.Gauge("near_limit_bytes", "The memory that near copies have just now.", stats.near_limit_bytes());
   out.Gauge("near_earned_bytes", "The part of that which counts as in use. The rest is given back on demand.",
             stats.near_earned_bytes());

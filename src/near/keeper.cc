@@ -82,7 +82,8 @@ void Keeper::Finish() {
 
 void Keeper::Want(RankId rank, const Note& want) {
   const auto named = named_.find(want.item);
-  if (ranks_.at(rank).pins.size() >= kMostWants || pins_ >= kMostPins || (named != named_.end() && want.kind == Note::Kind::kOffer))
+  if (ranks_.at(rank).pins.size() >= kMostWants || pins_ >= kMostPins ||
+      (named != named_.end() && want.kind == Note::Kind::kOffer))
     return Answer(rank, {Note::Kind::kNoSlot, want.want});
   if (named == named_.end()) return Fill(rank, want);
   const Offset offset = named->second;

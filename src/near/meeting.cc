@@ -44,8 +44,8 @@ std::string IdentityOf(const net::Fd* file) {
 }
 
 std::string Transcript(PoolId pool, const Secret& nodes_nonce, const Hello& hello, const net::Fd& letterbox) {
-  return std::string(View(nodes_nonce)).append(View(hello.nonce)) + absl::StrCat(Raw(pool), " ", hello.least_bytes, " ",
-                      IdentityOf(&letterbox));
+  return std::string(View(nodes_nonce)).append(View(hello.nonce)) +
+         absl::StrCat(Raw(pool), " ", hello.least_bytes, " ", IdentityOf(&letterbox));
 }
 std::string ClientsProof(const Credential& credential, std::string_view transcript) {
   return Mac(credential.secret, {"near client", credential.scope, transcript});
@@ -159,9 +159,11 @@ net::Task<absl::StatusOr<Met>> Meet(net::Fd connection, PoolId pool, const Crede
 }  // namespace
 
 std::vector<std::string> MeetingPlaces(PoolId pool, std::string_view node_name) {
-  const std::string name = absl::StrCat(
-      "kvtarn-near-", kNotesVersion, "-", absl::Hex(Raw(pool)),
-      node_name.empty() ? "" : absl::StrCat("-", absl::Hex(PayloadSum({std::as_bytes(std::span(node_name))}).low)));
+  const std::string name =
+      absl::StrCat("kvtarn-near-", kNotesVersion, "-", absl::Hex(Raw(pool)),
+                   node_name.empty()
+                       ? ""
+                       : absl::StrCat("-", absl::Hex(PayloadSum({std::as_bytes(std::span(node_name))}).low)));
   return {'\0' + name, "/run/kvtarn-links/" + name};
 }
 
@@ -207,8 +209,7 @@ net::Task<std::optional<Guest>> GreetCaller(Local::socket socket, PoolId pool,
   if (pool_tokens.empty() && scope.empty()) pool_tokens.emplace_back();
   for (const std::string& token : pool_tokens) {
     guest.credential = Credential::Derive(token, scope);
-    if (!SameSecret(View(hello.proof), ClientsProof(guest.credential, guest.transcript)))
-      continue;
+    if (!SameSecret(View(hello.proof), ClientsProof(guest.credential, guest.transcript))) continue;
     guest.pool_token = token;
     guest.link = std::make_shared<Link>(std::move(socket));
     co_return guest;

@@ -1,13 +1,11 @@
-"""Readers in a pod have another address than their server's node, and so share no copy of a hot chunk.
+"""A writer in a pod has another address than its server's node, which the leaders then do not know for its own.
 
-This gives one node and the readers a boot id that the other nodes lack, and the
-readers an address that no node has.
-Passes if the readers share a copy in that node. With `write`, passes if that node takes a piece of each Put.
+This gives one node and the writer a boot id that the other nodes lack, and the writer an address that no node
+has. Passes if that node takes a piece of each Put.
 """
 
 import os
 import subprocess
-import sys
 import time
 from pathlib import Path
 
@@ -15,7 +13,6 @@ from harness import MIB, save
 from lib import new_pool
 from verdict import verdict
 
-WRITES = sys.argv[1:] == ["write"]
 HOST, POD = "10.9.0.1", "10.9.0.2"
 
 
@@ -29,10 +26,8 @@ def connect_from(address: str) -> None:
 
 
 assert os.getppid() == 1, "this changes routes and mounts, so run it with tests/bugs/one"
-pool = new_pool(
-    nodes=7 if WRITES else 3, memory="256MiB" if WRITES else "64MiB", token="a-token-for-the-pod-test"
-)
-[(key, data)] = save(pool.client(), "hot", 1, MIB).items()
+pool = new_pool(nodes=7, memory="256MiB", token="a-token-for-the-pod-test")
+save(pool.client(), "first", 1, MIB)
 
 boot_id = pool.dir / "boot_id"
 # By its first eight characters, `kvtarn status --dir` knows that the folder's pool is the one that runs.
@@ -41,25 +36,9 @@ shell(f"mount --bind {boot_id} /proc/sys/kernel/random/boot_id")
 connect_from(HOST)
 pool.add_node("own")
 connect_from(POD)
-readers = [pool.client(threads=1) for _ in range(2)]
-
-
-def sent_by_own_node() -> int:
-    return next(int(node["payload_bytes_sent"]) for node in pool.status()["nodes"] if node["name"] == "own")
-
-
-if WRITES:
-    for prompt in range(20):
-        save(readers[0], f"prompt-{prompt}", 1, MIB)
-    time.sleep(2)  # For the node's heartbeat.
-    held = next(int(node["replicas"]) for node in pool.status()["nodes"] if node["name"] == "own")
-    verdict(held < 20, f"the writer's own node took a piece of {held} of its 20 Puts")
-
-reads = 0
-while reads < 200 and sent_by_own_node() == 0:
-    assert all(reader.get(key) == data for reader in readers)
-    reads += len(readers)
-before = sent_by_own_node()
-assert all(reader.get(key) == data for reader in readers * 10)
-share = (sent_by_own_node() - before) / (20 * MIB)
-verdict(share < 0.9, f"the readers' own node served {share:.0%} of their bytes")
+writer = pool.client(threads=1)
+for prompt in range(20):
+    save(writer, f"prompt-{prompt}", 1, MIB)
+time.sleep(2)  # For the node's heartbeat.
+held = next(int(node["replicas"]) for node in pool.status()["nodes"] if node["name"] == "own")
+verdict(held < 20, f"the writer's own node took a piece of {held} of its 20 Puts")

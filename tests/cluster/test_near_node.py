@@ -149,7 +149,9 @@ def test_copies_that_are_read_earn_memory_from_replicas_that_move_to_ssd(make_po
     prompts = [save(other, f"prompt-{i}", 16, MIB) for i in range(10)]
     for count in range(1, len(prompts) + 1):
         wait_until(
-            lambda live=prompts[:count]: sum(restore(client, prompt) for prompt in live) == len(live) * 16 * MIB,
+            lambda live=prompts[:count]: (
+                sum(restore(client, prompt) for prompt in live) == len(live) * 16 * MIB
+            ),
             f"room for {count} prompts",
         )
     node = pool.node_status(NODE)

@@ -1,6 +1,7 @@
 """What one tenant's token can do to the other tenants, at its worst."""
 
 import base64
+import itertools
 import json
 import ssl
 import time
@@ -8,7 +9,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import KIB, MIB, Pool, missing, run, save, wait_until
-from harness.wire import Line, field, frame, key_field, namespace_id
+from harness.wire import Line, field, frame, key_of, namespace_id
 
 TOKEN = "the-pool-token-of-these-tests"
 
@@ -81,16 +82,10 @@ def test_a_reader_that_names_every_node_as_its_own_evicts_little(make_pool):
     bait = save(pool.client(namespace="chat/model"), "bait", 24, MIB)
     lost_before = len(missing(victim, objects))
 
-    lookups = "".join(
-        f'lookups {{ {key_field(key, "chat/model")} will_read: true local_node: "{node}" }} '
-        for key in bait
-        for node in sorted(pool.names("node") * 2)  # Two readers in a row on one node always make a crowd.
-    )
+    nodes = pool.names("node")
     with Line(pool.address, token=pool.token("--read=chat/*"), namespace="chat/model") as line:
-        for _ in range(30):
-            line.send(lookups)
-            line.receive_frame()
-            time.sleep(0.05)
+        for key, node in itertools.product(bait, nodes):
+            line.join_crowd(key_of(key, "chat/model"), node)
     assert pool.status()["meta"][0]["counters"]["fan_out_copies"] > 8, "the attack never began"
     # One copy fits in a thirty-second of each node.
     assert len(missing(victim, objects)) - lost_before <= 8

@@ -33,7 +33,14 @@ class Recorder:
     """Threads may share it. Each line goes straight to the file, so a kill loses none."""
 
     def __init__(
-        self, address: str, name: str, folder: Path, movers: int = 2, *, shares: bool = False, near: bool = False
+        self,
+        address: str,
+        name: str,
+        folder: Path,
+        movers: int = 2,
+        *,
+        shares: bool = False,
+        near: bool = False,
     ) -> None:
         token = os.environ.get("KVTARN_TOKEN")
         options = {"layout": LAYOUT, "near_copies": near} | ({"threads": movers} if movers else {})

@@ -51,14 +51,17 @@ void NearOffers::Copy(Instant now, size_t index, Offer& offer) {
     }
   };
   const uint64_t bytes = offer.slot.size();
-  offer.copy = context_.mover.StartWork(
-      {.parts = (bytes + kPartBytes - 1) / kPartBytes, .bytes = bytes, .due = now, .run = copy, .borrows = offer.chunk.bytes.front().data()},
-      [this, index](Instant, bool whole) {
-        if (whole) KVTARN_REACHED("publish_left_a_near_copy");
-        if (whole) slots_->Filled(index);
-        End(index);
-        wake_();
-      });
+  offer.copy = context_.mover.StartWork({.parts = (bytes + kPartBytes - 1) / kPartBytes,
+                                         .bytes = bytes,
+                                         .due = now,
+                                         .run = copy,
+                                         .borrows = offer.chunk.bytes.front().data()},
+                                        [this, index](Instant, bool whole) {
+                                          if (whole) KVTARN_REACHED("publish_left_a_near_copy");
+                                          if (whole) slots_->Filled(index);
+                                          End(index);
+                                          wake_();
+                                        });
 }
 
 void NearOffers::End(size_t index) {

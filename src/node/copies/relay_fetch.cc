@@ -153,7 +153,8 @@ void RelayFetch::Answered(Instant now, const PartResult& result) {
   if (lost && source().relay()) return void(status_ = wire::NO_REPLICA);
   if (lost) Complain();
   // Long enough for the leaders to have found out if it is dead.
-  if (result.status == wire::BROKEN) context_.shunned[source().node()] = now + 2 * context_.timing.node_absent;
+  if (result.status == wire::BROKEN)
+    context_.shunned[source().node()] = now + 2 * context_.timing.node_absent;
   one_source_ = fetched_bytes_ == 0;
   ++next_source_;
 }

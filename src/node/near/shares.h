@@ -20,7 +20,8 @@ class Earnings {
   // Near copies that have not been read for so long have earned nothing.
   static constexpr Duration kMemory = 1min;
 
-  Earnings(uint64_t memory_bytes, uint64_t secret) : memory_bytes_(memory_bytes), left_(memory_bytes, secret) {}
+  Earnings(uint64_t memory_bytes, uint64_t secret)
+      : memory_bytes_(memory_bytes), left_(memory_bytes, secret) {}
 
   // As NearLoan::Depth. The less of the node's capacity its memory is, the less a wrong step costs, and the
   // larger each step is.

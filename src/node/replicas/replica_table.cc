@@ -237,9 +237,11 @@ bool ReplicaTable::LendNearPage() {
   uint64_t freed = 0;
   for (int i = 0; i < kMostTries && freed < kLoanBytes; ++i) {
     for (const Extent& extent :
-         allocator_.Allocate(kLoanBytes - freed + (i > 0 ? kSystemPageBytes << 2 * i : 0)).value_or(Extents())) {
+         allocator_.Allocate(kLoanBytes - freed + (i > 0 ? kSystemPageBytes << 2 * i : 0))
+             .value_or(Extents())) {
       const uint64_t first = (extent.offset + kSystemPageBytes - 1) / kSystemPageBytes;
-      freed += (std::max(first, (extent.offset + extent.length) / kSystemPageBytes) - first) * kSystemPageBytes;
+      freed +=
+          (std::max(first, (extent.offset + extent.length) / kSystemPageBytes) - first) * kSystemPageBytes;
       loan.push_back(extent);
     }
   }

@@ -27,8 +27,7 @@ std::unique_ptr<Reservation> ReservationQueue::Begin(Instant now, ReplicaId id, 
                                                      Urgency urgency, Store::Wake wake, bool held_back) {
   const uint64_t footprint = table_.space(tier_, drive_).Footprint(object.piece_bytes());
   if (id == ReplicaId{} || !object.HasValidSize()) return nullptr;
-  if (line_.size() >= kLongestLine || footprint > table_.space(tier_, drive_).whole_bytes())
-    return nullptr;
+  if (line_.size() >= kLongestLine || footprint > table_.space(tier_, drive_).whole_bytes()) return nullptr;
   Replica* replica = table_.Add(id, object, tier_, drive_);
   if (replica == nullptr) return nullptr;
 

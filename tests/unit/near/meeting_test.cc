@@ -33,7 +33,9 @@ class MeetingTest : public testing::Test {
     EXPECT_TRUE(guest.Answer(&memory_->file()));
   }
 
-  net::Task<void> Call(std::string token) { met_ = co_await MeetNode(pool_, "", Credential::Parse(token), 7); }
+  net::Task<void> Call(std::string token) {
+    met_ = co_await MeetNode(pool_, "", Credential::Parse(token), 7);
+  }
 
   absl::StatusCode Meet(net::Task<void> host, const std::string& token) {
     net::Spawn(io_, std::move(host));
@@ -73,7 +75,9 @@ TEST_F(MeetingTest, AWrongTokenOrAnotherPoolGetsNothing) {
   EXPECT_EQ(Meet(Host(pool_, {}, true), narrow_), kUnavailable);
 }
 
-TEST_F(MeetingTest, ARegionIsNotTakenFromAnImpostor) { EXPECT_EQ(Meet(Impostor(), "old"), kPermissionDenied); }
+TEST_F(MeetingTest, ARegionIsNotTakenFromAnImpostor) {
+  EXPECT_EQ(Meet(Impostor(), "old"), kPermissionDenied);
+}
 
 TEST_F(MeetingTest, ANodeThatHasNoRegionIsAsGoodAsNone) {
   EXPECT_EQ(Meet(Host(pool_, {"old"}, false), "old"), kNotFound);

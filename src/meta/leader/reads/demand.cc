@@ -47,9 +47,7 @@ bool Demand::Count(SharedState& shared_state, const Sessions& sessions, const Re
   return swamped && uneven;
 }
 
-bool Demand::IsSpent(Instant now) const {
-  return now >= std::max(busy_until, group_busy_until);
-}
+bool Demand::IsSpent(Instant now) const { return now >= std::max(busy_until, group_busy_until); }
 
 bool Demand::SwampsReplicas(SharedState& shared_state, const Sessions& sessions, const Record& record,
                             uint32_t piece_bytes) {

@@ -147,11 +147,12 @@ void EvictCold(const Proposal& proposal, Record& record, const wire::Eviction& r
     ++counters.evictions_declined_leased;
     return proposal.Keep(record.used_at, record.leased_until);
   }
-  // Where near copies have taken memory, most lookups are for those. They keep a replica in the pool, but only
-  // a read, which its node sees for itself, keeps it in memory.
+  // Where near copies have taken memory, most lookups are for those. They keep a replica in the pool, but
+  // only a read, which its node sees for itself, keeps it in memory.
   const bool only_leaves_memory =
       proposed.tier == Tier::kMemory && leader.sessions.NodeOf(proposal.from).stats.near_earned_bytes() > 0 &&
-      (has_counterpart ? request.spare() : request.demotion() == wire::Eviction::WANTED && !IsFragment(record));
+      (has_counterpart ? request.spare()
+                       : request.demotion() == wire::Eviction::WANTED && !IsFragment(record));
   if (UsedSinceNodeSaw(record, now, proposal.idle) && !only_leaves_memory && !KVTARN_MUTANT("early_free")) {
     ++counters.evictions_declined_used;
     return proposal.Keep(record.used_at, now);

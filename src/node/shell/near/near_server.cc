@@ -108,7 +108,8 @@ class NearServer::Impl {
     if (error) co_return;
     caller.Release();
     ++strangers_;
-    std::optional<near::Guest> guest = co_await near::GreetCaller(std::move(socket), pool_, identity_.Tokens());
+    std::optional<near::Guest> guest =
+        co_await near::GreetCaller(std::move(socket), pool_, identity_.Tokens());
     --strangers_;
     const std::function<void()> stir = std::bind_front(&Impl::Stir, this);
     if (guest) co_await regions_.Serve(*std::move(guest), stir);

@@ -67,11 +67,11 @@ void Regions::Close(Region& region) {
 
 bool Regions::KeepOnly(const std::vector<std::string>& pool_tokens) {
   return 0 < std::erase_if(regions_, [&](const auto& region) {
-    const bool stays = pool_tokens.empty() ? region->pool_token.empty()
-                                           : std::ranges::count(pool_tokens, region->pool_token) > 0;
-    if (!stays) Close(*region);
-    return !stays;
-  });
+           const bool stays = pool_tokens.empty() ? region->pool_token.empty()
+                                                  : std::ranges::count(pool_tokens, region->pool_token) > 0;
+           if (!stays) Close(*region);
+           return !stays;
+         });
 }
 
 std::shared_ptr<Regions::Region> Regions::RegionFor(const near::Guest& guest) {
@@ -96,8 +96,11 @@ std::shared_ptr<Regions::Region> Regions::RegionFor(const near::Guest& guest) {
     KVTARN_LOG(kWarn, "cannot make a region for near copies", {"error", memory.status().ToString()});
     return nullptr;
   }
-  Region& region = *regions_.emplace_back(new Region{guest.pool_token, guest.credential.scope, scope->level,
-                                                     *std::move(memory), {memory_bytes_, FreshSeed()}});
+  Region& region = *regions_.emplace_back(new Region{guest.pool_token,
+                                                     guest.credential.scope,
+                                                     scope->level,
+                                                     *std::move(memory),
+                                                     {memory_bytes_, FreshSeed()}});
   near::Keeper::Hooks hooks;
   hooks.send = [&region](near::RankId rank, std::span<const near::Note> notes) {
     region.ranks.at(rank).link->Send(notes);
@@ -111,7 +114,7 @@ std::shared_ptr<Regions::Region> Regions::RegionFor(const near::Guest& guest) {
     ++counts_.misses;
     if (IsObjectSize(item.size_bytes))
       region.earnings.Missed(region.asked_at = Now(), item.key, item.size_bytes,
- region.wanted_pages * kLoanBytes);
+                             region.wanted_pages * kLoanBytes);
   };
   hooks.left = [&region](const near::Item& item) { region.earnings.Left(item.key, item.size_bytes); };
   region.keeper.emplace(region.memory->region(), Timing(), std::move(hooks));
@@ -149,7 +152,8 @@ bool Regions::Expect(Region& region, std::span<const near::Note> notes) const {
     if (asks && IsObjectSize(note.item.size_bytes) && !board.Shows(note.item.key))
       bytes += near::SlotBytes(note.item.size_bytes);
   }
-  const uint64_t pages = PagesFor(std::min(bytes + std::clamp(bytes, kLeastAhead, kMostAhead), memory_bytes_));
+  const uint64_t pages =
+      PagesFor(std::min(bytes + std::clamp(bytes, kLeastAhead, kMostAhead), memory_bytes_));
   const uint64_t before = region.wanted_pages;
   if (bytes > region.keeper->used_bytes()) region.wanted_pages = std::max(pages, region.pages);
   return region.wanted_pages > before && before <= region.due_pages;  // Or it would get none.
@@ -183,9 +187,12 @@ void Regions::Plan(Instant now) {
     for (const auto& region : regions_) {
       const double part =
           earned_bytes > 0 ? static_cast<double>(region->earnings.Bytes(now)) / earned_bytes : 1;
-      const auto of = [&](uint64_t bytes) { return static_cast<uint64_t>(part * static_cast<double>(bytes)); };
+      const auto of = [&](uint64_t bytes) {
+        return static_cast<uint64_t>(part * static_cast<double>(bytes));
+      };
       region->earnings.SetDepth(node.near_loan().Depth());
-      region->earnings.Charge({of(evidence.arrived_bytes), of(evidence.returned_bytes), of(evidence.ssd_read_bytes)});
+      region->earnings.Charge(
+          {of(evidence.arrived_bytes), of(evidence.returned_bytes), of(evidence.ssd_read_bytes)});
       wanted.push_back(WantOf(*region, now));
       sum.all += wanted.back().all;
       sum.earned += wanted.back().earned;
@@ -217,8 +224,8 @@ bool Regions::Shrink(Region& region, Instant now) {
   region.recalled_at = region.due_pages < region.pages ? std::min(region.recalled_at, now) : kNever;
   if (region.recalled_at == kNever) return false;
   const uint64_t kept = now < region.recalled_at + kLongestRecall ? PagesFor(region.keeper->reach()) : 0;
-  const uint64_t freed = std::min(
-      region.pages - std::min(region.pages, std::max(kept, region.due_pages)), kPagesFreedAtOnce);
+  const uint64_t freed =
+      std::min(region.pages - std::min(region.pages, std::max(kept, region.due_pages)), kPagesFreedAtOnce);
   if (freed == 0) return false;
   region.pages -= freed;
   region.memory->GiveBack(region.pages * kLoanBytes, freed * kLoanBytes);
