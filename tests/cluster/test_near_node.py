@@ -1,4 +1,4 @@
-"""Near copies in the nodes of real pools. The clients' node is store-a, and other clients read only pieces."""
+"""Near copies in the nodes of real pools. Some clients have store-a as their node, and others have none."""
 
 import os
 import shutil

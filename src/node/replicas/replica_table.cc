@@ -13,6 +13,12 @@ static_assert(kRecordBytes * 1000 / 15 < kLargestGranuleBytes);  // See LimitsFo
 constexpr uint64_t kSystemPageBytes = 4096;
 constexpr int kLoansAtOnce = 64;
 
+uint64_t BytesOf(const Extents& extents) {
+  uint64_t bytes = 0;
+  for (const Extent& extent : extents) bytes += extent.length;
+  return bytes;
+}
+
 // The deliberate bugs that reuse space from under a reader or a writer.
 bool FreesUnderPins([[maybe_unused]] const Replica& replica) {
   return KVTARN_MUTANT("pins_ignored") ||
@@ -139,8 +145,7 @@ Replica* ReplicaTable::Restore(wire::Tier tier, ReplicaId id, const Object& obje
   if (!object.HasValidSize()) return nullptr;
   const bool on_ssd = tier == wire::SSD;
   ExtentAllocator& space = on_ssd ? drives_[Raw(drive)].space : allocator_;
-  uint64_t bytes = 0;
-  for (const Extent& extent : extents) bytes += extent.length;
+  const uint64_t bytes = BytesOf(extents);
   // Kept memory has the granule of the process that kept it, if that is finer.
   const uint64_t most = space.Footprint(object.piece_bytes()), least = on_ssd ? most : object.piece_bytes();
   if (id == ReplicaId{} || bytes < least || bytes > most || replicas_.contains(id) ||
@@ -249,14 +254,14 @@ bool ReplicaTable::LendNearPage() {
     allocator_.Free(loan);
     return false;
   }
+  allocator_.SetLoan(allocator_.lent_bytes() + BytesOf(loan), allocator_.ceded_bytes());
   Lend(std::move(loan), near_loans_);
-  CedeMemory(allocator_.ceded_bytes());
   return true;
 }
 
 void ReplicaTable::TakeBackNearPage() {
+  allocator_.SetLoan(allocator_.lent_bytes() - BytesOf(near_loans_.back()), allocator_.ceded_bytes());
   TakeBackLast(near_loans_);
-  CedeMemory(allocator_.ceded_bytes());
 }
 
 uint64_t ReplicaTable::UnusedRoomOfADrive() const {

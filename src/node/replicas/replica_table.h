@@ -114,7 +114,7 @@ class ReplicaTable {
   bool LendNearPage();
   void TakeBackNearPage();
   uint64_t near_pages() const { return near_loans_.size(); }
-  void CedeMemory(uint64_t bytes) { allocator_.SetLoan(near_pages() * kLoanBytes, bytes); }
+  void CedeMemory(uint64_t bytes) { allocator_.SetLoan(allocator_.lent_bytes(), bytes); }
   // For a replica on SSD. One that is dropped stays unchecked for as long as a restart could bring it back.
   void SetUnchecked(Replica& replica, bool unchecked);
 

@@ -85,12 +85,22 @@ TEST_F(NearLoanTest, AFullNodeEvictsOnlyForWhatWasEarned) {
 }
 
 TEST_F(NearLoanTest, ReplicasKeepAnEighthAndALargeObjectStillFits) {
+  Put(1);
   Settle({kPages, kPages});
   EXPECT_EQ(Stats().near_earned_bytes(), kBytes / 8 * 7);
   auto write = Begin(100, kBytes / 4 * 3);
   ASSERT_NE(write, nullptr);
   Settle({kPages, kPages});
   EXPECT_EQ(write->state(), State::kOpen);
+}
+
+TEST_F(NearLoanTest, ANodeThatHasLostItsLastReplicaReadsAsEmpty) {
+  Put(1, 1000);  // So the loans begin within a page.
+  Settle({8, 8});
+  EXPECT_GT(discarded_, 8 * kLoanBytes);
+  Rule(1, wire::Verdict::FREE);
+  EXPECT_EQ(Stats().memory_used_bytes(), 0);
+  EXPECT_EQ(Stats().near_limit_bytes(), 8 * kLoanBytes);
 }
 
 TEST_F(NearLoanTest, AKeyThatIsPutAgainSoonAfterItLeftIsEvidence) {
