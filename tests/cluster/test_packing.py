@@ -50,7 +50,7 @@ def test_state_costs_nine_tenths_with_parity_and_outlives_one_node_after_another
     size = 16 * 4 * MIB
     assert pool.total("payload_bytes_received") == 1.25 * PACKED_SHARE * size
     wait_until(lambda: stored_bytes(pool) == PACKED_SHARE * size, "the namespace's count")
-    assert "packed from 4MiB" in pool.run("explain", "chunk-0").stdout
+    assert "packed from 4 MiB" in pool.run("explain", "chunk-0").stdout
     check_restored(reader, objects)
     assert writer.counters()["bytes_packed"] == size
     assert reader.counters()["bytes_unpacked"] == reader.counters()["bytes_restored"] == size
@@ -67,7 +67,7 @@ def test_state_costs_nine_tenths_with_parity_and_outlives_one_node_after_another
 
 def test_one_prompt_may_have_every_layout_and_form(make_pool) -> None:
     pool = make_pool(meta=1, nodes=6)
-    other = kvtarn.Layout("bfloat16", planes=2, block_tokens=16, row=64 * 2 * 16)
+    other = kvtarn.Layout("bfloat16", planes=4, block_tokens=16, row=64)
     size = 512 * KIB
     objects = states("prompt", 32, size, grouped=True)
     keys = list(objects)
@@ -80,7 +80,7 @@ def test_one_prompt_may_have_every_layout_and_form(make_pool) -> None:
     publish(
         writer,
         {key: objects[key] for key in keys[4:10]},
-        layout=kvtarn.Layout("bfloat16", planes=2, block_tokens=16, row=64),
+        layout=other,
     )
     results = [put.value for put in writer.publish(keys, objects.values())]
     assert results == ["exists"] * 10 + ["stored"] * 22
@@ -186,7 +186,7 @@ def test_the_index_is_rebuilt_from_nodes_that_have_restarted(make_pool, kept_in:
 
 def test_a_backup_that_takes_over_knows_what_is_packed(make_pool) -> None:
     pool = make_pool(meta=3, nodes=6)
-    client = pool.client(layout=LAYOUT, token=None)
+    client = pool.client(layout=LAYOUT)
     objects = publish(client, mixture("logged"))
     pool.kill(pool.busiest_leader())
     check_restored(client, objects)

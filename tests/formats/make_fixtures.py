@@ -35,6 +35,22 @@ def put_run(fleet: Fleet, namespace: str, group: str, size: int, replicas: int |
     return items
 
 
+def put_packed(fleet: Fleet, namespace: str, prefix: str) -> list[Item]:
+    """A whole copy, an object in pieces, and a run."""
+    if not hasattr(kvtarn, "Layout"):
+        return []
+    layout, group = kvtarn.Layout("bfloat16", planes=2, block_tokens=8, row=32), f"{prefix}-packed-run"
+    single = Item(namespace, f"{prefix}-packed", 41 * KIB, is_state=True)
+    pieces = Item(namespace, f"{prefix}-packed-pieces", 721 * KIB, is_state=True)
+    members = [Item(namespace, f"{group}-{i}", 41 * KIB, group=group, is_state=True) for i in range(4)]
+    for items, replicas in (([single], 1), ([pieces], None), (members, 1)):
+        client = fleet.client(namespace, replicas)
+        before = client.counters()["bytes_packed"]
+        client.publish([item.pool_key() for item in items], [item.payload() for item in items], layout=layout)
+        assert client.counters()["bytes_packed"] - before == sum(item.size for item in items)
+    return [single, pieces, *members]
+
+
 def put_some(fleet: Fleet, namespace: str, prefix: str) -> list[Item]:
     """Mostly single copies, so that every lost replica shows."""
     singles = [put(fleet, Item(namespace, f"{prefix}-single-{i}", SMALL)) for i in range(12)]
@@ -42,7 +58,7 @@ def put_some(fleet: Fleet, namespace: str, prefix: str) -> list[Item]:
     pieces = put(fleet, Item(namespace, f"{prefix}-pieces", LARGE), replicas=None)
     whole_run = put_run(fleet, namespace, f"{prefix}-run", SMALL, replicas=1)
     run_in_pieces = put_run(fleet, namespace, f"{prefix}-run-in-pieces", LARGE // 4 + 1, replicas=None)
-    return [*singles, copies, pieces, *whole_run, *run_in_pieces]
+    return [*singles, copies, pieces, *whole_run, *run_in_pieces, *put_packed(fleet, namespace, prefix)]
 
 
 def places_of(fleet: Fleet, item: Item) -> list[str]:

@@ -4,6 +4,7 @@ Each is one archive in fixtures/, with each node's SSD and kept memory, and mani
 """
 
 import dataclasses
+import hashlib
 import io
 import json
 import re
@@ -18,10 +19,15 @@ from kept_memory import claim_for_this_machine
 
 FIXTURES = Path(__file__).parent / "fixtures"
 COMMITS = ("7b3d991", "3cd7f4d", "7bf192d")  # These could forget a Remove.
-RELEASES = (*COMMITS, "format2", "9484a8c", "4660a828")
+RELEASES = (*COMMITS, "format2", "format3", "9484a8c", "4660a828")
 ABSENT_NODE = "store-c"
 _MANIFEST = "manifest.json"
 _SECTOR = 4096
+# Values of bfloat16 with four exponents, which are others in every other channel.
+_STATE = bytes(
+    byte if at % 2 == 0 else byte & 0x81 | (0x3C if at % 4 == 1 else 0x46)
+    for at, byte in enumerate(hashlib.shake_128(b"state").digest(_SECTOR))
+)
 
 
 @dataclass
@@ -35,14 +41,17 @@ class Item:
     gone: bool = False  # A confirmed Remove or Clear has taken it.
     on_absent_node: bool = False
     group: str | None = None
+    is_state: bool = False  # Its first Put was packed.
 
     def pool_key(self) -> bytes:
         return (kvtarn.group_keys([self.group])[0] if self.group else b"") + self.key.encode()
 
     def payload(self) -> bytes:
-        """Each sector differs from all others, and is mostly zeros, so that the archive is small."""
+        """Each sector differs from all others, but only in its first bytes, so that the archive is small."""
         name = f"{self.namespace} {self.key} {self.version}"
-        sectors = (f"{name} {at}".encode().ljust(_SECTOR, b"\0") for at in range(0, self.size, _SECTOR))
+        rest = _STATE if self.is_state else bytes(_SECTOR)
+        heads = (f"{name} {at}".encode() for at in range(0, self.size, _SECTOR))
+        sectors = (head + rest[len(head) :] for head in heads)
         return b"".join(sectors)[: self.size]
 
 

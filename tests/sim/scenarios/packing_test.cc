@@ -74,6 +74,24 @@ TEST_F(Packing, WithHardlyAnyStagingAllCallsStillEnd) {
   EXPECT_TRUE(Reached("packed_bytes_moved_out_of_their_buffer"));
 }
 
+TEST_F(Packing, APublishThatIsNotAnsweredGivesUpItsStaging) {
+  BootWithStaging(1);
+  const Items stuck = world().NewGroup(5, kRawBytes);
+  const auto is_stuck = [&](const wire::Publish& publish) {
+    return std::ranges::any_of(KeysOf(publish.object().key(), publish.object().members()), [&](const Key& key) {
+      return std::ranges::count(stuck, key, [](const Item& item) { return item.key.key; }) > 0;
+    });
+  };
+  Hold([&](const Packet& packet) {
+    return !packet.message->publishes().empty() && std::ranges::all_of(packet.message->publishes(), is_stuck);
+  });
+  client().Publish(stuck, 20s, [](const std::vector<PutResult>&) {});
+  RunFor(10ms);
+  ASSERT_FALSE(held_.empty());
+  EXPECT_THAT(Publish(NewPrompt(), 800ms), Each(PutResult::kStored));
+  Release();
+}
+
 TEST_F(Packing, NothingIsPackedForKeysThatExist) {
   BootWithStaging(1);
   const Items prompt = NewPrompt();

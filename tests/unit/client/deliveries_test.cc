@@ -29,7 +29,7 @@ class DeliveriesTest : public testing::Test, private Mover {
   }
 
   static Bytes Packed(const Bytes& raw) {
-    Bytes stored(*pack::PackedBytes(raw.size()));
+    Bytes stored(*pack::PackedBytes(kLayout, raw.size()));
     EXPECT_TRUE(pack::Pack(kLayout, {raw}, stored));
     return stored;
   }
