@@ -125,6 +125,23 @@ TEST_F(DeliveriesTest, AnyChangedByteIsBad) {
   }
 }
 
+TEST_F(DeliveriesTest, AnObjectThatWasProvedIsReadOnceAndStillVerified) {
+  const Bytes raw = State();
+  Bytes stored = Packed(raw);
+  const StoredForm form = FormOf(stored, true);
+  ASSERT_EQ(Deliver(form, stored), kGood);
+  stored.back() ^= std::byte{1};  // Padding, which only a sum of the stored bytes reads.
+  EXPECT_EQ(Deliver(form, stored), kGood);
+  EXPECT_TRUE(buffer_ == raw);
+
+  const Bytes other = Packed(State());
+  EXPECT_EQ(Deliver(form, other), kBad);
+  EXPECT_EQ(Deliver(form, other), kBad) << "a failure proves nothing";
+  EXPECT_EQ(Deliver(FormOf(other, true), stored), kBad);
+  stored[stored.size() / 2] ^= std::byte{1};
+  EXPECT_EQ(Deliver(form, stored), kBad);
+}
+
 TEST_F(DeliveriesTest, TheRawChecksumGuardsAgainstAWrongPacker) {
   Bytes stored = Packed(State());
   stored[stored.size() / 2] ^= std::byte{1};
