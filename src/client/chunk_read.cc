@@ -213,7 +213,7 @@ void ChunkRead::Mark(const Chunk& chunk, Block state) {
   }
 }
 
-// A read never waits for the staging, which a restore that is last in the link's order may have filled.
+// A read does not wait for the staging, which a restore that is last in the link's order may have filled.
 // Packed bytes then land in the caller's buffer, at the price of one more copy.
 void ChunkRead::ChooseMemory(Chunk& chunk) {
   const uint32_t bytes = object_->member_bytes();

@@ -12,6 +12,8 @@ namespace {
 constexpr uint64_t kLeastRanges = 8;
 constexpr uint64_t kLeastRangeBlocks = 4;
 constexpr uint64_t kMostRangeBlocks = 16;
+// Beyond the link's window, a restore has so much under way whatever the staging holds.
+constexpr uint64_t kLeastPackedBlocks = 64;
 
 uint64_t WindowOf(const InboundLink& link) {
   return static_cast<uint64_t>(static_cast<double>(link.bytes_per_s) * ToSeconds(link.horizon));
@@ -50,7 +52,7 @@ void RangeReads::CancelUnneeded() {
   }
 }
 
-void RangeReads::Ask(Instant now, size_t end) {
+void RangeReads::Ask(Instant now, size_t end, size_t delivering) {
   if (std::exchange(some_failed_, false)) CancelUnneeded();
   if (offering_.empty()) return;
   const InboundLink link = context_.mover.inbound();
@@ -64,6 +66,7 @@ void RangeReads::Ask(Instant now, size_t end) {
   for (auto it = offering_.begin(); it != offering_.end() && *it < end; it = offering_.erase(it)) {
     // A chunk that has been begun never waits for room, which later ones may have taken.
     if (*it >= begun_ && !(low && backlog_.HasRoom(2 * window))) break;
+    if (*it >= begun_ && WaitsForStaging(chunks_[*it], window, delivering)) break;
     TakeOffers(now, *it, draft);
   }
   if (idle()) watch_at_ = now + WatchPeriod(link);
@@ -72,6 +75,16 @@ void RangeReads::Ask(Instant now, size_t end) {
     requests_.splice(requests_.end(), draft.requests, draft.requests.begin());
     Start(std::prev(requests_.end()));
   }
+}
+
+// With the staging full, packed bytes cost one more copy. That is worth it only to keep the link busy. A restore
+// that waits here has bytes of its own under way, which wake it, so it never waits for another.
+bool RangeReads::WaitsForStaging(const ChunkRead& next, uint64_t window, size_t delivering) const {
+  if (context_.read_staging.has_room() || !next.object().is_packed()) return false;
+  const uint64_t own_bytes = backlog_.bytes() + delivering * next.object().member_bytes();
+  const bool waits = own_bytes > window + kLeastPackedBlocks * BlockBytes();
+  if (waits) KVTARN_REACHED("restore_waits_for_its_own_staging");
+  return waits;
 }
 
 void RangeReads::TakeOffers(Instant now, size_t chunk, Draft& draft) {

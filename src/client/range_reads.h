@@ -21,7 +21,8 @@ class RangeReads {
   // Call this for each chunk that has changed or has rested, before the next Ask.
   void Review(size_t chunk);
   // Stops the transfers that nobody needs any more, and starts those that are due of the chunks before `end`.
-  void Ask(Instant now, size_t end);
+  // So many chunks have landed, and are being delivered.
+  void Ask(Instant now, size_t end, size_t delivering);
   // Does nothing before `watch_at`.
   void Watch(Instant now);
 
@@ -63,6 +64,7 @@ class RangeReads {
 
   void Recount(size_t chunk);
   void CancelUnneeded();
+  bool WaitsForStaging(const ChunkRead& next, uint64_t window, size_t delivering) const;
   void TakeOffers(Instant now, size_t chunk, Draft& draft);
   void Start(Requests::iterator request);
   Duration WatchPeriod(const InboundLink& link) const;

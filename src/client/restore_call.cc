@@ -75,7 +75,7 @@ Instant RestoreCall::Advance(Instant now) {
     if (slots_->begun()) reads_.NoteBegun();
     reads_.NoteReadByOthers(slots_->awaited_bytes());
   }
-  reads_.Ask(now, admitted_);
+  reads_.Ask(now, admitted_, deliveries_.size());
   if (now >= renew_at_ && next_lookup_ >= failed_from_) {
     renew_at_ = kNever;
     next_lookup_ = settled_;

@@ -1,6 +1,11 @@
 #include "peer/sockets/work_queue.h"
 
 namespace kvtarn {
+namespace {
+
+constexpr uint64_t kMostUnreportedBytes = 1 << 20;
+
+}  // namespace
 
 WorkId WorkQueue::Add(Work work, Ended ended) {
   KVTARN_CHECK(work.parts > 0);
@@ -50,10 +55,17 @@ void WorkQueue::StopWaiting(Entries::iterator entry, size_t parts) {
 }
 
 void WorkQueue::EndIfOver(Entries::iterator entry, std::unique_lock<std::mutex>& lock) {
-  if (entry->second.running > 0 || entry->second.begun < entry->second.work.parts) return;
-  const Entries::node_type over = entries_.extract(entry);
+  const Entry& each = entry->second;
+  const bool cancelled = each.cancelled;
+  const uint64_t part_bytes = each.work.bytes / each.work.parts;
+  if (each.running == 0 && each.begun == each.work.parts) over_.push_back(entries_.extract(entry));
+  if (over_.empty()) return;
+  unreported_bytes_ += part_bytes;
+  if (!cancelled && !line_.empty() && unreported_bytes_ < kMostUnreportedBytes) return;
+  const std::vector<Entries::node_type> over = std::exchange(over_, {});
+  unreported_bytes_ = 0;
   lock.unlock();
-  over.mapped().ended(!over.mapped().cancelled);
+  for (const Entries::node_type& node : over) node.mapped().ended(!node.mapped().cancelled);
 }
 
 }  // namespace kvtarn

@@ -10,7 +10,8 @@ namespace kvtarn {
 
 class WorkQueue {
  public:
-  // Called once, outside the lock, by the thread that ends the work's last part or cancels it.
+  // Called once, outside the lock, by a thread that has ended some part or has cancelled some work. While parts
+  // wait, small works end together, since each report may wake the actor.
   using Ended = std::function<void(bool whole)>;
 
   struct Waiting {
@@ -41,6 +42,8 @@ class WorkQueue {
   Entries entries_;
   std::map<std::pair<Instant, WorkId>, Entries::iterator> line_;  // Those with parts that are yet to begin.
   Waiting waiting_;
+  std::vector<Entries::node_type> over_;  // Yet to be told so.
+  uint64_t unreported_bytes_ = 0;         // Of the parts that have run since the first of those ended.
   uint64_t last_id_ = 0;
 };
 
