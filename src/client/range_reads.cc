@@ -12,7 +12,8 @@ namespace {
 constexpr uint64_t kLeastRanges = 8;
 constexpr uint64_t kLeastRangeBlocks = 4;
 constexpr uint64_t kMostRangeBlocks = 16;
-// Beyond the link's window, a restore has so much under way whatever the staging holds.
+// Whatever the staging holds, a restore may have the link's window under way, and so much more. The window grows
+// when the processors are the limit, which more copies would make worse, so half the staging's size is the most.
 constexpr uint64_t kLeastPackedBlocks = 64;
 
 uint64_t WindowOf(const InboundLink& link) {
@@ -82,7 +83,7 @@ void RangeReads::Ask(Instant now, size_t end, size_t delivering) {
 bool RangeReads::WaitsForStaging(const ChunkRead& next, uint64_t window, size_t delivering) const {
   if (context_.read_staging.has_room() || !next.object().is_packed()) return false;
   const uint64_t own_bytes = backlog_.bytes() + delivering * next.object().member_bytes();
-  const bool waits = own_bytes > window + kLeastPackedBlocks * BlockBytes();
+  const bool waits = own_bytes > std::min(window + kLeastPackedBlocks * BlockBytes(), context_.settings.staging_bytes / 2);
   if (waits) KVTARN_REACHED("restore_waits_for_its_own_staging");
   return waits;
 }
