@@ -90,6 +90,7 @@ need only the headers, and choosing among them takes three calls of `__builtin_c
 
 vLLM's tensors say `[block, head, token, keys and values]`, which is true on GPUs. It was a wrong guess that it is true on CPUs. With AMX, keys are
 interleaved by 16 tokens, and that layout needed 4.7% of patches, so nothing was packed. Rows of 16 tokens need 1.5%. Other CPUs' kernels transpose
-the keys and not the values, which no one layout describes. They were not tried, and neither was a GPU.
+the keys and not the values, which no one layout describes. They were not tried, and neither was a GPU. Behind LMCache, which
+does not know of the interleaving either, the same state overflowed.
 
 A publish has one layout, while one of vLLM's or LMCache's may hold several groups of layers. It takes the commonest. Groups that have another may stay raw.
