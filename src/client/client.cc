@@ -14,9 +14,9 @@
 #include "base/signals_blocked.h"
 #include "base/token.h"
 #include "client/client_thread.h"
-#include "client/sharing/sharing_thread.h"
 #include "net/machine.h"
 #include "net/thread.h"
+#include "pack/format.h"
 
 namespace kvtarn {
 namespace {
@@ -46,7 +46,8 @@ client::Settings Checked(const ClientOptions& options, client::Whereabouts pool)
           .pool = std::move(pool),
           .replicas = options.replicas,
           .local_node = options.local_node,
-          .machine = net::MachineId()};
+          .machine = net::MachineId(),
+          .shares = !options.share_with.empty()};
 }
 
 net::Identity CheckedIdentity(const ClientOptions& options, const net::Identity* inherited) {
@@ -81,6 +82,13 @@ bool Overlap(std::span<const Buffer> buffers) {
     return one.first + one.second > next.first;
   };
   return std::ranges::adjacent_find(ranges, runs_into) != ranges.end();
+}
+
+std::optional<Layout> Checked(const std::optional<Layout>& layout) {
+  Require(!layout || pack::IsValid(*layout),
+          "a layout's planes, block_tokens and row must be at least 1, and a block at most ",
+          kMaxObjectBytes >> 20, " MiB");
+  return layout;
 }
 
 Duration CheckedKeep(std::chrono::nanoseconds term) {
@@ -122,19 +130,11 @@ class Client::Impl {
   Impl(const ClientOptions& options, const Impl* inherited)
       : name_space(options.name_space),
         timeout(options.timeout),
+        layout(Checked(options.layout)),
         identity(CheckedIdentity(options, inherited != nullptr ? &inherited->identity : nullptr)),
         thread(
             Checked(options, inherited != nullptr ? inherited->thread.whereabouts() : client::Whereabouts()),
-            identity, options) {
-    if (!options.share_with.empty()) sharing.emplace(options, identity, thread);
-  }
-
-  ~Impl() { BeginClosing(); }
-
-  void BeginClosing() {
-    if (sharing) sharing->Stop();
-    thread.BeginClosing();
-  }
+            identity, options) {}
 
   HashedKey Hash(std::string_view key) const {
     Require(!key.empty() && key.size() <= kMaxKeyBytes, "a key is 1 to ", kMaxKeyBytes,
@@ -201,8 +201,8 @@ class Client::Impl {
 
   const std::string name_space;
   const Duration timeout;
+  const std::optional<Layout> layout;
   const net::Identity identity;
-  std::optional<client::sharing::SharingThread> sharing;
   client::ClientThread thread;
 };
 
@@ -225,7 +225,7 @@ Client::~Client() {
   } else if (impl_->thread.IsCurrent()) {
     // A thread cannot wait for its own end. If there is no other to be had, the calls end all the same.
     Impl* const impl = impl_.release();
-    impl->BeginClosing();
+    impl->thread.BeginClosing();
     net::StartDetached([impl] { delete impl; });
   }
 }
@@ -295,6 +295,7 @@ CallId Client::PublishAsync(std::span<const std::string> keys, std::span<const C
   }
   client::PublishRequest request{.keys = impl_->Hash(keys, buffers.size()),
                                  .buffers = {buffers.begin(), buffers.end()}};
+  request.layout = options.layout ? Checked(options.layout) : impl_->layout;
   request.keep_for = CheckedKeep(options.keep_for);
   request.position.depth = static_cast<uint32_t>(options.prefix.size());
   for (const auto& key : options.prefix) request.prefix.push_back(impl_->Hash(key).key);

@@ -12,6 +12,9 @@ namespace {
 constexpr uint64_t kLeastRanges = 8;
 constexpr uint64_t kLeastRangeBlocks = 4;
 constexpr uint64_t kMostRangeBlocks = 16;
+// Whatever the staging holds, a restore may have the link's window under way, and so much more. The window grows
+// when the processors are the limit, which more copies would make worse, so half the staging's size is the most.
+constexpr uint64_t kLeastPackedBlocks = 64;
 
 uint64_t WindowOf(const InboundLink& link) {
   return static_cast<uint64_t>(static_cast<double>(link.bytes_per_s) * ToSeconds(link.horizon));
@@ -50,7 +53,7 @@ void RangeReads::CancelUnneeded() {
   }
 }
 
-void RangeReads::Ask(Instant now, size_t end) {
+void RangeReads::Ask(Instant now, size_t end, size_t delivering) {
   if (std::exchange(some_failed_, false)) CancelUnneeded();
   if (offering_.empty()) return;
   const InboundLink link = context_.mover.inbound();
@@ -64,6 +67,7 @@ void RangeReads::Ask(Instant now, size_t end) {
   for (auto it = offering_.begin(); it != offering_.end() && *it < end; it = offering_.erase(it)) {
     // A chunk that has been begun never waits for room, which later ones may have taken.
     if (*it >= begun_ && !(low && backlog_.HasRoom(2 * window))) break;
+    if (*it >= begun_ && WaitsForStaging(chunks_[*it], window, delivering)) break;
     TakeOffers(now, *it, draft);
   }
   if (idle()) watch_at_ = now + WatchPeriod(link);
@@ -72,6 +76,16 @@ void RangeReads::Ask(Instant now, size_t end) {
     requests_.splice(requests_.end(), draft.requests, draft.requests.begin());
     Start(std::prev(requests_.end()));
   }
+}
+
+// With the staging full, packed bytes cost one more copy. That is worth it only to keep the link busy. A restore
+// that waits here has bytes of its own under way, which wake it, so it never waits for another.
+bool RangeReads::WaitsForStaging(const ChunkRead& next, uint64_t window, size_t delivering) const {
+  if (context_.read_staging.has_room() || !next.object().is_packed()) return false;
+  const uint64_t own_bytes = backlog_.bytes() + delivering * next.object().member_bytes();
+  const bool waits = own_bytes > std::min(window + kLeastPackedBlocks * BlockBytes(), context_.settings.staging_bytes / 2);
+  if (waits) KVTARN_REACHED("restore_waits_for_its_own_staging");
+  return waits;
 }
 
 void RangeReads::TakeOffers(Instant now, size_t chunk, Draft& draft) {
@@ -90,14 +104,14 @@ void RangeReads::TakeOffers(Instant now, size_t chunk, Draft& draft) {
       request->from_ssd |= range.on_ssd;
       backlog_.Add(bytes, range.relay);
     }
+    begun_ = std::max(begun_, chunk + 1);
   }
-  begun_ = std::max(begun_, chunk + 1);
   Recount(chunk);
 }
 
 void RangeReads::Start(Requests::iterator request) {
   Transfer transfer{.node = request->node().address, .reads = std::move(request->unstarted), .job = job_};
-  transfer.job.lacking_bytes += lacking_bytes();
+  transfer.job.lacking_bytes = lacking_bytes() - std::min(read_by_others_, wanted_bytes_);
   request->transfer.id = context_.mover.Start(
       std::move(transfer), [this, request](Instant now, const std::vector<PartResult>& results) {
         Finish(now, request, results);
@@ -117,7 +131,7 @@ void RangeReads::Watch(Instant now) {
   for (Request& request : requests_) {
     if (request.transfer.cancelled) continue;
     Watch(now, request, link);
-    may_soon_be_late |= !request.in_a_crowd() && request.transfer.history.quiet_since != kNever;
+    may_soon_be_late |= !request.relayed() && request.transfer.history.quiet_since != kNever;
   }
   watch_at_ = now + WatchPeriod(link) * (may_soon_be_late ? 1 : 2);
 }
@@ -137,11 +151,11 @@ void RangeReads::Watch(Instant now, Request& request, const InboundLink& link) {
       own_relay ? 1 : static_cast<double>(history.bytes) / static_cast<double>(lacking_bytes());
   const Instant share_ends = now + std::chrono::duration_cast<Duration>((job_.deadline - now) * share);
   const double patience = request.relayed() ? PatienceAfter(relays_given_up_) : 1;
-  const Lateness lateness = Judge(now, history, {link, share_ends, patience, request.in_a_crowd()}, timing());
+  const Lateness lateness = Judge(now, history, {link, share_ends, patience, request.relayed()}, timing());
 
   // A relay's pace is that of its own source, which it judges for itself. A crowd can keep a server's
   // node off its cores for a while, and readers that left it would each need the whole link.
-  const bool bears_silence = own_relay && request.in_a_crowd() && lateness == Lateness::kSilent;
+  const bool bears_silence = own_relay && lateness == Lateness::kSilent;
   request.relay_stalled = request.relayed() && lateness >= Lateness::kHopeless && !bears_silence;
   // A connection can hang by itself, on a node that is well.
   if (request.relay_stalled || lateness == Lateness::kDead) return transfer.Cancel(context_.mover);

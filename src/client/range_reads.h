@@ -21,12 +21,15 @@ class RangeReads {
   // Call this for each chunk that has changed or has rested, before the next Ask.
   void Review(size_t chunk);
   // Stops the transfers that nobody needs any more, and starts those that are due of the chunks before `end`.
-  void Ask(Instant now, size_t end);
+  // So many chunks have landed, and are being delivered.
+  void Ask(Instant now, size_t end, size_t delivering);
   // Does nothing before `watch_at`.
   void Watch(Instant now);
 
   // The job has begun elsewhere.
   void NoteBegun() { job_.optional = false; }
+  // So many of the bytes that it lacks are part of other jobs.
+  void NoteReadByOthers(uint64_t bytes) { read_by_others_ = bytes; }
 
   // Whether a node's link has turned the job away, while the others have long kept it without a byte.
   bool IsTurnedAway(Instant now) const;
@@ -46,7 +49,6 @@ class RangeReads {
   struct Request {
     KnownNode& node() const { return *parts.front().range.node; }
     bool relayed() const { return parts.front().range.relay; }
-    bool in_a_crowd() const { return parts.front().range.crowd; }
 
     WatchedTransfer transfer;
     std::vector<Part> parts;
@@ -62,6 +64,7 @@ class RangeReads {
 
   void Recount(size_t chunk);
   void CancelUnneeded();
+  bool WaitsForStaging(const ChunkRead& next, uint64_t window, size_t delivering) const;
   void TakeOffers(Instant now, size_t chunk, Draft& draft);
   void Start(Requests::iterator request);
   Duration WatchPeriod(const InboundLink& link) const;
@@ -77,13 +80,14 @@ class RangeReads {
 
   Context& context_;
   std::vector<ChunkRead>& chunks_;
-  Job job_;  // Its `lacking_bytes` are those that it moves elsewhere.
+  Job job_;
   const std::function<void(size_t chunk)> changed_;
 
   absl::btree_set<size_t> offering_;       // The chunks that may have a range to ask for.
   size_t begun_ = 0;                       // No chunk from this one on has been asked for.
   std::vector<uint64_t> wanted_by_chunk_;  // As last counted.
   uint64_t wanted_bytes_ = 0;              // Their sum.
+  uint64_t read_by_others_ = 0;            // Of those.
   bool some_failed_ = false;               // Since the last Ask.
 
   Requests requests_;

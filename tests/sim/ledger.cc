@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "pack/codec.h"
+#include "sim/bytes.h"
 #include "sim/network.h"
 #include "wire/convert.h"
 
@@ -22,10 +24,11 @@ uint32_t ReplicaFacts::piece() const {
 const std::vector<std::byte>& ReplicaFacts::RightBytes() const {
   const size_t count = object->data_pieces;
   if (object->pieces.empty()) {
-    const size_t length = (object->puts.front()->bytes.size() + count - 1) / count;
+    const auto stored = object->packed ? &PutFacts::packed : &PutFacts::bytes;
+    const size_t length = ((object->puts.front()->*stored).size() + count - 1) / count;
     object->pieces.assign(count + 1, std::vector<std::byte>(length * object->puts.size()));
     for (size_t member = 0; member < object->puts.size(); ++member) {
-      const std::vector<std::byte>& whole = object->puts[member]->bytes;
+      const std::vector<std::byte>& whole = object->puts[member]->*stored;
       for (size_t at = 0; at < whole.size(); ++at) {
         const size_t place = member * length + at % length;
         object->pieces[count][place] ^= object->pieces[at / length][place] = whole[at];
@@ -56,7 +59,7 @@ std::string Ledger::RackOf(const Process& node) const {
   return label != labels_.end() ? label->second : settings_.RackOf(node.index());
 }
 
-PutFacts& Ledger::NewPut(const HashedKey& key, uint32_t size_bytes) {
+PutFacts& Ledger::NewPut(const HashedKey& key, uint32_t size_bytes, const std::optional<Layout>& layout) {
   uint64_t word = puts_.size();
   PutFacts& put = puts_.emplace_back(PutFacts{.key = key, .began_at = scheduler_.now()});
   put.bytes.resize(size_bytes + sizeof word);
@@ -65,7 +68,25 @@ PutFacts& Ledger::NewPut(const HashedKey& key, uint32_t size_bytes) {
     word = word * 0x5851f42d4c957f2d + 0x14057b7ef767814f;
   }
   put.bytes.resize(size_bytes);
+  if (layout && scheduler_.Chance(0.9)) MakeState(put, *layout);
   return put;
+}
+
+// Values of four exponents pack. If every seventh has any exponent, they still look like state, but overflow.
+void Ledger::MakeState(PutFacts& put, const Layout& layout) {
+  const bool overflows = scheduler_.Chance(0.15);
+  for (size_t at = sizeof(uint64_t) + 1; at < put.bytes.size(); at += 2) {
+    if (!overflows || at / 2 % 7 != 0) put.bytes[at] = (put.bytes[at] & std::byte{0x81}) | std::byte{0x3c};
+  }
+  if (!pack::LooksLikeState(layout, {put.bytes})) return;
+  put.packed.resize(*pack::PackedBytes(layout, put.bytes.size()));
+  if (!pack::Pack(layout, {put.bytes}, put.packed)) return put.packed.clear();
+  by_header_[{put.packed.begin(), put.packed.begin() + pack::kHeaderBytes}] = &put;
+}
+
+PutFacts* Ledger::PackerOf(const ConstPieces& bytes) {
+  const auto found = by_header_.find(Gather(Slice(bytes, 0, pack::kHeaderBytes)));
+  return found == by_header_.end() ? nullptr : found->second;
 }
 
 PutFacts* Ledger::WriterOf(const ConstPieces& bytes) {
@@ -83,6 +104,7 @@ void Ledger::Sent(const wire::Message& message, Process& to) {
     if (facts.id != ObjectId{}) continue;  // A renewal.
     facts = {ObjectId{ticket.id()},    FromWire(ticket.key()), Generation{ticket.generation()},
              ticket.wanted_replicas(), scheduler_.now(),       std::max(ticket.data_pieces(), 1u)};
+    facts.packed = ticket.unpacked_bytes() > 0;
     facts.keys = KeysOf(ticket.key(), ticket.members());
     for (const Key& key : facts.keys) by_key_[key].push_back(&facts);
     for (const auto& target : answer.targets())

@@ -25,9 +25,13 @@ class SimMover final : public Mover, private Carrier {
   void Cancel(TransferId transfer) override { endpoint_->Cancel(transfer); }
   TransferProgress ProgressOf(TransferId transfer) const override { return endpoint_->ProgressOf(transfer); }
   InboundLink inbound() const override { return endpoint_->inbound(); }
+  WorkId StartWork(Work work, WorkDone done) override;
+  void CancelWork(WorkId work) override;
 
-  // Whether a transfer that has not ended reads or writes any of this memory.
+  // Whether a transfer or work that has not ended reads or writes any of this memory.
   bool Uses(std::span<const std::byte> memory) const;
+  // A fault has changed this memory, in which bytes may have landed.
+  void NoteDamaged(std::span<const std::byte> memory);
   // Call this before any memory that a transfer has used is freed, or gets new pages.
   void KeepLentPages(std::span<const std::byte> memory);
   void BreakConnectionsTo(const Process& node);
@@ -50,6 +54,14 @@ class SimMover final : public Mover, private Carrier {
     bool garbled = false;
   };
 
+  struct Working {
+    Work work;
+    WorkDone done;
+    std::vector<size_t> waiting;  // Parts.
+    bool busy = false;            // An event is about to run one of them, or to end it.
+    bool whole = true;
+  };
+
   void Dial(ConnectionId connection, const Address& node) override;
   void Send(ConnectionId connection, std::unique_ptr<Parcel> parcel) override;
   void HangUp(ConnectionId connection) override;
@@ -57,6 +69,7 @@ class SimMover final : public Mover, private Carrier {
   void Report(std::function<void(Instant now)> event) override;
 
   Socket* Find(ConnectionId connection) const;
+  void BeginPart(WorkId work);
   void NoteWriter(const WritePart& part);
   void CheckLanded(const Started& started, const std::vector<PartResult>& results);
 
@@ -72,6 +85,8 @@ class SimMover final : public Mover, private Carrier {
   std::vector<ConnectionId> queued_;               // Those that have been given parcels in this turn.
   std::optional<ConnectionId> receiving_;
   std::list<Started> started_;
+  std::map<WorkId, Working> working_;
+  uint64_t last_work_ = 0;
 };
 
 }  // namespace kvtarn::sim

@@ -172,6 +172,8 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
     return std::ranges::all_of(
         world.nodes, [](NodeHost& node) { return std::ranges::all_of(node.disks(), &SimDisk::IsWiped); });
   });
+  Require(world, "a slot stays pinned",
+          [&] { return std::ranges::all_of(world.keepers, &KeeperHost::idle); });
 
   // It fits only on a node from which everything else has been evicted.
   if (world.settings.replicas == 0) {

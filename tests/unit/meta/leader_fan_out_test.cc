@@ -150,17 +150,6 @@ TEST_F(FanOutTest, AReadersNodeIsFoundByItsAddressUnlessSeveralHaveThat) {
   }
 }
 
-TEST_F(FanOutTest, ReadersOnOneServerShareOneCopyStraightFromAReplica) {
-  SetLinks(50'000'000'000);
-  const auto holders = Readable(1);
-  const std::string server =
-      std::ranges::find_if(nodes_, [&](auto& node) { return !holders.contains(node.first); })->first;
-  EXPECT_FALSE(Read(1, server).locations(0).relay());
-  for (int rank = 1; rank < 8; ++rank) EXPECT_TRUE(Read(1, server).locations(0).local());
-  ASSERT_EQ(Parents().size(), 1);
-  EXPECT_TRUE(holders.contains(copies_.at(CopiesAt(server).at(0)).sources.at(0).node()));
-}
-
 TEST_F(FanOutTest, AReaderWithAnAddressOfItsOwnIsFoundByItsMachineUnlessSeveralNodesAreOnThat) {
   for (int i = 0; i < kNodes; ++i) {
     nodes_[Name(i)].host = i + 1;
@@ -176,18 +165,10 @@ TEST_F(FanOutTest, AReaderWithAnAddressOfItsOwnIsFoundByItsMachineUnlessSeveralN
   }
 }
 
-TEST_F(FanOutTest, WithoutACrowdNoServerDependsOnAnothersCopy) {
+TEST_F(FanOutTest, OneServersReadersAreNoCrowd) {
   SetLinks(50'000'000'000);
-  const auto holders = Readable(1);
-  const std::vector<std::string> servers = NonHolders();
-  for (const std::string& server : std::span(servers).first(8)) {
-    Read(1, server);
-    const wire::Location relay = Read(1, server).locations(0);
-    EXPECT_TRUE(relay.for_one_server());
-    EXPECT_TRUE(holders.contains(copies_.at(relay.replica()).sources.at(0).node()));
-    EXPECT_FALSE(Read(1, server, relay.replica()).has_plan());
-  }
-  EXPECT_EQ(copies_.size(), 8);
+  const std::string server = NonHolders().front();
+  for (int i = 0; i < 8; ++i) EXPECT_FALSE(Read(1, server).has_plan());
 }
 
 TEST_F(FanOutTest, ANodeWithALowCapRelaysNothingEvenToItsOwnServer) {
@@ -209,7 +190,7 @@ TEST_F(FanOutTest, ARenewalJoinsACrowdButNeverMakesOne) {
   for (int i = 0; i < 20; ++i) Read(1);
   renewing_ = true;
   const wire::Location first = Read(1, server).locations(0);
-  EXPECT_TRUE(first.relay() && first.local() && !first.for_one_server());
+  EXPECT_TRUE(first.relay() && first.local());
   EXPECT_FALSE(Read(1).has_plan()) << "a reader without a node shares no copy";
 }
 
