@@ -1,7 +1,7 @@
 """How fast one client restores a prompt that has near copies, and one that has none.
 
-The pool is on loopback with no cap, which is the worst case for a miss. The variants take turns, every byte
-is checked, and each prints a line of JSON. A hit is timed only if all its bytes came from near copies.
+The pool is on loopback. With no --max-rate that is the worst case for a miss. The variants take turns, every byte
+is checked, and each prints a line of JSON, with the least share of its bytes that came from near copies.
 """
 
 import argparse
@@ -16,7 +16,7 @@ import kvtarn
 import numpy
 from harness import MIB, Pool
 
-WARM_UP_ROUNDS = 2
+WARM_UP_ROUNDS = 4  # In which the region grows.
 LAYOUT = kvtarn.Layout("bfloat16", planes=2, block_tokens=16, row=128)
 
 
@@ -31,6 +31,7 @@ def measure(pool: Pool, options: argparse.Namespace) -> None:
         for near in (False, True)
     }
     times: dict[tuple[str, str], list[tuple[float, float]]] = defaultdict(list)
+    shares: dict[tuple[str, str], list[float]] = defaultdict(list)
 
     def restore(form: str, way: str, keys: list[bytes]) -> None:
         client = readers[way != "direct"]
@@ -40,10 +41,12 @@ def measure(pool: Pool, options: argparse.Namespace) -> None:
         count = client.restore(keys, buffers).count
         times[form, way].append((time.perf_counter() - began, time.process_time() - cpu_s))
         assert count == len(keys) and numpy.array_equal(buffers, state), "a restore was short, or wrong"
-        near_bytes = client.counters()["bytes_from_near_copies"] - before
-        assert turn < WARM_UP_ROUNDS or near_bytes == (state.nbytes if way == "hit" else 0)
+        shares[form, way].append((client.counters()["bytes_from_near_copies"] - before) / state.nbytes)
 
     for turn in range(WARM_UP_ROUNDS + options.rounds):
+        began, cpu_s = time.perf_counter(), time.process_time()
+        numpy.copyto(buffers, state)
+        times["raw", "memcpy on one core"].append((time.perf_counter() - began, time.process_time() - cpu_s))
         for (form, near), writer in writers.items():
             keys = kvtarn.group_keys(f"{turn} {form} {near} {chunk}" for chunk in range(options.chunks))
             state[:, 0] ^= 1
@@ -58,6 +61,8 @@ def measure(pool: Pool, options: argparse.Namespace) -> None:
         waits, cpus = zip(*spent_s[WARM_UP_ROUNDS:], strict=True)
         figures = {
             "ms": statistics.median(waits) * 1e3,
+            "first_ms": spent_s[0][0] * 1e3,
+            "near_share": min(shares[form, way][WARM_UP_ROUNDS:], default=0),
             "worst_ms": max(waits) * 1e3,
             "gb_per_s": state.nbytes / statistics.median(waits) / 1e9,
             "gb_per_cpu_s": state.nbytes / statistics.median(cpus) / 1e9,
@@ -67,14 +72,16 @@ def measure(pool: Pool, options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--chunks", type=int, default=128)
+    parser.add_argument("--chunks", type=int, default=64)
     parser.add_argument("--chunk-bytes", type=int, default=4 * MIB)
     parser.add_argument("--threads", type=int, help="of each client")
-    parser.add_argument("--memory", default="6GiB", help="of the one node")
+    parser.add_argument("--memory", default="3GiB", help="of the one node")
+    parser.add_argument("--max-rate", default="0", help="of the node, as in 1250MB")
     parser.add_argument("--rounds", type=int, default=9)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         pool = Pool(Path(folder), meta=1, nodes=1, replicas=1, memory=options.memory, near_copies=True)
+        pool.settings["node_flag"] = [f"--max-rate={options.max_rate}"]
         pool.up()
         try:
             pool.wait_healthy()

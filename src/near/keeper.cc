@@ -1,5 +1,7 @@
 #include "near/keeper.h"
 
+#include <cstring>
+
 #include "base/probe.h"
 
 namespace kvtarn::near {
@@ -9,6 +11,8 @@ namespace {
 constexpr size_t kMostUses = 256;
 // Of all ranks, which bounds its memory.
 constexpr size_t kMostPins = 4 * kMostWants;
+// For one change of the limit, since no rank is answered meanwhile. It takes some milliseconds.
+constexpr uint64_t kMostMovedBytes = 64 << 20;
 
 void Tell(const std::function<void(const Item&)>& hook, const Item& item) {
   if (hook) hook(item);
@@ -17,10 +21,7 @@ void Tell(const std::function<void(const Item&)>& hook, const Item& item) {
 }  // namespace
 
 Keeper::Keeper(const Region& region, const Timing& timing, Hooks hooks)
-    : capacity_(region.slots.size()),
-      board_(region.board),
-      patience_(Patience(timing)),
-      hooks_(std::move(hooks)) {}
+    : memory_(region.slots), board_(region.board), patience_(Patience(timing)), hooks_(std::move(hooks)) {}
 
 void Keeper::Receive(Instant now, RankId rank, std::span<const Note> notes) {
   ranks_[rank].heard_at = now;
@@ -82,7 +83,8 @@ void Keeper::Finish() {
 
 void Keeper::Want(RankId rank, const Note& want) {
   const auto named = named_.find(want.item);
-  if (ranks_.at(rank).pins.size() >= kMostWants || pins_ >= kMostPins || (named != named_.end() && want.kind == Note::Kind::kOffer))
+  if (ranks_.at(rank).pins.size() >= kMostWants || pins_ >= kMostPins ||
+      (named != named_.end() && want.kind == Note::Kind::kOffer))
     return Answer(rank, {Note::Kind::kNoSlot, want.want});
   if (named == named_.end()) return Fill(rank, want);
   const Offset offset = named->second;
@@ -234,7 +236,7 @@ void Keeper::Erase(Offset offset) {
 }
 
 void Keeper::SetLimit(uint64_t bytes) {
-  const uint64_t old = std::exchange(limit_, std::min(bytes, capacity_) / SlotBytes(1) * SlotBytes(1));
+  const uint64_t old = std::exchange(limit_, std::min(bytes, memory_.size()) / SlotBytes(1) * SlotBytes(1));
   board_.PostLimit(limit_);
   for (Stretches* stretches : {&empty_, &unheld_}) {
     stretches->Take(limit_, old);
@@ -243,13 +245,39 @@ void Keeper::SetLimit(uint64_t bytes) {
   const Offset lower = std::min(old, limit_);
   auto next = slots_.lower_bound(lower);
   if (next != slots_.begin() && EndOf(std::prev(next)->first) > lower) --next;
-  while (next != slots_.end()) {
-    const auto& [offset, slot] = *next++;
-    if (slot.pins == 0) {
-      Evict(offset);
-    } else {
-      for (Stretches* stretches : {&empty_, &unheld_}) stretches->Take(offset, EndOf(offset));
+  std::vector<Offset> beyond;
+  for (; next != slots_.end(); ++next) {
+    for (Stretches* stretches : {&empty_, &unheld_}) stretches->Take(next->first, EndOf(next->first));
+    if (next->second.pins > 0) continue;
+    unpinned_.erase(next->second.age);
+    beyond.push_back(next->first);
+  }
+  MoveDown(std::move(beyond));
+}
+
+// The room that was gained last holds the newest slots, and is the first to be taken back.
+void Keeper::MoveDown(std::vector<Offset> slots) {
+  std::ranges::sort(slots, std::greater(), [&](Offset offset) { return slots_.at(offset).age; });
+  uint64_t moved_bytes = 0;
+  for (const Offset from : slots) {
+    const Slot slot = slots_.at(from);
+    const uint64_t bytes = SlotBytes(slot.item.size_bytes);
+    const bool deserves =
+        empty_.BestFit(bytes) || (!unpinned_.empty() && unpinned_.begin()->first < slot.age);
+    const auto to = deserves && moved_bytes < kMostMovedBytes ? MakeRoom(bytes) : std::nullopt;
+    unheld_.GiveBack(from, std::min(from + bytes, limit_));
+    if (!to) {
+      Evict(from);
+      continue;
     }
+    KVTARN_REACHED("keeper_moved_a_slot");
+    std::memcpy(&memory_[*to], &memory_[from], slot.item.size_bytes);
+    moved_bytes += bytes;
+    slots_.erase(from);
+    slots_.emplace(*to, slot);
+    named_.at(slot.item) = unpinned_[slot.age] = *to;
+    empty_.Take(*to, *to + bytes);
+    empty_.GiveBack(from, std::min(from + bytes, limit_));
   }
 }
 

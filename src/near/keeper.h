@@ -1,5 +1,5 @@
 // The keeper's logic: gives out the slots of one region, so that an item is read from the pool once, by one
-// rank, and then found by all. It never touches a slot's bytes, and trusts no note.
+// rank, and then found by all. It fetches nothing, and trusts no note.
 //
 // No answer is right because of the keeper: a rank verifies what it takes (spec/sharing.pml). Pins only keep
 // that from failing. So a silent rank loses its pins, except on the slots that it may yet write.
@@ -40,7 +40,8 @@ class Keeper {
   // The rank has hung up or died.
   void Forget(RankId rank);
 
-  // Slots are made only below this offset. Those that reach beyond it go, as soon as they are not pinned.
+  // Slots are made only below this offset. Those that reach beyond it take the places of older ones, or go,
+  // as those do that are pinned, once they are released.
   void SetLimit(uint64_t bytes);
   uint64_t limit_bytes() const { return limit_; }
   // No slot reaches beyond this, which is at least the limit. The host may free the pages from here on.
@@ -89,12 +90,13 @@ class Keeper {
   void AddPin(RankId rank, const Note& want, Offset offset);
   Age AgeOf(Rank& rank, const Note& want);
   std::optional<Offset> MakeRoom(uint64_t bytes);
+  void MoveDown(std::vector<Offset> slots);
   void Evict(Offset offset);
   void Unname(Slot& slot);
   void Erase(Offset offset);
   Offset EndOf(Offset offset) const { return offset + SlotBytes(slots_.at(offset).item.size_bytes); }
 
-  const uint64_t capacity_;
+  const std::span<std::byte> memory_;
   Board board_;
   const Duration patience_;
   const Hooks hooks_;

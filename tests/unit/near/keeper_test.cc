@@ -93,6 +93,18 @@ TEST_F(KeeperTest, ALowerLimitWaitsForPinsAndAHigherOneGivesRoom) {
   EXPECT_EQ(Want(ItemOf(9, 2)).offset, 2 * kPage);
 }
 
+TEST_F(KeeperTest, ALowerLimitCostsTheOldestSlotsWhereverTheyLie) {
+  for (uint64_t key = 1; key <= 8; ++key) {
+    Restore(ItemOf(key));
+    memory_[(key - 1) * kPage] = static_cast<std::byte>(key);
+  }
+  keeper_.SetLimit(5 * kPage);
+  EXPECT_EQ(left_, (std::vector<uint64_t>{1, 2, 3}));
+  for (uint64_t key = 4; key <= 8; ++key)
+    EXPECT_EQ(memory_[Want(ItemOf(key)).offset], static_cast<std::byte>(key));
+  EXPECT_EQ(keeper_.reach(), 5 * kPage);
+}
+
 TEST_F(KeeperTest, ALargeItemDoesNotEmptyARegionOfSmallOnes) {
   keeper_.SetLimit(kPages * kPage);
   for (uint64_t key = 0; key < kPages; ++key) Restore(ItemOf(key));
