@@ -215,9 +215,9 @@ void ChunkRead::Mark(const Chunk& chunk, Block state) {
 
 // A read does not wait for the staging, which a restore that is last in the link's order may have filled.
 // Packed bytes then land in the caller's buffer, at the price of one more copy.
-void ChunkRead::ChooseMemory(Chunk& chunk) {
+void ChunkRead::ChooseMemory(Chunk& chunk, bool may_stage) {
   const uint32_t bytes = object_->member_bytes();
-  if (object_->is_packed() && chunk.slot.empty() && context_.read_staging.has_room())
+  if (object_->is_packed() && chunk.slot.empty() && may_stage)
     chunk.staging = context_.read_staging.Take(bytes);
   const std::span<std::byte> elsewhere = chunk.staging ? *chunk.staging : chunk.slot;
   chunk.memory = elsewhere.empty() ? Slice(chunk.buffer, 0, bytes) : Pieces{elsewhere};
@@ -227,11 +227,12 @@ void ChunkRead::ChooseMemory(Chunk& chunk) {
 
 Pieces ChunkRead::MemoryOf(uint32_t piece, uint64_t offset, uint64_t length) {
   const uint64_t stride = grid_.stride();
+  const bool may_stage = context_.read_staging.has_room();  // For all of a run's members alike.
   Pieces memory;
   memory.reserve(length / stride + 1);
   for (uint64_t member = offset / stride, within = offset % stride; length > 0; ++member, within = 0) {
     const uint64_t bytes = std::min(length, stride - within);
-    if (members_[member]->memory.empty()) ChooseMemory(*members_[member]);
+    if (members_[member]->memory.empty()) ChooseMemory(*members_[member], may_stage);
     AppendSlice(members_[member]->memory, piece * stride + within, bytes, memory);
     length -= bytes;
   }

@@ -174,7 +174,7 @@ class ChunkRead {
   void Mark(const Chunk& chunk, Block state);
   void Set(Block& block, uint64_t bytes, Block state);
   static bool IsLacking(Block block) { return block != Block::kUnneeded && block != Block::kLanded; }
-  void ChooseMemory(Chunk& chunk);
+  void ChooseMemory(Chunk& chunk, bool may_stage);
   Pieces MemoryOf(uint32_t piece, uint64_t offset, uint64_t length);
   void AddPasses(wire::Read& request) const;
 

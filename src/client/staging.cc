@@ -64,8 +64,10 @@ void Staging::GiveBack(std::span<std::byte> memory) {
   TrimSpares();
 }
 
+// Users overshoot the limit by a run at a time, which must not cost fresh pages each time.
 void Staging::TrimSpares() {
-  for (; !spares_.empty() && used_bytes_ + spare_bytes_ > limit_bytes_ + last_bytes_; spares_.pop_back()) {
+  const uint64_t most_bytes = limit_bytes_ + limit_bytes_ / 8 + last_bytes_;
+  for (; !spares_.empty() && used_bytes_ + spare_bytes_ > most_bytes; spares_.pop_back()) {
     spare_bytes_ -= spares_.back().size();
     Free(spares_.back());
   }

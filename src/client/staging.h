@@ -1,7 +1,7 @@
 // A client's own memory, for stored bytes that are on their way between the link and a caller's buffer.
 //
 // A page's first use costs more than packing it does, so buffers are used again, the latest first. The
-// buffers in use and the spare ones together stay within a limit, plus one buffer.
+// buffers in use and the spare ones together stay near a limit.
 #pragma once
 
 #include <cstddef>
