@@ -1,4 +1,4 @@
-"""Packed objects: every reader gets the raw bytes, whatever the writer's layout and whatever befalls the pool."""
+"""Packed objects: every reader gets the raw bytes, whatever the layout and whatever befalls the pool."""
 
 import json
 import os

@@ -46,8 +46,11 @@ def put_packed(fleet: Fleet, namespace: str, prefix: str) -> list[Item]:
     for items, replicas in (([single], 1), ([pieces], None), (members, 1)):
         client = fleet.client(namespace, replicas)
         before = client.counters()["bytes_packed"]
-        client.publish([item.pool_key() for item in items], [item.payload() for item in items], layout=layout)
-        assert client.counters()["bytes_packed"] - before == sum(item.size for item in items)
+        puts = client.publish(
+            [item.pool_key() for item in items], [item.payload() for item in items], layout=layout
+        )
+        assert {put.value for put in puts} == {"stored"}, puts
+        assert client.counters()["bytes_packed"] - before == sum(item.size for item in items), items
     return [single, pieces, *members]
 
 

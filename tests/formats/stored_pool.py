@@ -23,11 +23,16 @@ RELEASES = (*COMMITS, "format2", "format3", "9484a8c", "4660a828")
 ABSENT_NODE = "store-c"
 _MANIFEST = "manifest.json"
 _SECTOR = 4096
-# Values of bfloat16 with four exponents, which are others in every other channel.
-_STATE = bytes(
-    byte if at % 2 == 0 else byte & 0x81 | (0x3C if at % 4 == 1 else 0x46)
-    for at, byte in enumerate(hashlib.shake_128(b"state").digest(_SECTOR))
-)
+
+
+def _state_with(head: bytes) -> bytes:
+    """Values of bfloat16, whose exponents are others in every other channel. Four of them need a patch."""
+    sector = bytearray(hashlib.shake_128(b"state").digest(_SECTOR))
+    sector[1::4] = bytes(byte & 0x81 | 0x3C for byte in sector[1::4])
+    sector[3::4] = bytes(byte & 0x81 | 0x46 for byte in sector[3::4])
+    sector[1001::1030] = b"\x01\x02\x03\x04"
+    sector[: 2 * len(head) : 2] = head
+    return bytes(sector)
 
 
 @dataclass
@@ -49,9 +54,8 @@ class Item:
     def payload(self) -> bytes:
         """Each sector differs from all others, but only in its first bytes, so that the archive is small."""
         name = f"{self.namespace} {self.key} {self.version}"
-        rest = _STATE if self.is_state else bytes(_SECTOR)
         heads = (f"{name} {at}".encode() for at in range(0, self.size, _SECTOR))
-        sectors = (head + rest[len(head) :] for head in heads)
+        sectors = (_state_with(head) if self.is_state else head.ljust(_SECTOR, b"\0") for head in heads)
         return b"".join(sectors)[: self.size]
 
 

@@ -10,7 +10,7 @@ _MOST_DRAWN_BYTES = 16 << 20
 
 
 def state(key: str, size: int) -> bytes:
-    """Normal values of bfloat16 in LAYOUT, with a scale for each channel. Past 16 MiB only their low bits are new."""
+    """Normal values in LAYOUT, with a scale for each channel. Past 16 MiB only their low bits are new."""
     random = numpy.random.default_rng(int.from_bytes(hashlib.sha256(key.encode()).digest()[:16]))
     blocks = -(-min(size, _MOST_DRAWN_BYTES) // LAYOUT.block_bytes)
     values = random.standard_normal((blocks, LAYOUT.planes, LAYOUT.block_tokens, LAYOUT.row), numpy.float32)
