@@ -81,6 +81,9 @@ Random bytes are turned away in a microsecond.
 So a client's first hit on an object still runs at 6.3. Binding the raw checksum into the pool's would mend that too, but changes what nodes check.
 The aim was 10 on a core. This machine's plain copy does not reach it.
 
+Through a real client and node, on four cores of the same busy machine, a packed near hit of 512 MiB ran at 9.0 on one thread (5.5 the first time) and 27 on four.
+A raw one ran at 7.5 and 22. `./dev measure packed` restored 256 MiB in 67 ms against a raw 90 at 25 Gbit/s, and in 38 against 38 at 100, where the four cores were the limit.
+
 ## Highway's library is not linked
 
 Loading `libhwy.so` 1.0.3 takes a process from 1.9 ms to 6.8, since it calibrates a timer. Every command and every import would pay that. The kernels
