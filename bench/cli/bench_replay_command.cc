@@ -17,6 +17,7 @@
 #include "bench/replay/workload.h"
 #include "bench/state_bytes.h"
 #include "bench/stats.h"
+#include "bench/stores/local.h"
 #include "bench/stores/plugin.h"
 #include "bench/stores/plugin_servers.h"
 #include "bench/stores/reference.h"
@@ -381,6 +382,8 @@ absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_byte
     reference = StartReference(flags, tape);
     KVTARN_TRY(reference.status());
     subject = {reference->Opener(spec.replicas, flags.link.gbit_per_s), reference->servers()};
+  } else if (flags.store == "local") {
+    subject = {bench::LocalOpener((spec.memory_bytes + spec.ssd_bytes) / flags.clients), {}};
   } else {
     started = bench::PluginServers::Start(flags.start, spec.nodes, spec.memory_bytes + spec.ssd_bytes,
                                           flags.replay.fleet);
@@ -400,8 +403,10 @@ absl::Status Play(ReplayFlags& flags, bench::Trace trace, uint64_t capacity_byte
 }
 
 absl::Status CheckFlags(const ReplayFlags& flags) {
-  if (flags.store != "kvtarn" && flags.store != "sockets" && !flags.store.ends_with(".so")) {
-    return absl::InvalidArgumentError("--store must be kvtarn, sockets, or the path of a plug-in (.so)");
+  if (flags.store != "kvtarn" && flags.store != "sockets" && flags.store != "local" &&
+      !flags.store.ends_with(".so")) {
+    return absl::InvalidArgumentError(
+        "--store must be kvtarn, sockets, local, or the path of a plug-in (.so)");
   }
   if (flags.makes_fleet() && !flags.replay.device.empty()) {
     return absl::InvalidArgumentError("--device is for a real server, with --address and --link");
@@ -538,7 +543,7 @@ void AddBenchReplayCommand(Command& bench) {
   replay.Add("--tenants", flags.tenants, "With --quota: add idle tenants, each with a quota, up to this many",
              1, 3000);
   replay.Add("--store", flags.store,
-             "kvtarn; sockets, for the best that plain sockets do; or a plug-in's path");
+             "kvtarn; sockets, for the best that plain sockets do; local, for no pool; or a plug-in's path");
   replay.Add("--start", flags.start, "Start a plug-in's server, as in tools/peers/compare.py")
       .Shown("ROLE=COMMAND");
   replay.Add("--clients", flags.clients, "Client processes on each server; 0 is one, or without links 24", 0,

@@ -97,6 +97,7 @@ STORES = {
     "mooncake": lambda args: mooncake(args, "anywhere"),
     "mooncake-local": lambda args: mooncake(args, "local"),
     "redis": redis,
+    "local": lambda args: (["--store", "local"], {}),
     "sockets": lambda args: (["--store", "sockets"], {}),
 }
 
