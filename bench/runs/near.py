@@ -54,7 +54,7 @@ def measure(pool: Pool, options: argparse.Namespace) -> None:
             assert all(put.cached for put in writer.publish(keys, state))
             spent = time.perf_counter() - began, time.process_time() - cpu_s
             times[form, "publish, near" if near else "publish"].append(spent)
-            for way in ("hit",) if near else ("direct", "miss"):
+            for way in ("hit", "second hit") if near else ("direct", "miss"):
                 restore(form, way, keys)
             assert writer.clear()
     for (form, way), spent_s in times.items():

@@ -9,9 +9,11 @@ namespace {
 
 // A use that outlasts so many later ones of its rank counts as a new one.
 constexpr size_t kMostUses = 256;
+// Old slots, around which it looks for the stretch that is best cleared.
+constexpr size_t kMostTried = 8;
 // Of all ranks, which bounds its memory.
 constexpr size_t kMostPins = 4 * kMostWants;
-// For one change of the limit, since no rank is answered meanwhile. It takes some milliseconds.
+// In one call, since no rank is answered meanwhile. It takes some milliseconds.
 constexpr uint64_t kMostMovedBytes = 64 << 20;
 
 void Tell(const std::function<void(const Item&)>& hook, const Item& item) {
@@ -77,6 +79,7 @@ void Keeper::Finish() {
   for (auto& [id, rank] : ranks_) {
     if (!rank.unsent.empty()) hooks_.send(id, std::exchange(rank.unsent, {}));
   }
+  moved_bytes_ = 0;
 }
 
 // ---- Pins ----
@@ -163,9 +166,9 @@ void Keeper::Release(PinId pin, bool damaged) {
   }
   --pins_;
   if (--slot.pins > 0) return;
+  if (slot.named && EndOf(offset) > limit_) return MoveDown({offset});
   unheld_.GiveBack(offset, std::min(EndOf(offset), limit_));
   if (!slot.named) return Erase(offset);
-  if (EndOf(offset) > limit_) return Evict(offset);
   unpinned_.emplace(slot.age, offset);
 }
 
@@ -193,23 +196,42 @@ void Keeper::NoticeSilence(Instant now) {
 
 // ---- Room ----
 
-// The least recently used go, until the empty room is enough but for its lying in scraps. Then the oldest
+// The least recently used go, until the empty room is enough but for its lying in scraps. Then an old one
 // takes its neighbours with it.
 std::optional<Keeper::Offset> Keeper::MakeRoom(uint64_t bytes) {
   if (!unheld_.BestFit(bytes)) return std::nullopt;
-  while (!empty_.BestFit(bytes)) {
-    const Offset oldest = unpinned_.begin()->second;
-    if (empty_.total_bytes() < bytes + limit_ / 32) {
-      Evict(oldest);
-      continue;
-    }
+  while (!empty_.BestFit(bytes) && empty_.total_bytes() < bytes + limit_ / 32)
+    Evict(unpinned_.begin()->second);
+  if (!empty_.BestFit(bytes)) {
     KVTARN_REACHED("keeper_cleared_a_stretch");
-    const Offset begin = *unheld_.FitAround(oldest, bytes);
-    auto slot = slots_.lower_bound(begin);
-    if (slot != slots_.begin() && EndOf(std::prev(slot)->first) > begin) --slot;
-    while (slot != slots_.end() && slot->first < begin + bytes) Evict((slot++)->first);
+    const Offset begin = OldestStretch(bytes);
+    for (auto slot = SlotFrom(begin); slot != slots_.end() && slot->first < begin + bytes;)
+      Evict((slot++)->first);
   }
   return empty_.BestFit(bytes);
+}
+
+// Of those that begin or end with one of the oldest slots, the one whose newest slot is the oldest.
+Keeper::Offset Keeper::OldestStretch(uint64_t bytes) const {
+  std::optional<std::pair<Age, Offset>> best;
+  auto old = unpinned_.begin();
+  for (size_t tried = 0; tried < kMostTried && old != unpinned_.end(); ++tried, ++old) {
+    const Offset end = EndOf(old->second);
+    for (const Offset place : {old->second, end - std::min(end, bytes)}) {
+      std::pair<Age, Offset> stretch({}, *unheld_.FitAround(place, bytes));
+      for (auto slot = SlotFrom(stretch.second); slot != slots_.end() && slot->first < stretch.second + bytes;
+           ++slot)
+        stretch.first = std::max(stretch.first, slot->second.age);
+      if (!best || stretch < *best) best = stretch;
+    }
+    if (best->first <= old->first) break;
+  }
+  return best->second;
+}
+
+std::map<Keeper::Offset, Keeper::Slot>::const_iterator Keeper::SlotFrom(Offset offset) const {
+  const auto next = slots_.lower_bound(offset);
+  return next != slots_.begin() && EndOf(std::prev(next)->first) > offset ? std::prev(next) : next;
 }
 
 void Keeper::Evict(Offset offset) {
@@ -242,29 +264,26 @@ void Keeper::SetLimit(uint64_t bytes) {
     stretches->Take(limit_, old);
     stretches->GiveBack(old, limit_);
   }
-  const Offset lower = std::min(old, limit_);
-  auto next = slots_.lower_bound(lower);
-  if (next != slots_.begin() && EndOf(std::prev(next)->first) > lower) --next;
   std::vector<Offset> beyond;
-  for (; next != slots_.end(); ++next) {
+  for (auto next = SlotFrom(std::min(old, limit_)); next != slots_.end(); ++next) {
     for (Stretches* stretches : {&empty_, &unheld_}) stretches->Take(next->first, EndOf(next->first));
     if (next->second.pins > 0) continue;
     unpinned_.erase(next->second.age);
     beyond.push_back(next->first);
   }
   MoveDown(std::move(beyond));
+  moved_bytes_ = 0;
 }
 
 // The room that was gained last holds the newest slots, and is the first to be taken back.
 void Keeper::MoveDown(std::vector<Offset> slots) {
   std::ranges::sort(slots, std::greater(), [&](Offset offset) { return slots_.at(offset).age; });
-  uint64_t moved_bytes = 0;
   for (const Offset from : slots) {
     const Slot slot = slots_.at(from);
     const uint64_t bytes = SlotBytes(slot.item.size_bytes);
     const bool deserves =
         empty_.BestFit(bytes) || (!unpinned_.empty() && unpinned_.begin()->first < slot.age);
-    const auto to = deserves && moved_bytes < kMostMovedBytes ? MakeRoom(bytes) : std::nullopt;
+    const auto to = deserves && moved_bytes_ < kMostMovedBytes ? MakeRoom(bytes) : std::nullopt;
     unheld_.GiveBack(from, std::min(from + bytes, limit_));
     if (!to) {
       Evict(from);
@@ -272,7 +291,7 @@ void Keeper::MoveDown(std::vector<Offset> slots) {
     }
     KVTARN_REACHED("keeper_moved_a_slot");
     std::memcpy(&memory_[*to], &memory_[from], slot.item.size_bytes);
-    moved_bytes += bytes;
+    moved_bytes_ += bytes;
     slots_.erase(from);
     slots_.emplace(*to, slot);
     named_.at(slot.item) = unpinned_[slot.age] = *to;

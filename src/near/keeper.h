@@ -41,7 +41,7 @@ class Keeper {
   void Forget(RankId rank);
 
   // Slots are made only below this offset. Those that reach beyond it take the places of older ones, or go,
-  // as those do that are pinned, once they are released.
+  // as soon as they are not pinned.
   void SetLimit(uint64_t bytes);
   uint64_t limit_bytes() const { return limit_; }
   // No slot reaches beyond this, which is at least the limit. The host may free the pages from here on.
@@ -90,6 +90,9 @@ class Keeper {
   void AddPin(RankId rank, const Note& want, Offset offset);
   Age AgeOf(Rank& rank, const Note& want);
   std::optional<Offset> MakeRoom(uint64_t bytes);
+  Offset OldestStretch(uint64_t bytes) const;
+  // The first slot that ends beyond this offset.
+  std::map<Offset, Slot>::const_iterator SlotFrom(Offset offset) const;
   void MoveDown(std::vector<Offset> slots);
   void Evict(Offset offset);
   void Unname(Slot& slot);
@@ -104,6 +107,7 @@ class Keeper {
   uint64_t limit_ = 0;
   uint64_t used_bytes_ = 0;
   size_t pins_ = 0;
+  uint64_t moved_bytes_ = 0;  // In this call of its host's.
   std::map<Offset, Slot> slots_;
   absl::flat_hash_map<Item, Offset> named_;
   absl::btree_map<Age, Offset> unpinned_;  // All are ready, and below the limit.
