@@ -81,6 +81,9 @@ Random bytes are turned away in a microsecond.
 So a client's first hit on an object still runs at 6.3. Binding the raw checksum into the pool's would mend that too, but changes what nodes check.
 The aim was 10 on a core. This machine's plain copy does not reach it.
 
+Through a real client and node, on four cores of the same busy machine, a packed near hit of 512 MiB ran at 9.0 on one thread (5.5 the first time) and 27 on four.
+A raw one ran at 7.5 and 22. `./dev measure packed` restored 256 MiB in 67 ms against a raw 90 at 25 Gbit/s, and in 38 against 38 at 100, where the four cores were the limit.
+
 ## Highway's library is not linked
 
 Loading `libhwy.so` 1.0.3 takes a process from 1.9 ms to 6.8, since it calibrates a timer. Every command and every import would pay that. The kernels
@@ -90,6 +93,7 @@ need only the headers, and choosing among them takes three calls of `__builtin_c
 
 vLLM's tensors say `[block, head, token, keys and values]`, which is true on GPUs. It was a wrong guess that it is true on CPUs. With AMX, keys are
 interleaved by 16 tokens, and that layout needed 4.7% of patches, so nothing was packed. Rows of 16 tokens need 1.5%. Other CPUs' kernels transpose
-the keys and not the values, which no one layout describes. They were not tried, and neither was a GPU.
+the keys and not the values, which no one layout describes. They were not tried, and neither was a GPU. Behind LMCache, which
+does not know of the interleaving either, the same state overflowed.
 
 A publish has one layout, while one of vLLM's or LMCache's may hold several groups of layers. It takes the commonest. Groups that have another may stay raw.
