@@ -6,7 +6,7 @@ import time
 
 import pytest
 from fleet import NODES, Fleet
-from stored_pool import COMMITS, RELEASES, Load, StoredPool
+from stored_pool import COMMITS, RELEASES, UNDATED, Load, StoredPool
 
 WHOLE_POOLS = [f"{release}-{ending}" for release in RELEASES for ending in ("stopped", "killed")]
 
@@ -86,7 +86,7 @@ def test_it_opens_whole_after_kills_in_mid_migration(load: Load, name: str) -> N
     check_whole(pool)
 
 
-@pytest.mark.parametrize("commit", RELEASES)
+@pytest.mark.parametrize("commit", UNDATED)
 def test_what_has_no_date_is_too_old_for_any_greatest_age(load: Load, commit: str) -> None:
     pool = load(f"{commit}-stopped")
     pool.fleet.start(*NODES, *pool.fleet.metas)
