@@ -42,7 +42,8 @@ Instant Put::Poll(Instant now, bool advancing, Instant publish_by) {
     if (advancing && now < std::min(due_at_, publish_by)) return std::min(due_at_, publish_by);
     AskToPublish(now);
   }
-  // Only a near copy still needs the packed bytes. One silent leader must not keep the staging from the others.
+  // Only a near copy still needs the packed bytes. One silent leader must not keep the staging from the
+  // others.
   if (phase_ == Phase::kPublishing && packed_ && !KVTARN_MUTANT("unanswered_publish_keeps_staging")) {
     if (now < due_at_) return due_at_;
     packed_.reset();
@@ -340,7 +341,8 @@ void Put::NoteStored() {
                           .unpacked_bytes = object.unpacked_bytes,
                           .checksum = is_run() ? object.members.list()[i].checksum : object.checksum,
                           .binding = key.key.BindingFor(object.unpacked_bytes)};
-    if (packed_ || !object.is_packed()) stored_.push_back({key.key, key.depth, form, StoredBytesOf(i), packed_});
+    if (packed_ || !object.is_packed())
+      stored_.push_back({key.key, key.depth, form, StoredBytesOf(i), packed_});
     context_.counters.bytes_packed += object.unpacked_bytes;
     if (key.has_layout && !object.is_packed()) context_.counters.bytes_overflowed += object.member_bytes();
   }

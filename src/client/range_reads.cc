@@ -12,8 +12,9 @@ namespace {
 constexpr uint64_t kLeastRanges = 8;
 constexpr uint64_t kLeastRangeBlocks = 4;
 constexpr uint64_t kMostRangeBlocks = 16;
-// Whatever the staging holds, a restore may have the link's window under way, and so much more. The window grows
-// when the processors are the limit, which more copies would make worse, so half the staging's size is the most.
+// Whatever the staging holds, a restore may have the link's window under way, and so much more. The window
+// grows when the processors are the limit, which more copies would make worse, so half the staging's size is
+// the most.
 constexpr uint64_t kLeastPackedBlocks = 64;
 
 uint64_t WindowOf(const InboundLink& link) {
@@ -78,12 +79,13 @@ void RangeReads::Ask(Instant now, size_t end, size_t delivering) {
   }
 }
 
-// With the staging full, packed bytes cost one more copy. That is worth it only to keep the link busy. A restore
-// that waits here has bytes of its own under way, which wake it, so it never waits for another.
+// With the staging full, packed bytes cost one more copy. That is worth it only to keep the link busy. A
+// restore that waits here has bytes of its own under way, which wake it, so it never waits for another.
 bool RangeReads::WaitsForStaging(const ChunkRead& next, uint64_t window, size_t delivering) const {
   if (context_.read_staging.has_room() || !next.object().is_packed()) return false;
   const uint64_t own_bytes = backlog_.bytes() + delivering * next.object().member_bytes();
-  const bool waits = own_bytes > std::min(window + kLeastPackedBlocks * BlockBytes(), context_.settings.staging_bytes / 2);
+  const bool waits =
+      own_bytes > std::min(window + kLeastPackedBlocks * BlockBytes(), context_.settings.staging_bytes / 2);
   if (waits) KVTARN_REACHED("restore_waits_for_its_own_staging");
   return waits;
 }

@@ -10,8 +10,8 @@ namespace kvtarn {
 
 class WorkQueue {
  public:
-  // Called once, outside the lock, by a thread that has ended some part or has cancelled some work. While parts
-  // wait, small works end together, since each report may wake the actor.
+  // Called once, outside the lock, by a thread that has ended some part or has cancelled some work. While
+  // parts wait, small works end together, since each report may wake the actor.
   using Ended = std::function<void(bool whole)>;
 
   struct Waiting {

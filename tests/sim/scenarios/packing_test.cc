@@ -78,9 +78,10 @@ TEST_F(Packing, APublishThatIsNotAnsweredGivesUpItsStaging) {
   BootWithStaging(1);
   const Items stuck = world().NewGroup(5, kRawBytes);
   const auto is_stuck = [&](const wire::Publish& publish) {
-    return std::ranges::any_of(KeysOf(publish.object().key(), publish.object().members()), [&](const Key& key) {
-      return std::ranges::count(stuck, key, [](const Item& item) { return item.key.key; }) > 0;
-    });
+    return std::ranges::any_of(
+        KeysOf(publish.object().key(), publish.object().members()), [&](const Key& key) {
+          return std::ranges::count(stuck, key, [](const Item& item) { return item.key.key; }) > 0;
+        });
   };
   Hold([&](const Packet& packet) {
     return !packet.message->publishes().empty() && std::ranges::all_of(packet.message->publishes(), is_stuck);

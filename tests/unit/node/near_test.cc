@@ -13,11 +13,11 @@ using Pages = NearLoan::Pages;
 using State = Store::Space::State;
 
 constexpr uint64_t kPages = 32;
-constexpr uint64_t kBytes = kPages * kLoanBytes;
+constexpr uint64_t kWholeMemory = kPages * kLoanBytes;
 
 class NearLoanTest : public NodeTest {
  protected:
-  NearLoanTest() : NodeTest({}, {}, kBytes) {
+  NearLoanTest() : NodeTest({}, {}, kWholeMemory) {
     node_.table().OnExposedSpaceFreed([this](std::span<std::byte> bytes) { discarded_ += bytes.size(); });
     loan().OnChange([this] { ++changes_; });
   }
@@ -87,8 +87,8 @@ TEST_F(NearLoanTest, AFullNodeEvictsOnlyForWhatWasEarned) {
 TEST_F(NearLoanTest, ReplicasKeepAnEighthAndALargeObjectStillFits) {
   Put(1);
   Settle({kPages, kPages});
-  EXPECT_EQ(Stats().near_earned_bytes(), kBytes / 8 * 7);
-  auto write = Begin(100, kBytes / 4 * 3);
+  EXPECT_EQ(Stats().near_earned_bytes(), kWholeMemory / 8 * 7);
+  auto write = Begin(100, kWholeMemory / 4 * 3);
   ASSERT_NE(write, nullptr);
   Settle({kPages, kPages});
   EXPECT_EQ(write->state(), State::kOpen);
@@ -122,24 +122,25 @@ class EarningsTest : public testing::Test {
   void Earn(uint64_t pages) {
     for (uint64_t n = 0; n < 4 * pages; ++n) {
       earnings_.Left(KeyOf(n), kLoanBytes);
-      earnings_.Missed(now_, KeyOf(n), kLoanBytes, kBytes);
+      earnings_.Missed(now_, KeyOf(n), kLoanBytes, kWholeMemory);
     }
   }
   uint64_t pages() const { return earnings_.Bytes(now_) / kLoanBytes; }
 
   Instant now_ = Instant() + 1h;
-  Earnings earnings_{kBytes, 1};
+  Earnings earnings_{kWholeMemory, 1};
 };
 
 TEST_F(EarningsTest, OnlyAMissThatALittleMoreMemoryWouldHaveSparedEarnsAny) {
   for (uint64_t n = 0; n < kPages; ++n) {
     earnings_.Hit(now_, kLoanBytes);
-    earnings_.Missed(now_, KeyOf(n), kLoanBytes, kBytes);
+    earnings_.Missed(now_, KeyOf(n), kLoanBytes, kWholeMemory);
     earnings_.Left(KeyOf(n), kLoanBytes);
   }
-  for (uint64_t n = 0; n < kPages / 4 * 3; ++n) earnings_.Missed(now_, KeyOf(n), kLoanBytes, kBytes);
+  for (uint64_t n = 0; n < kPages / 4 * 3; ++n) earnings_.Missed(now_, KeyOf(n), kLoanBytes, kWholeMemory);
   EXPECT_EQ(pages(), 0);
-  for (uint64_t n = kPages / 4 * 3; n < kPages; ++n) earnings_.Missed(now_, KeyOf(n), kLoanBytes, kBytes);
+  for (uint64_t n = kPages / 4 * 3; n < kPages; ++n)
+    earnings_.Missed(now_, KeyOf(n), kLoanBytes, kWholeMemory);
   EXPECT_EQ(pages(), kPages / 16);
 }
 
@@ -152,7 +153,7 @@ TEST_F(EarningsTest, MissesOfOneSmallPromptEarnNoMoreThanItCanUse) {
 TEST_F(EarningsTest, WithLargeDrivesEachStepIsLarger) {
   earnings_.SetDepth(20);
   earnings_.Left(KeyOf(1), kLoanBytes);
-  earnings_.Missed(now_, KeyOf(1), kLoanBytes, kBytes);
+  earnings_.Missed(now_, KeyOf(1), kLoanBytes, kWholeMemory);
   EXPECT_EQ(pages(), 9);
 }
 
@@ -186,10 +187,10 @@ TEST(NearSharesTest, TokensGetEqualSharesOfWhatTheyHaveEarnedAndThenOfTheRest) {
 
 TEST(NearSharesTest, ANarrowTokenDisplacesNothingThatItCouldNotOtherwise) {
   using enum Scope::Level;
-  EXPECT_EQ(MostToEarn(kPool, true, kBytes), kBytes);
-  EXPECT_EQ(MostToEarn(kWrite, false, kBytes), kBytes);
-  EXPECT_EQ(MostToEarn(kRead, false, kBytes), kBytes / 32);
-  EXPECT_EQ(MostToEarn(kWrite, true, kBytes) + MostToEarn(kRead, true, kBytes), 0);
+  EXPECT_EQ(MostToEarn(kPool, true, kWholeMemory), kWholeMemory);
+  EXPECT_EQ(MostToEarn(kWrite, false, kWholeMemory), kWholeMemory);
+  EXPECT_EQ(MostToEarn(kRead, false, kWholeMemory), kWholeMemory / 32);
+  EXPECT_EQ(MostToEarn(kWrite, true, kWholeMemory) + MostToEarn(kRead, true, kWholeMemory), 0);
 }
 
 }  // namespace
