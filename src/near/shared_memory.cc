@@ -23,10 +23,12 @@ absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::Create(uint64_t slot
   const uint64_t size_bytes = slot_bytes - slot_bytes % sizeof(uint32_t) + kBoardBytes;
   if (file.get() < 0 || ftruncate(file.get(), size_bytes) != 0 || fcntl(file.get(), F_ADD_SEALS, kSeals) != 0)
     return absl::ErrnoToStatus(errno, "memfd");
-  return Open(std::move(file));
+  auto memory = Open(file);
+  if (memory.ok()) (*memory)->file_ = std::move(file);
+  return memory;
 }
 
-absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::Open(net::Fd file) {
+absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::Open(const net::Fd& file) {
   struct stat status {};
   if (fstat(file.get(), &status) != 0) return absl::ErrnoToStatus(errno, "fstat");
   const uint64_t size_bytes = status.st_size;
@@ -39,12 +41,14 @@ absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::Open(net::Fd file) {
   void* address = mmap(nullptr, mapped_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) return absl::ErrnoToStatus(errno, "mmap");
   const std::span mapping(static_cast<std::byte*>(address), mapped_bytes);
-  std::unique_ptr<SharedMemory> memory(new SharedMemory(std::move(file), mapping));
+  std::unique_ptr<SharedMemory> memory(new SharedMemory(mapping));
 
   const auto bytes = mapping.subspan(-reinterpret_cast<uintptr_t>(address) % kHugePageBytes, size_bytes);
-  if (mmap(bytes.data(), size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, memory->file_.get(),
-           0) == MAP_FAILED)
+  if (mmap(bytes.data(), size_bytes, PROT_NONE, MAP_SHARED | MAP_FIXED, file.get(), 0) == MAP_FAILED)
     return absl::ErrnoToStatus(errno, "mmap");
+  munlock(address, mapped_bytes);  // Or a process that has called mlockall would now take every page.
+  if (mprotect(bytes.data(), size_bytes, PROT_READ | PROT_WRITE) != 0)
+    return absl::ErrnoToStatus(errno, "mprotect");
   // These keep users' data out of core dumps and child processes.
   madvise(address, mapped_bytes, MADV_DONTDUMP);
   madvise(address, mapped_bytes, MADV_DONTFORK);

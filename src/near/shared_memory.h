@@ -18,10 +18,14 @@ class SharedMemory {
   // For the keeper: room for so many bytes of slots, and the board after them. It takes no pages until they
   // are written.
   static absl::StatusOr<std::unique_ptr<SharedMemory>> Create(uint64_t slot_bytes);
-  // For a rank.
-  static absl::StatusOr<std::unique_ptr<SharedMemory>> Open(net::Fd file);
+  // For a rank, which then closes the file. A forked child would keep a dead node's pages through it.
+  static absl::StatusOr<std::unique_ptr<SharedMemory>> Open(const net::Fd& file);
   ~SharedMemory();
 
+  const Region& region() const { return region_; }
+
+  // The rest is only for the keeper.
+  const net::Fd& file() const { return file_; }
   // OK if all of so many bytes are taken already, or would be at most half of the available memory.
   static absl::Status CheckRoom(uint64_t size_bytes, uint64_t taken_bytes);
   uint64_t taken_bytes() const;
@@ -30,13 +34,10 @@ class SharedMemory {
   // Frees these pages of the slots. They then read as zeros.
   void GiveBack(uint64_t offset, uint64_t bytes);
 
-  const Region& region() const { return region_; }
-  const net::Fd& file() const { return file_; }
-
  private:
-  SharedMemory(net::Fd file, std::span<std::byte> mapping) : file_(std::move(file)), mapping_(mapping) {}
+  explicit SharedMemory(std::span<std::byte> mapping) : mapping_(mapping) {}
 
-  const net::Fd file_;
+  net::Fd file_;
   const std::span<std::byte> mapping_;
   Region region_;  // Begins at a huge page.
 };

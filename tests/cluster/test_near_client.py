@@ -1,7 +1,10 @@
 """A client's side of near copies (docs/near-copies.md), in a real pool."""
 
+import contextlib
 import mmap
+import os
 import random
+import time
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -77,6 +80,56 @@ def test_every_byte_is_right_while_the_region_is_overwritten(near_pool: Pool, fo
         wait_until(has_met_many, "damaged copies")
     wait_until(lambda: near_bytes_of_a_restore(reader) == STATE.nbytes, "sound copies again")
     assert reader.counters()["guards_fired_under_lease"] == 0
+
+
+def test_a_forked_child_keeps_none_of_the_regions_memory(near_pool: Pool) -> None:
+    client = near_pool.client(local_node="store-a")
+    assert all(put.cached for put in client.publish(KEYS, STATE))
+    wait_until(lambda: near_bytes_of_a_restore(client) == STATE.nbytes, "near copies")
+    if (child := os.fork()) == 0:
+        held = [os.path.realpath(file) for file in Path("/proc/self/fd").iterdir()]
+        held.append(Path("/proc/self/maps").read_text())
+        os._exit(any("memfd:kvtarn-shared-buffers" in each for each in held))
+    assert os.waitpid(child, 0)[1] == 0
+
+
+def test_a_full_node_has_room_for_ranks_before_their_first_restore(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=1, nodes=1, memory="128MiB", near_copies=True)
+    writer = pool.client(near_copies=False)
+    for turn in range(20):
+        writer.publish([f"{turn}-{key}" for key in KEYS], STATE)
+    with pool.client(share_with=uuid.uuid4().hex, shared_bytes=8 * MIB):
+        wait_until(lambda: pool.node_status("store-a")["near_earned_bytes"] == 8 * MIB, "the ranks' room")
+    wait_until(lambda: pool.node_status("store-a")["near_earned_bytes"] == 0, "that room to be given back")
+
+
+@pytest.mark.parametrize("rights", ["--write=another/*", "--read=default"])
+def test_a_client_leaves_nothing_in_the_region_of_a_token_that_it_once_had(
+    make_pool: Callable[..., Pool], tmp_path: Path, rights: str
+) -> None:
+    pool = make_pool(meta=1, nodes=1, memory="256MiB", near_copies=True, token="the-token-of-this-test")
+    own, file = pool.token("--write=default"), tmp_path / "token"
+
+    def replace_token(token: str) -> None:
+        (tmp_path / "draft").write_text(token)
+        (tmp_path / "draft").rename(file)
+
+    replace_token(own)
+    client, peer = pool.client(token=None, token_file=file), pool.client(token=own)
+    client.lookup(KEYS)
+    replace_token(pool.token(rights))
+    pool.kill("store-a")
+    pool.restart("store-a")
+    time.sleep(2.5)  # In which it would meet the new node.
+    replace_token(own)
+
+    def peer_finds_its_copies() -> bool:
+        with contextlib.suppress(kvtarn.Rejected):
+            stored = client.clear() and all(put.cached for put in client.publish(KEYS, STATE))
+            return stored and near_bytes_of_a_restore(peer) == STATE.nbytes
+        return False
+
+    wait_until(peer_finds_its_copies, "copies in its own token's region")
 
 
 def test_ranks_keep_their_own_buffers_only_while_their_node_is_away(near_pool: Pool) -> None:

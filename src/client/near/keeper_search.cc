@@ -56,7 +56,11 @@ class KeeperSearch::Impl {
     bool warned = false;
     for (Duration pause = kLeastPause;; pause = std::min(2 * pause, kLongestPause)) {
       Credential credential = CredentialOf(identity_);
-      absl::StatusOr<near::Met> met = co_await near::MeetNode(pool_, local_node_, credential, group_bytes_);
+      nodes_scope_ = credential.scope;
+      absl::StatusOr<near::Met> met = absl::NotFoundError("the token is not for this namespace");
+      // A token file may hold another tenant's token for a while. That tenant can read its region.
+      if (const auto scope = Scope::FromText(credential.scope); scope && scope->Covers(identity_.name_space))
+        met = co_await near::MeetNode(pool_, local_node_, credential, group_bytes_);
       absl::Status outcome = met.status();
       if (met.ok()) outcome = co_await Stay(met->link, std::move(met->region), /*by_node=*/true);
       if (outcome.ok()) pause = kLeastPause;
@@ -116,7 +120,7 @@ class KeeperSearch::Impl {
 
   // OK if it has joined, and that keeper has since gone or been replaced by the node.
   net::Task<absl::Status> Stay(std::shared_ptr<Link> link, net::Fd file, bool by_node) {
-    auto opened = near::SharedMemory::Open(std::move(file));
+    auto opened = near::SharedMemory::Open(std::exchange(file, net::Fd()));
     if (!opened.ok()) co_return opened.status();
     const std::shared_ptr<const near::SharedMemory> memory = *std::move(opened);
     if (link_) link_->HangUp();
@@ -129,6 +133,8 @@ class KeeperSearch::Impl {
     Tell([keeping](Rank& rank, Instant now) { rank.Join(now, keeping); });
     const auto deliver = [this, &link](std::span<const near::Note> notes) {
       if (link_ != link) return;
+      // With other rights, it belongs in another region.
+      if (at_node_ && CredentialOf(identity_).scope != nodes_scope_) return link->HangUp();
       Tell([copy = std::vector(notes.begin(), notes.end())](Rank& rank, Instant now) {
         rank.Receive(now, copy);
       });
@@ -159,6 +165,7 @@ class KeeperSearch::Impl {
   PoolId pool_{};
   std::shared_ptr<Link> link_;  // To the rank's keeper.
   bool at_node_ = false;
+  std::string nodes_scope_;  // Of the token that the node was last shown.
   bool seeks_group_ = false;
   std::unique_ptr<GroupKeeper> keeper_;
 };

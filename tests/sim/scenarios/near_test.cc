@@ -280,6 +280,23 @@ TEST_F(Near, RanksInStepReadEachChunkOnceThoughThePromptIsLongerThanTheRegion) {
   EXPECT_EQ(readers, items.size());
 }
 
+TEST_F(Near, ASharedRestoreGoesAroundStalledOnesThatHoldAllTheRoom) {
+  Settings settings = kByNode;
+  settings.near = Settings::Near::kByRank;
+  Boot(settings);
+  const std::array prompts = {SavedFar(8), SavedFar(8), SavedFar(8)};
+  const uint64_t& readers = CountReaders();
+  SlowNodesTo(4 * kPatience);
+  std::vector<const Restoring*> calls;
+  for (const ClientHost::Items& items : prompts) calls.push_back(&Begin(1, items, 60s));
+  RunFor(kPatience / 2);
+  const uint64_t with_slots = readers;
+  RunFor(kPatience);
+  EXPECT_EQ(readers, with_slots + prompts.back().size());
+  SlowNodesTo(10ms);
+  for (const Restoring* call : calls) EXPECT_TRUE(EndsWhole(*call));
+}
+
 TEST_F(Near, ALoneRestoreThatIsLongerThanTheRegionWaitsForNoRoomAndKeepsItsHead) {
   Boot(kByNode);
   const ClientHost::Items items = SavedFar(30);

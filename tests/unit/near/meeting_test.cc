@@ -58,7 +58,7 @@ using enum absl::StatusCode;
 
 TEST_F(MeetingTest, ATokenOfAnyOfThePoolsGetsTheRegion) {
   ASSERT_EQ(Meet(Host(pool_, {"new", "old"}, true), narrow_), kOk);
-  EXPECT_TRUE(SharedMemory::Open(std::move(met_->region)).ok());
+  EXPECT_TRUE(SharedMemory::Open(met_->region).ok());
   EXPECT_EQ(guest_->pool_token, "old");
   EXPECT_EQ(guest_->credential.scope, "read\nchat");
   EXPECT_EQ(guest_->least_bytes, 7);

@@ -161,10 +161,9 @@ bool Regions::Expect(Region& region, std::span<const near::Note> notes) const {
 
 NearLoan::Pages Regions::WantOf(const Region& region, Instant now) const {
   uint64_t earned = region.earnings.Bytes(now);
-  if (now < region.asked_at + Earnings::kMemory) {
-    for (const auto& [id, rank] : region.ranks)
-      earned = std::max(earned, std::min(rank.least_bytes, memory_bytes_ / kLeastShare));
-  }
+  // Even while they are idle, since room that is made only once they ask comes too late for that restore.
+  for (const auto& [id, rank] : region.ranks)
+    earned = std::max(earned, std::min(rank.least_bytes, memory_bytes_ / kLeastShare));
   earned = std::min(earned, MostToEarn(region.level, pool_has_quotas_, memory_bytes_)) / kLoanBytes;
   return {std::max(region.wanted_pages + region.record_pages, earned), earned};
 }
