@@ -38,7 +38,9 @@ def keys_of(prompt: str, options: argparse.Namespace) -> list[bytes]:
 
 
 def connect(address: str, share_with: str | None = None) -> kvtarn.Client:
-    return kvtarn.Client(address, timeout=30, token=os.environ["KVTARN_TOKEN"], share_with=share_with)
+    """The ranks' host has no node, though it shares this machine's folders with some."""
+    token = os.environ["KVTARN_TOKEN"]
+    return kvtarn.Client(address, timeout=30, token=token, share_with=share_with, near_copies=False)
 
 
 def serve(orders: Connection, address: str, share_with: str | None, options: argparse.Namespace) -> None:
