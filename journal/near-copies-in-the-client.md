@@ -8,7 +8,7 @@ fetched through its own client, and died with an engine. To move it into [the no
 
 | Option | Verdict |
 |---|---|
-| The keeper, as before | A node would need a client's whole restore, with each token's rights. Every fetch had a second lookup, and a job that had to pose as its rank's. Five bugs came from that. |
+| The keeper, as before | A node would need a client's whole restore, with each token's rights. Every fetch had a second lookup, and a job that had to pose as its rank's. Several bugs came from that. |
 | The rank, into the caller's buffer, and then a copy to a slot | Ranks that ask together would each read, and the caller would wait for the copy. |
 | The rank, into the slot | Shipped. The read is the restore's own, so admission, leases, parity and relays need no second version. |
 
@@ -45,7 +45,7 @@ The benchmark showed it, as the least share of a prompt that was near just after
 
 | | Least share |
 |---|--:|
-| Drop what lies beyond the limit | 0.78 to 0.97 |
+| Drop what lies beyond the limit | 0.78 to 1.00, and under 0.98 in most runs |
 | Move it down, in place of older slots, up to 64 MiB at a time | 0.86 in 12 rounds |
 | Also, where no gap fits, clear the best stretch around the eight oldest slots, and not around the oldest alone | 1.00 in all of ten runs |
 

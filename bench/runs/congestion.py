@@ -63,7 +63,7 @@ def shell(script: str) -> None:
 
 
 def connect(address: str, **settings) -> kvtarn.Client:
-    return kvtarn.Client(address, token=os.environ["KVTARN_TOKEN"], **settings)
+    return kvtarn.Client(address, token=os.environ["KVTARN_TOKEN"], near_copies=False, **settings)
 
 
 def narrow(device: str, queue: str, packets: int, space: str = "") -> None:
