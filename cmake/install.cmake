@@ -6,7 +6,7 @@ include(CMakePackageConfigHelpers)
 # It exports only what include/kvtarn/client.h declares, so its users need none of our libraries' headers.
 set(exports ${PROJECT_SOURCE_DIR}/cmake/client.exports)
 add_library(client SHARED $<TARGET_OBJECTS:kvtarn_client>)
-target_link_libraries(client PRIVATE kvtarn_pack kvtarn_peer)
+target_link_libraries(client PRIVATE kvtarn_near kvtarn_pack kvtarn_peer)
 # It is never unloaded, since it has set the handler for `new`.
 target_link_options(client PRIVATE LINKER:--version-script=${exports} LINKER:-z,nodelete)
 target_compile_features(client INTERFACE cxx_std_20)
