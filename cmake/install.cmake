@@ -11,7 +11,7 @@ target_link_libraries(client PRIVATE kvtarn_near kvtarn_pack kvtarn_peer)
 target_link_options(client PRIVATE LINKER:--version-script=${exports} LINKER:-z,nodelete)
 target_compile_features(client INTERFACE cxx_std_20)
 set_target_properties(client PROPERTIES OUTPUT_NAME kvtarn LINK_DEPENDS ${exports} VERSION ${PROJECT_VERSION}
-                      SOVERSION 0.3)  # The last release that changed the binary interface.
+                      SOVERSION 0.6)  # The last release that changed the binary interface.
 
 set(package_folder ${CMAKE_INSTALL_LIBDIR}/cmake/kvtarn)
 write_basic_package_version_file(kvtarn-config-version.cmake COMPATIBILITY SameMinorVersion)
