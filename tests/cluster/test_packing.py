@@ -3,7 +3,9 @@
 import json
 import os
 import signal
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import kvtarn
 import pytest
@@ -11,9 +13,10 @@ from harness import KIB, MIB, Pool, missing, payload, wait_until
 from harness.state import LAYOUT, overflowing_state, state
 
 PACKED_SHARE = 23 / 32
+MakePool = Callable[..., Pool]
 
 
-def publish(client: kvtarn.Client, objects: dict, **options) -> dict:
+def publish(client: kvtarn.Client, objects: dict, **options: Any) -> dict:
     assert {put.value for put in client.publish(objects, objects.values(), **options)} == {"stored"}
     return objects
 
@@ -43,7 +46,7 @@ def stored_bytes(pool: Pool) -> int:
     return sum(row["bytes"] for row in json.loads(pool.run("namespaces", "--json").stdout))
 
 
-def test_state_costs_nine_tenths_with_parity_and_outlives_one_node_after_another(make_pool) -> None:
+def test_state_costs_nine_tenths_with_parity_and_outlives_one_node_after_another(make_pool: MakePool) -> None:
     pool = make_pool(meta=1, nodes=7)
     writer, reader = pool.client(layout=LAYOUT), pool.client()
     objects = publish(writer, states("chunk", 16, 4 * MIB))
@@ -65,7 +68,7 @@ def test_state_costs_nine_tenths_with_parity_and_outlives_one_node_after_another
     assert reader.counters()["checksum_failures"] == 0
 
 
-def test_one_prompt_may_have_every_layout_and_form(make_pool) -> None:
+def test_one_prompt_may_have_every_layout_and_form(make_pool: MakePool) -> None:
     pool = make_pool(meta=1, nodes=6)
     other = kvtarn.Layout("bfloat16", planes=4, block_tokens=16, row=64)
     size = 512 * KIB
@@ -91,7 +94,7 @@ def test_one_prompt_may_have_every_layout_and_form(make_pool) -> None:
         assert not missing(reader, objects)
 
 
-def test_buffers_are_raw_in_size_and_may_be_scattered(make_pool) -> None:
+def test_buffers_are_raw_in_size_and_may_be_scattered(make_pool: MakePool) -> None:
     client = make_pool(meta=1, nodes=6).client(layout=LAYOUT)
     size = 2 * MIB
 
@@ -108,7 +111,7 @@ def test_buffers_are_raw_in_size_and_may_be_scattered(make_pool) -> None:
     buffers = [bytearray(size) for _ in range(3)]
     result = client.restore(["first", "none", "last"], [scattered(each) for each in buffers], past_gaps=True)
     assert (result.count, list(result.found)) == (1, [True, False, True])
-    assert (buffers[0], buffers[2]) == (first, last)
+    assert (bytes(buffers[0]), bytes(buffers[2])) == (first, last)
 
 
 def on_ssd(pool: Pool, objects: dict) -> None:
@@ -142,7 +145,9 @@ def header_start(size: int) -> bytes:
     )
 
 
-def test_a_raw_object_that_has_the_very_bytes_of_a_packed_one_is_read_as_it_was_put(make_pool) -> None:
+def test_a_raw_object_that_has_the_very_bytes_of_a_packed_one_is_read_as_it_was_put(
+    make_pool: MakePool,
+) -> None:
     pool = make_pool(meta=1, nodes=1, replicas=1, memory="8MiB", ssd="128MiB")
     client = pool.client(layout=LAYOUT)
     objects = publish(client, states("packed", 1, MIB))
@@ -154,7 +159,7 @@ def test_a_raw_object_that_has_the_very_bytes_of_a_packed_one_is_read_as_it_was_
     assert client.restore(["without"], [bytearray(MIB)]).stopped_by == "size"
 
 
-def test_a_damaged_header_is_rebuilt_from_parity(make_pool) -> None:
+def test_a_damaged_header_is_rebuilt_from_parity(make_pool: MakePool) -> None:
     pool = make_pool(meta=1, nodes=6, memory="8MiB", ssd="64MiB")
     client = pool.client(layout=LAYOUT)
     objects = publish(client, states("packed", 1, 4 * MIB))
@@ -169,7 +174,7 @@ def test_a_damaged_header_is_rebuilt_from_parity(make_pool) -> None:
 
 
 @pytest.mark.parametrize("kept_in", ["ssd", "memory"])
-def test_the_index_is_rebuilt_from_nodes_that_have_restarted(make_pool, kept_in: str) -> None:
+def test_the_index_is_rebuilt_from_nodes_that_have_restarted(make_pool: MakePool, kept_in: str) -> None:
     pool = make_pool(meta=1, nodes=6, **({"memory": "8MiB", "ssd": "96MiB"} if kept_in == "ssd" else {}))
     objects = publish(pool.client(layout=LAYOUT), mixture("kept"))
     if kept_in == "ssd":
@@ -184,7 +189,7 @@ def test_the_index_is_rebuilt_from_nodes_that_have_restarted(make_pool, kept_in:
     assert reader.counters()["bytes_unpacked"] == sum(map(len, objects.values()))
 
 
-def test_a_backup_that_takes_over_knows_what_is_packed(make_pool) -> None:
+def test_a_backup_that_takes_over_knows_what_is_packed(make_pool: MakePool) -> None:
     pool = make_pool(meta=3, nodes=6)
     client = pool.client(layout=LAYOUT)
     objects = publish(client, mixture("logged"))
@@ -192,7 +197,7 @@ def test_a_backup_that_takes_over_knows_what_is_packed(make_pool) -> None:
     check_restored(client, objects)
 
 
-def test_calls_that_need_more_than_the_staging_all_end(make_pool) -> None:
+def test_calls_that_need_more_than_the_staging_all_end(make_pool: MakePool) -> None:
     client = make_pool(meta=1, nodes=6, memory="128MiB").client(layout=LAYOUT, timeout=120)
     data = state("large", 32 * MIB)
     keys = [f"large-{i}" for i in range(8)]
@@ -206,7 +211,7 @@ def test_calls_that_need_more_than_the_staging_all_end(make_pool) -> None:
 
 
 @pytest.mark.parametrize("ending", ["cancel", "close"])
-def test_a_restore_that_is_cut_short_leaves_its_buffers_alone(make_pool, ending: str) -> None:
+def test_a_restore_that_is_cut_short_leaves_its_buffers_alone(make_pool: MakePool, ending: str) -> None:
     pool = make_pool(meta=1, nodes=6)
     objects = publish(pool.client(layout=LAYOUT), states("chunk", 12, 4 * MIB))
     for _ in range(4):
