@@ -36,7 +36,13 @@ These are single runs of `bench replay --workload=coding`, seed 1, with packing:
 The model had hours to settle, and the benchmark has seconds. A large step is cheap where memory is a sixth of the capacity, and dear where it is all of it, hence the factor. Its square is a fit to this one run.
 With the small step, at full size on 32 idle cores, `agents` had a p99 of 667 ms and a mean of 64, against 1,111 and 212 with packing alone.
 
-TABLE
+| Where they should stay small | Memory taken | p99, ms | Hits, % |
+|---|--:|--:|--:|
+| No SSDs, with near copies (90 s) | None | 891 | 92.1 |
+| The same, without | | 909 | 91.8 |
+| Not sticky, with SSDs and near copies | None | 971 | 95.4 |
+
+A page is a 23rd of these nodes, and they never earned one. A large node earns in finer steps, so its cost may differ.
 
 The model's rule never shrinks in a pool that has room on its SSDs, however little the copies are read. So there is a second bound, a credit that hits fill, and that Puts and reads from SSD use up.
 It needs no clock while the pool is busy: once reads stop, the Puts that would have evicted objects take the copies' memory. Its prices are judgements.

@@ -69,6 +69,7 @@ struct ReplayFlags {
   uint32_t clients = 0;
   int client_threads = 0;
   bool packing = true;
+  bool like_state = false;
   bool near_copies = true;
   Duration timeout{};
   Duration wait{};
@@ -208,6 +209,14 @@ double BytesToOffer(const ReplayFlags& flags, uint64_t capacity_bytes) {
   return bytes;
 }
 
+// Only whole blocks of state pack.
+void RoundToBlocks(bench::Trace& trace) {
+  constexpr Layout kLayout = bench::kStateLayout;
+  constexpr uint32_t kBlockBytes = kLayout.planes * kLayout.block_tokens * kLayout.row * sizeof(uint16_t);
+  for (bench::Request& request : trace)
+    request.chunk_bytes = std::max(request.chunk_bytes / kBlockBytes, 1U) * kBlockBytes;
+}
+
 // The filling is enough for a pool that holds more than a byte of state in a byte.
 absl::StatusOr<bench::Trace> CodingTrace(const ReplayFlags& flags, uint64_t capacity_bytes) {
   constexpr double kMostLoadOfFilling = 0.55;
@@ -277,9 +286,9 @@ bench::Setup MakeSetup(const ReplayFlags& flags, const bench::Trace& trace, uint
   if (flags.stickiness >= 0) setup.set_stickiness(flags.stickiness);
   setup.set_engine_cache_bytes(
       static_cast<uint64_t>(flags.engine_cache * static_cast<double>(flags.pool.spec.memory_bytes)));
-  setup.set_like_state(flags.is_coding());
+  setup.set_like_state(flags.is_coding() || flags.like_state);
   if (flags.store == "kvtarn" && flags.packing && setup.like_state()) {
-    const uint32_t chunk_bytes = trace.front().chunk_bytes;  // They are all alike.
+    const uint32_t chunk_bytes = trace.front().chunk_bytes;  // They all pack alike.
     setup.set_packed_share(
         bench::Ratio(pack::PackedBytes(bench::kStateLayout, chunk_bytes).value_or(0), chunk_bytes));
   }
@@ -465,6 +474,7 @@ absl::Status Replay(ReplayFlags& flags) {
     KVTARN_TRY(trace.status());
   } else {
     Shape(*trace, flags, capacity_bytes);
+    if (flags.like_state) RoundToBlocks(*trace);
   }
   if (!flags.dump) return Play(flags, *std::move(trace), capacity_bytes, pool->get());
   bench::WriteTrace(*trace, std::cout);
@@ -544,6 +554,7 @@ void AddBenchReplayCommand(Command& bench) {
   replay.Add("--clients", flags.clients, "Client processes on each server; 0 is one, or without links 24", 0,
              1000);
   replay.Add("--client-threads", flags.client_threads, "Threads of each; 0 is the client's default", 0, 256);
+  replay.Add("--like-state", flags.like_state, "Use the bytes of --workload coding, in whole blocks");
   replay.Add("--packing", flags.packing, "Pack the bytes of --workload coding; =false stores them raw");
   replay.Add("--near-copies", flags.near_copies, "Use near copies, unless with --loopback; =false does not");
   replay.AddSize("--buffers", flags.replay.buffer_bytes,

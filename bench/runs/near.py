@@ -1,7 +1,7 @@
 """How fast one client restores a prompt that has near copies, and one that has none.
 
-The pool is on loopback. With no --max-rate that is the worst case for a miss. The variants take turns, every byte
-is checked, and each prints a line of JSON, with the least share of its bytes that came from near copies.
+The pool is on loopback. With no --max-rate that is the worst case for a miss. The variants take turns, every
+byte is checked, and each prints a line of JSON, with the least share of its bytes that came from near copies.
 """
 
 import argparse

@@ -120,7 +120,7 @@ def test_readers_that_stall_hinder_nobody_and_are_cut_off(make_pool):
 def test_a_client_stays_within_its_sockets_however_many_nodes_it_uses(make_pool):
     pool = make_pool(meta=1, nodes=24, replicas=2, memory="16MiB", node_flag=["--threads=1"])
     before = sockets(os.getpid())
-    client = pool.client(max_connections=6)
+    client = pool.client(max_connections=6, near_copies=False)  # Those take a local socket more.
     keys = [f"key-{i}" for i in range(200)]
     buffers = [bytearray(os.urandom(64 << 10)) for _ in keys]
     most = 0
