@@ -79,6 +79,9 @@ CROWDS = {
 
 ROUTINGS = {"sticky": "", "scattered": "--stickiness=0", "engine-cache": "--engine-cache=1"}
 
+RACKS = [sys.executable, str(Path(__file__).with_name("racks"))]
+PEAKS = {f"{peak}-{ms}ms": f"--peak={peak} --queue-ms={ms}" for peak in (0.7, 1.5) for ms in (20, 200)}
+
 CORNERS = {
     "agents": main_job("--workload=coding --load=50% --mtu=9000 --link-queue=2MB", ROUTINGS),
     "fast": rate("", CALLS | DISTANT_CALLS),
@@ -86,6 +89,29 @@ CORNERS = {
     "shared": rate("--link=2.5 --link-queue=4MB --chunks=4 --foreign-streams=4", CALLS),
     "narrow": main_job("--scale=0.25 --load=70% --mtu=9000 --link-queue=4MB"),
     "wide": main_job("--wide --nodes=64 --link=0.1 --load=50%"),
+    "racks": Corner(
+        RACKS,
+        {
+            "offered": "peak/offered",
+            "goodput": "peak/goodput",
+            "hits": "peak/hits",
+            "failed": "peak/failed",
+            "timed out": "peak/timed_out",
+            "p50 ms": "peak/p50_ms",
+            "p99 ms": "peak/p99_ms",
+            "Puts failed": "peak/puts_failed",
+            "failed afterwards": "after/failed",
+            "uplinks busy": "uplinks_busy",
+            "packets/MB": "packets_per_useful_mb",
+            "failovers": "shard_failovers",
+            "marked slow": "marked_slow",
+            "pieces copied": "repairs",
+            "wrong": "wrong_chunks",
+        },
+        PEAKS | {"drain": "--peak=0.5 --drain=11"},
+        seeded=True,
+        peer_command=RACKS,
+    ),
     "crowd": Corner(
         bench("fanout --wide --other-reads=200"),
         {
