@@ -115,6 +115,22 @@ TEST_F(SlowNodeTest, ANodeThatCanMeasureNothingIsMarkedOnlyIfAllTheSignsAgree) {
   EXPECT_THAT(Slow(), ElementsAre("a"));
 }
 
+TEST_F(SlowNodeTest, NoNodeIsSlowWhileManyOfItsRackOrOfThePoolAreNamed) {
+  for (const size_t size : {16, 200}) {
+    for (const char* name : {"a", "b", "c"}) nodes_[name].rack = size == 16 ? name : "congested";
+    while (nodes_.size() < size) AddNodes({"n" + std::to_string(nodes_.size())});
+    Report({"a"});
+    ASSERT_THAT(Slow(), ElementsAre("a")) << "the first sign";
+    NameFrom(2, {"a", "b", "c"});
+    EXPECT_THAT(Slow(), IsEmpty());
+    NameFrom(2, {"a"});
+    EXPECT_THAT(Slow(), IsEmpty()) << "a lull";
+    Pass(10s);
+  }
+  NameFrom(2, {"a"});
+  EXPECT_THAT(Slow(), ElementsAre("a"));
+}
+
 TEST_F(SlowNodeTest, ClientsCannotHaveMuchOfThePoolAvoided) {
   AddNodes({"e", "f", "g", "h", "i", "j", "k", "l", "m", "n", "o", "p"});
   for (int i = 0; i < 10; ++i) Report({"a", "b", "c"});

@@ -179,7 +179,8 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.replace_now &= node.stuck;
   node.emptied = heartbeat.draining() && (attached || node.emptied) && node.stats.replicas() == 0;
   node.has_failed_drive = node.stats.ssd_failed() > 0 || (node.has_failed_drive && !attached);
-  node.link_bytes_per_s = LinkRateOf(node.stats);
+  node.best_bytes_per_s = std::max(attached ? 0 : node.best_bytes_per_s, LinkRateOf(node.stats));
+  node.link_bytes_per_s = node.congested ? node.best_bytes_per_s : LinkRateOf(node.stats);
   node.machine = heartbeat.machine();
   return Heard{*id, arrived};
 }

@@ -54,7 +54,9 @@ struct alignas(64) Node {
   bool retired = false;          // An operator has called it dead, and it has not spoken since.
   bool gone_by_hearsay = false;  // That is good enough for the status, but not for dropping a session.
   bool unhurried = false;
-  bool slow = false;  // This belongs to Stragglers.
+  // These two belong to Stragglers.
+  bool slow = false;
+  bool congested = false;  // What it measures is its share of a full network, and not its link.
   // It is restarting, but another rack's node is absent too; or it has long been stuck; or it would have been
   // given up, but another server hears it. Its replicas are kept, and meanwhile made again elsewhere.
   bool replace_now = false;
@@ -68,6 +70,7 @@ struct alignas(64) Node {
   std::string address;     // Where it serves bytes.
   // How fast it sends: what it has measured, within the operator's cap. Zero until either is known.
   uint64_t link_bytes_per_s = 0;
+  uint64_t best_bytes_per_s = 0;     // The most that this has been. It stands in while the node is congested.
   uint64_t sending_bytes_per_s = 0;  // How much of that it has used, in the last second or so.
   uint64_t stamp = 0;                // For its tickets.
   uint64_t heartbeats = 0;           // For the restart gate.

@@ -1,5 +1,7 @@
 #include "meta/leader/nodes/stragglers.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cmath>
 
 #include "base/log.h"
@@ -17,6 +19,11 @@ constexpr Duration kShortestTerm = 4s;
 constexpr Duration kLongestTerm = 64s;
 // A mark costs the pool that node's space, so few nodes can have one, whatever clients say.
 constexpr uint32_t kNodesPerMark = 8;
+// So many are not slow by chance. One counts unless another has `kLead` times its reports.
+constexpr uint32_t kLeastCongested = 3;
+constexpr double kLead = 16;
+// It comes and goes with the load, and its first signs are those of one slow node.
+constexpr Duration kCongestionLasts = 10s;
 constexpr uint32_t kLeastNodes = 3;
 constexpr size_t kMostAccusers = 4096;
 constexpr size_t kMostNamed = 64;
@@ -60,8 +67,33 @@ void Stragglers::CountReports(Instant now) {
   absl::erase_if(accusers_, [](const auto& each) { return each.second.empty(); });
 }
 
+void Stragglers::FindCongestion(Instant now) {
+  struct Tally {
+    bool congested() const { return named >= std::max(kLeastCongested, nodes / kNodesPerMark); }
+
+    uint32_t nodes = 0;
+    uint32_t named = 0;
+  };
+  Tally pool;
+  absl::flat_hash_map<uint64_t, Tally> racks;
+  double most = 0;
+  for (const Record& record : records_) most = std::max(most, record.reports);
+  for (uint32_t i = 0; i < fleet_.size() && most > 0; ++i) {
+    const Node& node = fleet_[NodeId{i}];
+    const bool named = records_[i].machines >= 2 && records_[i].reports * kLead >= most;
+    for (Tally* tally : {&pool, &racks[node.rack_id]}) tally->nodes += node.present(), tally->named += named;
+  }
+  for (uint32_t i = 0; i < fleet_.size(); ++i) {
+    Node& node = fleet_[NodeId{i}];
+    if (pool.named > 0 && (pool.congested() || racks[node.rack_id].congested()))
+      records_[i].congested_until = now + kCongestionLasts;
+    node.congested = now < records_[i].congested_until && !KVTARN_MUTANT("congested_node_is_slow");
+  }
+}
+
 bool Stragglers::Lags(NodeId id) const {
   const Node& node = fleet_[id];
+  if (node.congested) return false;
   const uint64_t usual = fleet_.usual_link_bytes_per_s();
   if (node.stats.link().sent_bytes_per_s() > 0) return IsSlowBeside(node.link_bytes_per_s, usual);
   if (records_[Raw(id)].machines < 2 || !IsSlowBeside(node.sending_bytes_per_s + 1, usual)) return false;
@@ -71,8 +103,9 @@ bool Stragglers::Lags(NodeId id) const {
 
 void Stragglers::Tick(Instant now) {
   CountReports(now);
+  FindCongestion(now);
   for (const NodeId id : std::vector(marked_)) {
-    if (now >= records_[Raw(id)].marked_until || !fleet_[id].present()) Unmark(id);
+    if (now >= records_[Raw(id)].marked_until || !fleet_[id].present() || fleet_[id].congested) Unmark(id);
   }
   if (fleet_.heard() < kLeastNodes) return;
   for (uint32_t i = 0; i < fleet_.size(); ++i) {

@@ -6,6 +6,10 @@
 // Its full link carries far less than the usual one. Or its link is so swamped that it can measure nothing:
 // it sends little, even small packets are late, and several other machines name it.
 //
+// Behind a full uplink both witnesses agree, and of many nodes. To avoid a few of those would gain nothing,
+// and copy their pieces over that uplink. So while more nodes of a rack or of the pool are named than could
+// be marked, all of its nodes are `congested`, and none is slow.
+//
 // A machine whose own link is slow names every node, and slows their figures too. So its word is divided
 // among the nodes that it names. A mark lapses, since a node that is avoided makes no news.
 #pragma once
@@ -31,6 +35,7 @@ class Stragglers {
     uint32_t machines = 0;  // Other than its own, that have lately named it.
     Duration term{};        // Of its latest mark.
     Instant marked_until = Instant::min();
+    Instant congested_until = Instant::min();
   };
 
   // A machine, whose clients share a link. On the named node's own machine it is one client.
@@ -39,6 +44,7 @@ class Stragglers {
   using Named = absl::btree_map<NodeId, Instant>;
 
   void CountReports(Instant now);
+  void FindCongestion(Instant now);
   bool Lags(NodeId id) const;
   void Mark(Instant now, NodeId id);
   void Unmark(NodeId id);
