@@ -25,6 +25,7 @@ class LinkSchedule {
     uint64_t bytes = 0;
     bool crosses_link = true;  // Otherwise the peer is on this host.
     bool capped = true;  // The operator's cap holds for all but a reader that has named this node as its own.
+    bool at_hand = true;  // Otherwise the peer must first get the bytes, from a drive or from another node.
   };
 
   struct Grant {
@@ -64,6 +65,8 @@ class LinkSchedule {
   virtual void NotePassage(FlowId flow, Instant pinged_at) = 0;
   // Whether it has lately waited long for that.
   virtual bool IsSwamped(Instant now) const = 0;
+  // This process has served a restore on another server, so the network has such work for copies to delay.
+  virtual void NoteServedRestore(Instant now) = 0;
 
   virtual InboundLink link() const = 0;
   // A rate by which others may call this link slow. Zero until it is well measured under the present load.

@@ -22,9 +22,16 @@ void Ports::Shape(const Process& process, const Port& port) {
   EndOf(process).port = port;
 }
 
+void Ports::Share(const std::vector<Process*>& processes, const Port& uplink) {
+  const auto shared = std::make_shared<End>(End{uplink});
+  for (const Process* process : processes) EndOf(*process).uplink = shared;
+}
+
 bool Ports::Limits(const Process& from, const Process& to) {
-  const auto limits = [](const Port& port) { return port.bytes_per_s > 0 || port.loss > 0; };
-  return limits(EndOf(from).port) || limits(EndOf(to).port);
+  const auto limits = [](const End& end) {
+    return end.port.bytes_per_s > 0 || end.port.loss > 0 || end.uplink;
+  };
+  return limits(EndOf(from)) || limits(EndOf(to));
 }
 
 uint64_t Ports::PacketBytes(const Process& from, const Process& to) {
@@ -43,6 +50,10 @@ std::optional<Time> Ports::Pass(const Port& port, Time& busy_until, Time at, uin
 
 std::optional<Duration> Ports::Cross(const Process& from, const Process& to, uint64_t bytes) {
   std::optional<Time> at = Pass(EndOf(from).port, EndOf(from).sent_until, scheduler_.now(), bytes);
+  End* const out = EndOf(from).uplink.get();
+  End* const in = EndOf(to).uplink.get();
+  if (at && out != nullptr && out != in) at = Pass(out->port, out->sent_until, *at, bytes);
+  if (at && in != nullptr && in != out) at = Pass(in->port, in->received_until, *at, bytes);
   if (at) at = Pass(EndOf(to).port, EndOf(to).received_until, *at, bytes);
   if (at) return *at - scheduler_.now();
   scheduler_.Trace("a packet from ", from.name(), " to ", to.name(), " is lost");

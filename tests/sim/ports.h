@@ -1,7 +1,9 @@
 // Each process's link to the switch. Its messages and its payload share one queue each way, and what finds
-// that full, or is unlucky, is lost. Whoever sends then does what TCP would.
+// that full, or is unlucky, is lost. Whoever sends then does what TCP would. Some processes may share an
+// uplink, which has such queues too.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -25,6 +27,8 @@ class Ports {
   void Shape(const Process& process, const Port& port);
   void Mend(const Process& process) { Shape(process, usual_); }
   void MendAll() { ends_.clear(); }
+  // What passes between these and any other process then crosses `uplink`, until MendAll.
+  void Share(const std::vector<Process*>& processes, const Port& uplink);
 
   bool Limits(const Process& from, const Process& to);
   uint64_t PacketBytes(const Process& from, const Process& to);
@@ -38,6 +42,7 @@ class Ports {
     Port port;
     Time sent_until{};
     Time received_until{};
+    std::shared_ptr<End> uplink = {};
   };
 
   End& EndOf(const Process& process);

@@ -38,12 +38,14 @@ void Part::Schedule(Instant now, Flow& flow, Dialled& connection) {
   if (std::exchange(scheduled_, true)) return;
   KVTARN_CHECK(flow.size() > 0);
   result().same_host = connection.same_host();
+  const bool at_hand = !flow.inbound() || !(read().request.relay() || read().on_ssd);
   flow.schedule().Add(now, flow.id(),
                       {.job = errand_.transfer.job,
                        .party = errand_.transfer.job.sponsor,
                        .peer = errand_.peer->id,
                        .bytes = flow.size(),
-                       .crosses_link = !connection.same_host()});
+                       .crosses_link = !connection.same_host(),
+                       .at_hand = at_hand});
 }
 
 void Part::Await(Call& call) {

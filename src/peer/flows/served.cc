@@ -65,6 +65,7 @@ void ServedRead::OnGrant(Instant now, uint64_t until) {
   if (restore_) {
     visit_.store().TimeRead(now - began_at_);
     visit_.NoteRead(now);
+    if (!visit_.same_host()) hub().fetcher->NoteServedRestore(now);
   }
   visit_.Out().RemoveOnDeparture();
   Retire();

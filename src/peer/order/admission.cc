@@ -1,5 +1,7 @@
 // Which jobs a channel turns away: those that are optional, have not begun, and would not end within four
 // fifths of the time that they have left. That is judged as a job arrives, and again if it is kept waiting.
+// While the network is congested, a fetcher goes by its waits and not by its link's rate.
+#include "base/probe.h"
 #include "peer/order/channel.h"
 
 namespace kvtarn::order {
@@ -11,10 +13,19 @@ constexpr Duration kMostTimeForNeighbours = 2s;
 constexpr Duration kTimeToMeasure = 250ms;
 // So many peers of one token are unlikely all to be slow.
 constexpr size_t kPeersThatProveARate = 4;
+// In a congested network, a process is overloaded if it has lately wanted this much of its pace.
+constexpr double kDemandOfOverload = 0.8;
+// The shares of a restore's time that the line may then take, at that pace. A short line keeps the network as
+// full as a long one, and leaves slack for a pace that falls. After a mere burst, the pace is about to rise.
+constexpr double kTimeInLine = 0.3;
+constexpr double kTimeAlone = 0.8;
+constexpr double kTimeInABurst = 1.5;
 
-bool MayBeTurnedAway(const Line::Work& work) {
-  return work.job.optional && work.job.deadline != kNever && !work.begun && !work.granted;
+bool HasYetToBegin(const Line::Work& work) {
+  return work.job.optional && work.job.deadline != kNever && !work.begun;
 }
+
+bool MayBeTurnedAway(const Line::Work& work) { return HasYetToBegin(work) && !work.granted; }
 
 // A job that is too long to end in time may still begin early, since its leading chunks are of use.
 //
@@ -47,16 +58,35 @@ double Channel::RateFor(Instant now, const Line& line, const Line::Strand& stran
   return rate > 0 && (new_token || new_peer) ? WithinCap(gauge_.peak_rate()) : rate;
 }
 
+// All of the line counts, since a restore that passed the others would only make those late. If all are
+// refused, nothing waits, and the pace is soon forgotten.
+bool Channel::WouldWaitTooLong(Instant now, const Line::Work& work, double pace) const {
+  const uint64_t bytes = lines_[kRestores].backlog();
+  const double others_demand = waits_.Demand(now, work.weighed_bytes);
+  const bool overloaded = others_demand > pace * kDemandOfOverload;
+  const double share = !overloaded ? kTimeInABurst : bytes > work.backlog ? kTimeInLine : kTimeAlone;
+  return TimeToCarry(bytes, pace) > (work.job.deadline - now) * share &&
+         !KVTARN_MUTANT("admission_ignores_waits");
+}
+
 void Channel::JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions) {
   const Line::Work* judged = nullptr;
+  const double pace = newcomers_.empty() ? 0 : CongestedPace(now);
   for (const FlowId id : newcomers_) {
     const Flow* flow = Find(id);
     if (flow == nullptr) continue;
     Line::Work& work = *flow->strand->work;
+    const bool background = PriorityOf(flow->demand) == kBackground;
+    if (CountsInWaits(*flow) && work.backlog > work.weighed_bytes)
+      waits_.Wanted(now, work.backlog - std::exchange(work.weighed_bytes, work.backlog));
+    // A grant does not end this, for the lookups come in one by one, and with them the restore's length.
+    if (pace > 0 && !background) {
+      if (HasYetToBegin(work) && WouldWaitTooLong(now, work, pace)) TurnAway(work, decisions);
+      continue;
+    }
     if (&work == judged || !MayBeTurnedAway(work)) continue;
     const double rate = RateFor(now, LineOf(*flow), *flow->strand);
     uint64_t ahead = LineOf(*flow).BytesAhead(work);
-    const bool background = PriorityOf(flow->demand) == kBackground;
     if (background) ahead += lines_[kRestores].backlog();
     if (background || neighbours_.use().first_due[kRestores] < work.rank.first) {
       ahead += std::min(neighbours_.use().backlog_bytes,

@@ -59,6 +59,11 @@ Channel::Priority Channel::PriorityOf(const LinkSchedule::Demand& demand) const 
   return restore ? kRestores : kBackground;
 }
 
+bool Channel::CountsInWaits(const Flow& flow) const {
+  const LinkSchedule::Demand& demand = flow.demand;
+  return inbound() && demand.crosses_link && demand.at_hand && PriorityOf(demand) == kRestores;
+}
+
 void Channel::Add(Instant now, FlowId id, const LinkSchedule::Demand& demand) {
   const auto [entry, is_new] = flows_.try_emplace(id);
   KVTARN_CHECK(is_new);
@@ -76,6 +81,7 @@ void Channel::Ready(FlowId id, uint64_t until) {
   progress.ready = std::clamp(until, progress.through, progress.size);
   const uint64_t taken_back = progress.granted - std::min(progress.granted, progress.ready);
   progress.granted -= taken_back;
+  if (CountsInWaits(*flow)) waits_.Dropped(flow->demand.peer, taken_back);
   progress.lapsed = std::min(progress.lapsed, progress.granted);
   while (!flow->ranges.empty() && flow->ranges.back().until > progress.granted) flow->ranges.pop_back();
   if (settings_.cap_bytes_per_s > 0) paced_until_ -= TimeToCarry(taken_back, WithinCap(0));
@@ -87,7 +93,13 @@ void Channel::Through(Instant now, FlowId id, uint64_t until) {
   if (flow == nullptr || until <= flow->progress.through) return;
   Progress progress = flow->progress;
   progress.through = std::min(until, progress.granted);
-  gauge_.Carried(now, progress.through - flow->progress.through);
+  const uint64_t bytes = progress.through - flow->progress.through;
+  gauge_.Carried(now, bytes);
+  if (CountsInWaits(*flow)) {
+    const Instant pulled_at = flow->ranges.empty() ? now : flow->ranges.front().granted_at;
+    waits_.Arrived(now, flow->demand.peer, bytes,
+                   now - pulled_at > LateAfter() ? std::optional(pulled_at) : std::nullopt);
+  }
   const auto* range = flow->ranges.begin();
   for (; range != flow->ranges.end() && range->until <= until; ++range)
     gauge_.RangeEnded(now - range->granted_at, gauge_.carried_bytes() - range->link_bytes);
@@ -99,6 +111,7 @@ void Channel::Remove(FlowId id) {
   Flow* flow = Find(id);
   if (flow == nullptr) return;
   Line& line = LineOf(*flow);
+  if (CountsInWaits(*flow)) waits_.Dropped(flow->demand.peer, flow->progress.owed());
   if (const uint64_t unused = flow->progress.counted())
     line.Update(*flow, Progress(flow->progress), Fine(unused));
   Line::Work& work = *flow->strand->work;
@@ -131,7 +144,7 @@ double Channel::RecentRate(Instant now, bool only_if_full) const {
 Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
   if (!flows_.empty()) neighbours_.Refresh(now, kRangeTime / 2);
   if (lines_[kRestores].backlog() + neighbours_.use().backlog_bytes > 0) gauge_.NoteRestores();
-  const Sizes sizes = Measure();
+  const Sizes sizes = Measure(WidestWindow(now));
   const auto lapse = [&] { return std::min(Lapse(now, kRestores, sizes), Lapse(now, kBackground, sizes)); };
   JudgeNewcomers(now, decisions);
   lapse();
@@ -139,9 +152,11 @@ Instant Channel::Poll(Instant now, LinkSchedule::Decisions& decisions) {
   again_at = std::min(again_at, TurnAwayLate(now, decisions));
   if (full()) again_at = std::min(again_at, lapse());
   again_at = std::min(again_at, AskForPassage(now, decisions));
-  const Gauge::Pressure pressure = full() ? Gauge::Pressure::kBackground : Gauge::Pressure::kNone;
+  const bool braked = lines_[kBackground].holds_up_repairs();
+  if (braked) again_at = std::min(again_at, brake_.rests_until());
+  const Gauge::Pressure pressure = full() && !braked ? Gauge::Pressure::kBackground : Gauge::Pressure::kNone;
   gauge_.SetPressed(now, lines_[kRestores].waits() ? Gauge::Pressure::kRestores : pressure);
-  return std::min(again_at, TellNeighbours(now, sizes));
+  return std::min({again_at, waits_.NoteRunning(now), TellNeighbours(now, sizes)});
 }
 
 // A sender cannot see the queue in its switch port. If its ranges are late because they wait there, each that
@@ -223,6 +238,7 @@ Instant Channel::WhenToLookForRoom(Instant now, const Sizes& sizes) const {
 }
 
 Channel::Flow* Channel::Next(Instant now, const Sizes& sizes) {
+  lines_[kBackground].HoldRepairs(now < brake_.rests_until());
   Flow* restore = lines_[kRestores].First(sizes.peer[kRestores]);
   Flow* other = lines_[kBackground].First(sizes.peer[kBackground]);
   // Unless other processes keep the restores waiting too.
@@ -276,6 +292,8 @@ uint64_t Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::D
   flow.ranges.push_back({progress.granted, inbound() ? now : std::max(gauge_.counted_at(), now - kRangeTime),
                          gauge_.carried_bytes()});
   LineOf(flow).Update(flow, progress, static_cast<int64_t>(bytes));
+  if (CountsInWaits(flow)) waits_.Pulled(now, flow.demand.peer, bytes);
+  if (inbound() && Line::IsRepair(flow.demand)) brake_.NoteGrant(now, TimeAtBest(bytes));
   granted_[PriorityOf(flow.demand)].push_back({flow.id, progress.granted, now});
   restored_bytes_ = PriorityOf(flow.demand) == kRestores ? restored_bytes_ + bytes : 0;
   if (settings_.cap_bytes_per_s > 0)
@@ -294,6 +312,12 @@ Instant Channel::TellNeighbours(Instant now, const Sizes& sizes) {
       use.first_due[priority] =
           KeepsCommonOrder(priority) ? DueAmongNeighbours(now, *first->strand->work) : kLastOfAll;
   }
+  // These restores do not wait for the link. A node that held its piece of a Put back for them would gain
+  // them little, and waste the pieces that other nodes have taken.
+  if (CongestedPace(now) > 0 && !KVTARN_MUTANT("congested_restores_hold_the_link")) {
+    use.first_due[kRestores] = kNever;
+    use.backlog_bytes = use.counted_bytes[kRestores] = 0;
+  }
   return neighbours_.Tell(now, use, 2 * sizes.range);
 }
 
@@ -303,6 +327,11 @@ LinkSchedule::Demand Channel::DemandOf(FlowId id) const {
   demand.job = flow.strand->work->job;
   demand.begun = flow.strand->work->begun;
   return demand;
+}
+
+void Channel::NoteRoundTrip(Instant now, Duration took) {
+  gauge_.NoteRoundTrip(took);
+  brake_.NoteQueue(now, gauge_.queue() - TimeAtBest(settings_.least_range_bytes));
 }
 
 bool Channel::TakePing(Instant now) {

@@ -4,11 +4,14 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <cmath>
 #include <deque>
 
+#include "peer/order/copy_brake.h"
 #include "peer/order/gauge.h"
 #include "peer/order/ledger.h"
 #include "peer/order/line.h"
+#include "peer/order/waits.h"
 
 namespace kvtarn::order {
 
@@ -35,7 +38,8 @@ class Channel {
   LinkSchedule::Demand DemandOf(FlowId id) const;
   bool full() const { return lines_[kRestores].waits() || lines_[kBackground].waits(); }
   bool TakePing(Instant now);
-  void NoteRoundTrip(Duration took) { gauge_.NoteRoundTrip(took); }
+  void NoteRoundTrip(Instant now, Duration took);
+  void NoteServedRestore(Instant now) { brake_.NoteRestore(now); }
   void NotePassage(FlowId id, Instant pinged_at);
   bool IsSwamped(Instant now) const { return now < swamped_until_; }
   InboundLink link() const;
@@ -68,11 +72,16 @@ class Channel {
   Priority PriorityOf(const LinkSchedule::Demand& demand) const;
   Line& LineOf(const Flow& flow) { return lines_[PriorityOf(flow.demand)]; }
   double WithinCap(double measured) const;
+  bool CountsInWaits(const Flow& flow) const;
 
   // These are in sizes.cc.
   double SizingRate() const;
   double SlackInRanges(Priority priority) const;
-  Sizes Measure() const;
+  double CongestedPace(Instant now) const;
+  double WidestWindow(Instant now) const;
+  Sizes Measure(double widest_window = HUGE_VAL) const;
+  Duration TimeAtBest(uint64_t bytes) const;
+  Duration LateAfter() const;
 
   // Each of these returns when it next has something to do.
   Instant Lapse(Instant now, Priority priority, const Sizes& sizes);
@@ -91,6 +100,7 @@ class Channel {
 
   // These are in admission.cc.
   double RateFor(Instant now, const Line& line, const Line::Strand& strand) const;
+  bool WouldWaitTooLong(Instant now, const Line::Work& work, double pace) const;
   void JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions);
   Instant TurnAwayLate(Instant now, LinkSchedule::Decisions& decisions);
   void TurnAway(const Line::Work& work, LinkSchedule::Decisions& decisions);
@@ -98,6 +108,8 @@ class Channel {
   const Direction direction_;
   const LinkSettings settings_;
   Gauge gauge_;
+  Waits waits_;
+  CopyBrake brake_;
   Neighbours neighbours_;
   absl::node_hash_map<FlowId, Flow> flows_;
   std::array<Line, 2> lines_;

@@ -111,6 +111,7 @@ void Gauge::RangeEnded(Duration took, uint64_t bytes) {
   if (seen > glimpse_ || queued) glimpse_ = seen;
   if (bytes >= kRangesBeyondABurst * least_range_bytes_ && (seen > long_glimpse_ || queued))
     long_glimpse_ = seen;
+  best_glimpse_ = std::max(best_glimpse_, known_rate());
 }
 
 void Gauge::NoteRoundTrip(Duration took) {

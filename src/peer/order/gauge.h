@@ -54,6 +54,8 @@ class Gauge {
   bool WasRecentlyPressed(Instant now) const { return now < recently_pressed_until_; }
   // What the link may well carry for a peer that had no part in the recent measurements.
   double peak_rate() const { return std::max(peak_, 125e6); }
+  // The most that the known rate has been, which is what the link itself can do.
+  double best_ever() const { return best_glimpse_ > 2 * peak_ ? best_glimpse_ : peak_; }
   // How many times the slack restores need at present, to hold their own against other traffic.
   double gain() const { return gain_; }
   // The same for the rest. They probe only while the server has no restore to delay.
@@ -107,6 +109,7 @@ class Gauge {
   double glimpse_ = 0;  // By single ranges, which is quick and rough.
 
   double long_glimpse_ = 0;
+  double best_glimpse_ = 0;
   double gain_ = 1;
   double background_gain_ = 1;
   uint64_t pressed_samples_ = 0;

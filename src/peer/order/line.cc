@@ -16,6 +16,7 @@ constexpr uint64_t kMostJobBytes = uint64_t{1} << 40;
 // A job that has more ahead of it counts as the last.
 constexpr size_t kMostJobsCounted = 128;
 constexpr size_t kRangesBeforeNextFlow = 3;
+constexpr uint64_t kRepairs = UINT64_MAX;
 
 Instant DueTime(const Job& job) {
   if (job.kind != wire::Job::RESTORE) return job.began_at;
@@ -25,7 +26,7 @@ Instant DueTime(const Job& job) {
 
 // Repairs share with Puts as one more tenant, so neither starves the other.
 uint64_t TenantOf(const LinkSchedule::Demand& demand) {
-  return demand.party == Party{} && demand.job.kind == wire::Job::REPAIR ? UINT64_MAX : demand.party.tenant;
+  return Line::IsRepair(demand) ? kRepairs : demand.party.tenant;
 }
 
 // While one of `members` with equal shares moves `own` bytes, all of them together move this many.
@@ -173,8 +174,20 @@ void Line::Seat(Token& token, Peer& peer, bool has_room, int64_t charge) {
   token.waiting.Move(peer, key);
   Tenant& tenant = *token.tenant;
   tenant.waiting.Update(token, charge, token.waiting.first() != nullptr);
-  waiting_.Update(tenant, charge, tenant.waiting.first() != nullptr);
+  Seat(tenant, charge);
 }
+
+void Line::Seat(Tenant& tenant, int64_t charge) {
+  const bool held = repairs_held_ && tenant.id == kRepairs;
+  waiting_.Update(tenant, charge, tenant.waiting.first() != nullptr && !held);
+}
+
+void Line::HoldRepairs(bool held) {
+  if (std::exchange(repairs_held_, held) == held) return;
+  if (const auto repairs = tenants_.find(kRepairs); repairs != tenants_.end()) Seat(repairs->second, 0);
+}
+
+bool Line::holds_up_repairs() const { return repairs_held_ && tenants_.contains(kRepairs); }
 
 Line::Flow* Line::First(const PeerLimits& limits) {
   while (const Tenant* tenant = waiting_.first()) {

@@ -50,6 +50,7 @@ class Line {
     size_t waiting_flows = 0;
     std::map<uint64_t, Strand> strands;  // By peer.
     std::optional<Rank> seat;            // Admission's.
+    uint64_t weighed_bytes = 0;          // Likewise: the most of its backlog that it has counted.
   };
 
   struct Flow {
@@ -115,6 +116,10 @@ class Line {
     bool lapsed_counts;         // Against the peer, and not only against the job.
   };
 
+  static bool IsRepair(const LinkSchedule::Demand& demand) {
+    return demand.party == Party{} && demand.job.kind == wire::Job::REPAIR;
+  }
+
   // The flow has its id and demand, and must stay where it is until it is removed.
   void Add(Instant now, Flow& flow, bool all_here);
   void Remove(Flow& flow);
@@ -123,6 +128,8 @@ class Line {
 
   // The flow to be granted next, if any.
   Flow* First(const PeerLimits& limits);
+  // First passes over the pool's repairs while this holds.
+  void HoldRepairs(bool held);
   // Adds the next flow of each token. Its peer is then passed over until NotePong.
   void PickToPing(std::vector<FlowId>& flows);
   void NotePong(Flow& flow);
@@ -136,11 +143,13 @@ class Line {
   uint64_t backlog() const { return backlog_; }
   // Whether bytes are ready and not granted.
   bool waits() const { return waiting_flows_ > 0; }
+  bool holds_up_repairs() const;
   bool has_narrow_tokens() const { return !tenant_of_narrow_token_.empty(); }
 
  private:
   static void Describe(Work& work, const LinkSchedule::Demand& demand);
   Tenant& TenantFor(const LinkSchedule::Demand& demand);
+  void Seat(Tenant& tenant, int64_t charge);
   void Recount(Work& work);
   void Seat(Strand& strand, int64_t charge);
   void Seat(Token& token, Peer& peer, bool has_room, int64_t charge);
@@ -154,6 +163,7 @@ class Line {
   uint64_t backlog_ = 0;
   size_t waiting_flows_ = 0;
   size_t peers_ = 0;
+  bool repairs_held_ = false;
 };
 
 }  // namespace kvtarn::order

@@ -37,7 +37,8 @@ class Schedule final : public LinkSchedule {
   }
   bool full() const override { return link_.full() || loopback_.full(); }
   bool TakePing(Instant now) override { return link_.TakePing(now); }
-  void NoteRoundTrip(Instant /*now*/, Duration took) override { link_.NoteRoundTrip(took); }
+  void NoteRoundTrip(Instant now, Duration took) override { link_.NoteRoundTrip(now, took); }
+  void NoteServedRestore(Instant now) override { link_.NoteServedRestore(now); }
   void NotePassage(FlowId flow, Instant pinged_at) override { link_.NotePassage(flow, pinged_at); }
   bool IsSwamped(Instant now) const override { return link_.IsSwamped(now); }
 

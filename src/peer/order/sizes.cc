@@ -1,6 +1,7 @@
 // How large a channel's ranges and windows are (docs/transfers.md#the-window).
 #include <cmath>
 
+#include "base/probe.h"
 #include "peer/order/channel.h"
 
 namespace kvtarn::order {
@@ -12,6 +13,11 @@ constexpr Duration kLongestRangeTime = 50ms;
 // What each step of the gauge's gain adds to the slack.
 constexpr Duration kFetchersProbe = 6ms;
 constexpr Duration kSendersProbe = 3ms;
+constexpr int kHorizonsOfTheLate = 3;
+constexpr double kShareOfTheCongested = 0.5;
+// While the network is congested. That leaves room for the widest probe beside other traffic.
+constexpr Duration kLongestSharedQueue = 60ms;
+constexpr uint64_t kLeastRanges = 2;
 
 // A range goes over one connection, which on a fast link is much slower than the link: it has one core at
 // each end and one socket's buffer, and some clouds cap it. The slack allows for only so much of that.
@@ -36,7 +42,34 @@ double Channel::SlackInRanges(Priority priority) const {
   return (inbound() ? fetchers + steps * kFetchersProbe : kSendersSlack + steps * kSendersProbe) / kRangeTime;
 }
 
-Channel::Sizes Channel::Measure() const {
+// With nothing else on the network. Zero while the rate is not known.
+Duration Channel::TimeAtBest(uint64_t bytes) const {
+  const double rate = WithinCap(gauge_.best_ever());
+  return rate == 0 ? Duration::zero() : TimeToCarry(bytes, rate);
+}
+
+// By the link's best, since the horizon grows with whatever slows the link.
+Duration Channel::LateAfter() const {
+  const Duration least_window = TimeAtBest(kFetchersSlack / kRangeTime * settings_.least_range_bytes);
+  return kHorizonsOfTheLate * (gauge_.round_trip() + std::max(kFetchersSlack, least_window));
+}
+
+// Zero unless the network is congested, so that restores wait while their link is mostly idle.
+double Channel::CongestedPace(Instant now) const {
+  const double pace = waits_.Pace(now);
+  return pace < kShareOfTheCongested * WithinCap(gauge_.best_ever()) ? pace : 0;
+}
+
+// Bytes that wait in a shared queue delay everybody's lookups, and cannot be taken back or put in order.
+double Channel::WidestWindow(Instant now) const {
+  const double pace = CongestedPace(now);
+  if (pace == 0 || KVTARN_MUTANT("window_ignores_waits")) return HUGE_VAL;
+  KVTARN_REACHED("window_follows_the_waits");
+  return std::max(static_cast<double>(kLeastRanges * settings_.least_range_bytes),
+                  pace * ToSeconds(gauge_.round_trip() + kLongestSharedQueue));
+}
+
+Channel::Sizes Channel::Measure(double widest_window) const {
   const double rate = SizingRate();
   const uint64_t least = settings_.least_range_bytes;
   const auto bytes_in = [&](Duration delay, double ranges) {
@@ -52,7 +85,10 @@ Channel::Sizes Channel::Measure() const {
   const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range, gauge_.queue());
   for (const Priority priority : {kRestores, kBackground}) {
     const double slack = SlackInRanges(priority);
-    const auto part = [&](double share) { return bytes_in(round_trip, inbound() ? slack * share : slack); };
+    const auto part = [&](double share) {
+      const auto usual = static_cast<double>(bytes_in(round_trip, inbound() ? slack * share : slack));
+      return static_cast<uint64_t>(std::min(usual, widest_window * share));
+    };
     sizes.window[priority] = part(1);
     // A node may keep one restore waiting, for a drive or for its own source, and serve the next at once.
     // And every node puts the oldest publish first, so that writer would strand half of all their windows.

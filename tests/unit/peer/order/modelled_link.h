@@ -83,6 +83,7 @@ class ModelledLink {
   Duration lag{};  // That each range spends in its connection, and a ping does not.
   Instant now = Instant() + 24h;
   std::set<uint64_t> stalled_peers;
+  bool foreign_traffic_ends = false;
   std::deque<Flow> flows;
   std::vector<LedgerEntry> ledger;
   uint64_t polls = 0;
@@ -123,7 +124,7 @@ class ModelledLink {
   }
 
   void Arrive(const Arrival& arrival) {
-    if (arrival.flow == kForeign) return Carry(kForeign, arrival.bytes);
+    if (arrival.flow == kForeign) return foreign_traffic_ends ? void() : Carry(kForeign, arrival.bytes);
     Flow& flow = at(arrival.flow);
     if (arrival.bytes == 0) {
       flow.schedule->NotePassage(arrival.flow, arrival.sent_at);

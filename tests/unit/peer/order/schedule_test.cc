@@ -330,6 +330,50 @@ TEST_F(Fetcher, TheLeewayFollowsALongerPathButNotOneLatePeer) {
   }
 }
 
+TEST_F(Fetcher, ItsWindowShrinksBehindAFullUplinkButNotAfterItsOwnPauses) {
+  const auto job = Start(Restore(1'000'000 * kMB), 16);
+  const auto owed = [&] {
+    uint64_t bytes = 0;
+    for (const FlowId id : job) bytes += link_.at(id).granted - link_.at(id).through;
+    return bytes;
+  };
+  for (int i = 0; i < 20; ++i) {
+    link_.now += 500ms;
+    link_.Run(1ms);
+  }
+  EXPECT_GT(owed(), 4 * kMB);
+  link_.AddForeignTraffic(150 * kMB);
+  link_.Run(20s);
+  EXPECT_LE(owed(), 8 * LinkSettings().least_range_bytes);
+}
+
+TEST_F(Fetcher, RestoresThatWaitForAFullUplinkDoNotKeepTheirServersPutsWaiting) {
+  link_.AddForeignTraffic(100 * kMB);
+  Start(Restore(100'000 * kMB));
+  link_.Run(20s);
+  const auto put = link_.Start(link_.NewProcess(), Put(100 * kMB));
+  link_.Run(1s);
+  EXPECT_GT(link_.Moved(put), 0);
+}
+
+TEST_F(Fetcher, RepairsRestBehindAQueueOnlyWhileThePoolServesRestores) {
+  link_.AddForeignTraffic(20 * kMB);
+  const auto repair = Start({.job = {.kind = wire::Job::REPAIR}, .bytes = 100'000 * kMB});
+  const auto moved_in_two_seconds = [&] {
+    const double before = link_.Moved(repair);
+    link_.Run(2s);
+    return link_.Moved(repair) - before;
+  };
+  EXPECT_GT(moved_in_two_seconds(), 2 * kRate / 10);
+  process_.NoteServedRestore(link_.now);
+  moved_in_two_seconds();
+  EXPECT_NEAR(moved_in_two_seconds(), 2 * kRate / 64, 2 * kRate / 200);
+  link_.foreign_traffic_ends = true;
+  process_.NoteServedRestore(link_.now);
+  moved_in_two_seconds();
+  EXPECT_GT(moved_in_two_seconds(), 2 * kRate * 0.9);
+}
+
 TEST_F(Fetcher, AnOldMeasurementProvesNothing) {
   EXPECT_NEAR(process_.ProvenBytesPerSecond(link_.now), kRate, kRate / 20);
   EXPECT_EQ(process_.ProvenBytesPerSecond(link_.now + 11s), 0);
