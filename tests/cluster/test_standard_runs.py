@@ -41,3 +41,11 @@ def test_the_main_job_stands_beside_a_perfect_link() -> None:
     figures = measure("narrow", "--nodes=4", "--scale=0.02", "--seconds=6", "--timeout=60", "--seed=1")
     assert float(figures["mean over perfect"]) > 0 and float(figures["short slowdown p99"]) > 0
     assert figures["wrong"] == "0"
+
+
+@pytest.mark.parametrize("store", ["kvtarn", "sockets"])
+def test_racks_behind_uplinks_stand_beside_plain_sockets(store: str) -> None:
+    tiny = ["--servers=8", "--racks=4", "--uplink-mbit=20", "--chunk-bytes=65536", "--seconds=2", "--seed=1"]
+    figures = measure("racks", "--cases=0.7-20ms", f"--stores={store}", *tiny)
+    assert float(figures["offered"]) > 0 and "goodput" in figures
+    assert figures["wrong"] == "0"

@@ -20,9 +20,8 @@ from pathlib import Path
 from typing import Any
 
 import engines
-import network
 from engines import Outcome
-from fabric import SPINE_ADDRESS, Fabric, entering, meta_address, move_to, server_address
+from fabric import ISOLATE, SPINE_ADDRESS, Fabric, entering, meta_address, move_to, server_address
 from harness import BINARY, run, wait_until
 from talks import WRITE_COST, Talks, Turn
 
@@ -94,7 +93,9 @@ async def be_server(options: argparse.Namespace, server: int, pipe: Connection) 
     while True:
         turns, began_at = await asyncio.to_thread(pipe.recv)
         if began_at is None:
-            pipe.send([await engines.store(engine, turn) for turn in turns])
+            for turn in turns:
+                await engines.store(engine, turn)
+            pipe.send([])
         else:
             pipe.send(await asyncio.gather(*(engines.serve(engine, turn, began_at) for turn in turns)))
 
@@ -178,7 +179,7 @@ def measure(options: argparse.Namespace) -> Report:
     outcomes = [outcome for pipe in pipes for outcome in pipe.recv()]
 
     peak, uplink_bytes = figures(outcomes, BEFORE_S, peak_ends, capacity), rates[1] * options.seconds
-    useful_mb = peak["goodput"] * fabric.capacity * options.seconds / 1e6
+    useful_mb = max(1, peak["goodput"] * fabric.capacity * options.seconds / 1e6)
     return {
         "peak": peak,
         "after": figures(outcomes, peak_ends + RECOVERY_S, peak_ends + AFTER_S, capacity),
@@ -197,7 +198,7 @@ def measure(options: argparse.Namespace) -> Report:
 if __name__ == "__main__":
     arguments = parse()
     if not arguments.isolated:
-        os.execvp(network.ISOLATE[0], [*network.ISOLATE, sys.executable, *sys.argv, "--isolated"])
+        os.execvp(ISOLATE[0], [*ISOLATE, sys.executable, *sys.argv, "--isolated"])
     report = measure(arguments)
     print(json.dumps(report))
     sys.exit(report["wrong_chunks"] > 0)

@@ -5,6 +5,8 @@ import json
 import subprocess
 from dataclasses import dataclass
 
+# Whatever runs under this has a network of its own, and takes its processes with it when it ends.
+ISOLATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 MTU = 9000
 SPINE_ADDRESS = "10.1.0.1"
 _CLONE_NEWNET = 0x40000000
