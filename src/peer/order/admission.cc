@@ -17,8 +17,8 @@ constexpr size_t kPeersThatProveARate = 4;
 constexpr double kDemandOfOverload = 0.8;
 // The shares of a restore's time that the line may then take, at that pace. A short line keeps the network as
 // full as a long one, and leaves slack for a pace that falls. After a mere burst, the pace is about to rise.
-constexpr double kTimeInLine = 0.3;
-constexpr double kTimeAlone = 0.8;
+constexpr double kTimeInLine = 0.5;
+constexpr double kTimeAlone = 1;
 constexpr double kTimeInABurst = 1.5;
 
 bool HasYetToBegin(const Line::Work& work) {

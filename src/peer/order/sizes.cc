@@ -17,7 +17,7 @@ constexpr int kHorizonsOfTheLate = 3;
 constexpr double kShareOfTheCongested = 0.5;
 // While the network is congested. That leaves room for the widest probe beside other traffic.
 constexpr Duration kLongestSharedQueue = 60ms;
-constexpr uint64_t kLeastRanges = 2;
+constexpr uint64_t kLeastRanges = 3;
 
 // A range goes over one connection, which on a fast link is much slower than the link: it has one core at
 // each end and one socket's buffer, and some clouds cap it. The slack allows for only so much of that.
