@@ -62,6 +62,10 @@ struct Timing {
   Duration FanOutCopyLife() const { return fan_out_idle * 3 / 2; }
   Duration LongestPlan() const { return 6 * max_lease; }
 
+  // A draining node asks again about a replica that it has been told is moving. A leader forgets the request
+  // after twice as long.
+  Duration DrainReminder() const { return 3 * claim_term; }
+
   // Time enough for a shard whose copies have fallen silent to be led and served again.
   Duration Failover() const { return 4 * copy_silence; }
 

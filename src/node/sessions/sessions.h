@@ -40,6 +40,7 @@ class Sessions {
 
   // These are for a key whose shard is attached.
   const Address& LeaderOf(const Key& key) const { return ShardFor(key).leader; }
+  Epoch EpochOf(const Key& key) const { return ShardFor(key).epoch; }
   // Adds an item about a replica to the leader's batch, with its scope and key filled in:
   //   Tell(key, &wire::Message::add_evictions).set_replica(id);
   template <typename Item>
