@@ -177,6 +177,7 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
       replica->object.members = std::move(members);
     table_.Publish(*replica);
     ssd_.Published(*replica, now);
+    drainer_.Published(*replica);
   }
 
   if (verdict.outcome() == wire::Verdict::PUBLISHED) {
@@ -191,9 +192,11 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
     if (replica != nullptr) Free(*replica);
     if (!verdict.needs_no_answer()) freed_.emplace_back(key, id);
     if (freed_.size() == kMostUnreportedFrees) ReportFreed();
+  } else if (verdict.outcome() == wire::Verdict::USE || verdict.move() != wire::Verdict::NO_MOVE) {
+    if (replica != nullptr) drainer_.Hear(*replica, verdict, now);
   } else if (verdict.outcome() == wire::Verdict::KEEP && replica != nullptr) {
     EvictorOf(*replica).Kept(*replica, verdict, now);
-    drainer_.Kept(*replica, verdict, now);
+    drainer_.Hear(*replica, verdict, now);
     ssd_.Kept(*replica, now);
   } else if (verdict.outcome() == wire::Verdict::PREFETCH || verdict.outcome() == wire::Verdict::READ_AHEAD) {
     if (replica != nullptr) ssd_.Prefetch(*replica, verdict.outcome() == wire::Verdict::READ_AHEAD, now);
@@ -219,6 +222,7 @@ void StorageNode::Free(Replica& replica) {
   if (replica.state == ReplicaState::kPublished) {
     if (table_.Find(replica.counterpart) == nullptr) counters_.set_evictions(counters_.evictions() + 1);
     EvictorOf(replica).Forget(replica);
+    drainer_.Forget(replica);
     ssd_.Freeing(replica);
   }
   if (replica.pins > 0) {
@@ -354,8 +358,9 @@ Instant StorageNode::Poll(Instant now) {
   unlisted_.ReportNew();
   for (size_t i = 0; i < ssd_.drive_count(); ++i)
     drainer_.SetEvacuating(static_cast<DriveId>(i), drive(i).evacuating());
-  drainer_.Poll(now);
-  Instant next = std::min(ssd_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict)));
+  const Instant drainer_due = taking_up() || ssd_.opening() ? kNever : drainer_.Poll(now);
+  Instant next =
+      std::min({ssd_due, drainer_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict))});
   if (!outbox().batches().empty() || reservation_queue_.size() > 0 || drainer_.draining()) rest_.Stir();
   if (rest_.Review(now) && ssd_.idle()) {
     KVTARN_REACHED("node_rests");
@@ -394,9 +399,8 @@ bool StorageNode::MustStay() {
 }
 
 void StorageNode::SetDraining(bool draining) {
-  if (draining == drainer_.draining()) return;
+  if (!drainer_.SetDraining(draining)) return;
   KVTARN_LOG(kInfo, draining ? "draining" : "no longer draining", {"replicas", table_.size()});
-  drainer_.SetDraining(draining);
   next_heartbeat_ = {};
 }
 
@@ -473,7 +477,7 @@ wire::NodeStatus StorageNode::Status(Instant now) const {
   status.set_up(true);
   status.set_incarnation(Raw(incarnation_));
   status.set_back_within_us(ToMicros(back_within_));
-  status.set_draining(drainer_.draining());
+  drainer_.Describe(status);
   status.set_on_leave(now < on_leave_until_);
   status.set_drives_probing(ssd_.CountProbing());
   status.set_drives_unwritable(ssd_.CountUnwritable());

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "meta/leader/copies/copy_tickets.h"
+#include "meta/leader/copies/drains.h"
 #include "meta/leader/copies/repairs.h"
 #include "meta/leader/nodes/inventories.h"
 #include "meta/leader/reads/fan_out.h"
@@ -23,7 +24,7 @@ struct Leader {
   Instant Poll() {
     leadership.racks().FollowLabels();
     return std::min({bars.Poll(), rebuild.Poll(), claims.Poll(), confirmations.Poll(), copies.Poll(),
-                     inventories.Poll(), removals.Poll(), wishes.Poll(), fan_out.Poll()});
+                     drains.Poll(), inventories.Poll(), removals.Poll(), wishes.Poll(), fan_out.Poll()});
   }
 
   // Chores are the work that grows with the index: walking it to sweep, count and repair it. They are done in
@@ -55,6 +56,7 @@ struct Leader {
   Rechecks readers_rechecks{leadership, sessions};  // Apart, so that no reader can hold up the others.
   Surplus surplus{leadership, sessions, removals, copies, confirmations, rechecks};
   Repairs repairs{leadership, sessions, removals, copies, confirmations, rechecks, surplus};
+  Drains drains{leadership, sessions, removals, confirmations, rechecks, repairs};
   Inventories inventories{leadership, sessions, removals, bars, rebuild};
   Sweeper sweeper{leadership, sessions, removals};
   FanOut fan_out{leadership, sessions};

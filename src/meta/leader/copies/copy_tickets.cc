@@ -24,7 +24,7 @@ CopyTickets::~CopyTickets() {
 }
 
 void CopyTickets::Order(const Object& object, const Replicas& sources, Slot target, Tier tier,
-                        Purpose purpose, bool protects, bool into_room) {
+                        Purpose purpose, bool protects, bool into_room, bool paced_by_source) {
   KVTARN_CHECK(sources.size() == 1 || sources.size() == object.data_pieces);
   uint32_t piece = object.PieceOf(sources.front().id);
   if (sources.size() > 1) {
@@ -40,6 +40,7 @@ void CopyTickets::Order(const Object& object, const Replicas& sources, Slot targ
                     .purpose = purpose,
                     .protects = protects,
                     .into_room = into_room,
+                    .paced_by_source = paced_by_source,
                     .ordered_at = leadership_.now()};
   for (const Replica& source : sources) ticket.sources.push_back({source, sessions_.NodeIdOf(source.slot)});
   std::vector<CopyTicket>& tickets = tickets_[object.key];
@@ -325,8 +326,8 @@ void CopyTickets::CountRepair(const CopyTicket& ticket, int change) {
   repairs_ended_ += change < 0;
   // A node reads its sources one after another, so each of them is busy for only its share of the time.
   const int whole = change * static_cast<int>(Node::kWholeRepair);
-  for (const Source& source : ticket.sources)
-    leadership_.fleet()[source.node].repairs += whole / static_cast<int>(ticket.sources.size());
+  const int each = ticket.paced_by_source ? 0 : whole / static_cast<int>(ticket.sources.size());
+  for (const Source& source : ticket.sources) leadership_.fleet()[source.node].repairs += each;
   leadership_.fleet()[ticket.target_node].repairs += whole;
 }
 

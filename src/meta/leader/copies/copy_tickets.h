@@ -28,7 +28,7 @@ class CopyTickets {
   // Of one source, a copy. Of several, which are all of an object's pieces but one, that one, rebuilt. Every
   // session must be open.
   void Order(const Object& object, const Replicas& sources, Slot target, Tier tier, Purpose purpose,
-             bool protects = false, bool into_room = false);
+             bool protects = false, bool into_room = false, bool paced_by_source = false);
 
   // The object is about to lose a replica by a writer's doing. Its repairs then have no more rights than a
   // Put (R18).
@@ -72,6 +72,7 @@ class CopyTickets {
     Purpose purpose;
     bool protects;
     bool into_room = false;
+    bool paced_by_source = false;  // It takes none of that node's places for repairs.
     Instant ordered_at;
     Instant lapses_at;
     bool overdue = false;

@@ -287,7 +287,11 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   const auto busy = [&](const Replica& source) {
     return sessions_.NodeOf(source.slot).repairs >= kMaxRepairsPerNode;
   };
-  if (std::ranges::any_of(sources, busy)) return false;
+  // A node that is being emptied limits its own copies. If they waited here as well, in the queues of many
+  // shards, the most used would no longer go first.
+  const bool paced = moving != nullptr && moving->id == leaving && sources.front().slot == moving->slot &&
+                     MayBeLeaving(sessions_, *moving);
+  if (!paced && std::ranges::any_of(sources, busy)) return false;
 
   // A piece that leaves its node may stay in its own rack.
   std::optional<NodeId> target =
@@ -335,7 +339,7 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   if (precaution) KVTARN_REACHED("restarting_node_replaced_at_once");
   // The copy lands in memory, as a Put does, and its node demotes it.
   copies_.Order(object, sources, *sessions_.OpenOf(*target), Tier::kMemory, wire::CopyOrder::REPAIR, protects,
-                into_room);
+                into_room, paced);
   return true;
 }
 

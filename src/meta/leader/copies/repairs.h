@@ -28,8 +28,10 @@ class Repairs {
         rechecks_(rechecks),
         surplus_(surplus) {}
 
-  // Queues a copy that lets `leaving` go. If the queue is full, its node will propose it again.
+  // Queues a copy that lets `leaving` go. If the queue is full, its node will ask again.
   void MakeWayFor(const Record& record, ReplicaId leaving);
+  // Whether a copy of the object is queued or under way.
+  bool IsBusyWith(const Key& key) const { return queued_.contains(key) || copies_.IsRepairing(key); }
   // The same copy, of a replica on a slow node. It is not queued, where it would delay those that matter.
   void TryToBypass(const Key& key, ReplicaId slow);
 

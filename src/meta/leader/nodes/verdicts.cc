@@ -39,7 +39,10 @@ void Report(Leader& leader, Slot from, const wire::ReplicaReport& report) {
   const std::string& node = leader.sessions.NodeOf(from).name;
   if (report.state() == wire::ReplicaReport::LINGERING) return leader.removals.Lingers(id, node);
   for (Rechecks* rechecks : {&leader.rechecks, &leader.readers_rechecks}) rechecks->Hear(key, id, report);
-  if (report.state() == wire::ReplicaReport::HELD) return leader.confirmations.Held(key, id);
+  if (report.state() == wire::ReplicaReport::HELD) {
+    leader.confirmations.Held(key, id);
+    return leader.drains.Resume(key);
+  }
   const bool seal_was_false = leader.confirmations.NotHeld(key, id);
 
   const bool damaged = report.state() == wire::ReplicaReport::DAMAGED;

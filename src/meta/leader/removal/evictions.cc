@@ -46,47 +46,6 @@ void Unlist(const Proposal& proposal, Record& record, Cause cause) {
   if (free_at > leader.leadership.now()) proposal.Keep(kLongAgo, free_at);
 }
 
-// A drain that has too few racks leaves an object with two replicas in one. That rack may have been taken
-// away a moment ago, with the blessing of the restart gate, which counted on the replica that is now to go:
-//   1. The gate says that rack A may restart. An object has two pieces there, but one of them is also on node
-//   N.
-//   2. A loses power. For up to 1.5 s its nodes still count as present.
-//   3. N is drained, and its piece goes since A has that too. The object is lost.
-// So the successors must first answer. From then on the drain or bad drive is known, and the gate says no.
-void DrainOnceSuccessorsAnswer(Leader& leader, const Record& record, const Replica& leaving) {
-  const Replicas successors = StandInsFor(leader.sessions, record, leaving);
-  leader.rechecks.Begin(
-      record.object, successors, [&leader, key = record.object.key, leaving, successors](const auto&) {
-        std::optional<Record> latest = leader.removals.Find(key);
-        if (!latest || latest->Find(leaving.id) == nullptr || !leader.sessions.IsOpen(leaving.slot) ||
-            !MayBeLeaving(leader.sessions, leaving) || leader.confirmations.IsAwaiting(key) ||
-            StandInsFor(leader.sessions, *latest, leaving) != successors ||
-            !leader.repairs.MayLeave(*latest, leaving))
-          return;
-        KVTARN_REACHED("replica_drained_into_a_shared_rack");
-        leader.removals.DropOne(*latest, Cause::kDrained, leaving.id);
-      });
-}
-
-// The object must outlive the replica, so the replica first gets a successor.
-void Drain(const Proposal& proposal, Record& record) {
-  Leader& leader = proposal.leader;
-  const Replica leaving = *record.Find(proposal.replica);
-  if (!leader.repairs.MayLeave(record, leaving)) {
-    leader.repairs.MakeWayFor(record, proposal.replica);
-    return proposal.KeepBriefly();
-  }
-  if (leader.confirmations.IsAwaiting(proposal.key)) return proposal.KeepBriefly();
-  const auto stays = [&](const Replica& replica) { return replica.slot != leaving.slot; };
-  if (!leader.leadership.racks().OutliveAny(record, stays) &&
-      !KVTARN_MUTANT("drain_trusts_silent_successors")) {
-    DrainOnceSuccessorsAnswer(leader, record, leaving);
-    return proposal.KeepBriefly();
-  }
-  KVTARN_REACHED("replica_drained");
-  Unlist(proposal, record, Cause::kDrained);
-}
-
 // Whether the object is as well protected without the replica, as after a drain or a node's return.
 bool IsSurplus(const Leader& leader, const Record& record, const Replica& replica) {
   const auto other = [&](const Replica& each) { return each.id != replica.id; };
@@ -198,6 +157,10 @@ void Evict(Leader& leader, Slot from, const wire::Eviction& request) {
                           FromMicros(request.idle_us())};
   std::optional<Record> record = leader.removals.Find(proposal.key);
   const Replica* listed = record ? record->Find(proposal.replica) : nullptr;
+  if (request.asks_use()) {
+    if (listed != nullptr) leader.drains.TellUse(from, *record, request);
+    return;
+  }
   if (listed == nullptr || leader.leadership.OldLeasesEndAt() > leader.leadership.now()) {
     const Instant free_at = leader.removals.FreeAt(proposal.replica);
     if (free_at > leader.leadership.now()) return proposal.Keep(kLongAgo, free_at);
@@ -210,7 +173,7 @@ void Evict(Leader& leader, Slot from, const wire::Eviction& request) {
   if (leader.leadership.rebuilding() && (request.leaving() || request.demotion() == wire::Eviction::UNABLE))
     return proposal.KeepBriefly();
   leader.confirmations.Pursue(*record);
-  if (request.leaving()) return Drain(proposal, *record);
+  if (request.leaving()) return leader.drains.Ask(*record, proposal.replica);
   EvictCold(proposal, *record, request);
 }
 
