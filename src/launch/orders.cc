@@ -34,11 +34,12 @@ void AwaitVersion(const wire::ShardMap& map, const net::Identity& identity, uint
 }  // namespace
 
 absl::Status GiveOrder(const wire::ShardMap& map, const net::Identity& identity, const std::string& node,
-                       wire::NodeOrder::Kind kind) {
+                       wire::NodeOrder::Kind kind, Incarnation only_for) {
   wire::Message request;
   request.set_pool(map.pool());
   request.mutable_node_order()->set_node(node);
   request.mutable_node_order()->set_kind(kind);
+  request.mutable_node_order()->set_only_for(Raw(only_for));
   const Instant deadline = Now() + kPoolPatience;
   for (int turn = 0; Now() < deadline && map.servers_size() > 0; std::this_thread::sleep_for(kPollInterval)) {
     const Address& server = map.servers(turn % map.servers_size()).address();

@@ -3,6 +3,7 @@
 
 #include <absl/status/status.h>
 
+#include "base/ids.h"
 #include "net/identity.h"
 #include "wire/actor.h"
 
@@ -11,6 +12,6 @@ namespace kvtarn::launch {
 // Asks the map's servers in turn, until etcd has the order or one of them refuses it (InvalidArgument). Then
 // waits until each server that answers has learned of it. Blocks.
 absl::Status GiveOrder(const wire::ShardMap& map, const net::Identity& identity, const std::string& node,
-                       wire::NodeOrder::Kind kind);
+                       wire::NodeOrder::Kind kind, Incarnation only_for = {});
 
 }  // namespace kvtarn::launch

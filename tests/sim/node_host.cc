@@ -194,10 +194,11 @@ void NodeHost::RepeatDrainOrder(uint64_t command, uint64_t orders_changed_in) {
                    [=, this] { RepeatDrainOrder(command, orders_changed_in); });
 }
 
-void NodeHost::Order(wire::NodeOrder::Kind kind, const Address& through) {
+void NodeHost::Order(wire::NodeOrder::Kind kind, const Address& through, Incarnation only_for) {
   auto message = std::make_shared<wire::Message>();
   message->mutable_node_order()->set_node(name());
   message->mutable_node_order()->set_kind(kind);
+  message->mutable_node_order()->set_only_for(Raw(only_for));
   message->mutable_node_order()->set_as_of(stage_.etcd.record().version);
   stage_.network.Send(*stage_.network.Find("client0"), through, std::move(message));
 }

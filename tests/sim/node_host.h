@@ -34,7 +34,7 @@ class NodeHost final : public Process {
   // What `kvtarn drain` does: it repeats the order, or its cancellation, until etcd has it.
   void SetDraining(bool draining);
   // Sends one request from the first client's machine, which may be lost or refused.
-  void Order(wire::NodeOrder::Kind kind, const Address& through);
+  void Order(wire::NodeOrder::Kind kind, const Address& through, Incarnation only_for = {});
   // Flips a bit of a replica that it holds.
   void Damage(ReplicaFacts& replica);
   void BreakConnectionsTo(const Process& node) override { mover_.BreakConnectionsTo(node); }

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <string>
 
+#include "base/ids.h"
+
 namespace kvtarn::meta {
 
 struct NodeOrder {
@@ -16,6 +18,8 @@ struct NodeOrder {
 
   Kind kind = Kind::kDrain;
   uint64_t given_in = 0;  // A version of the record.
+  // Unless this is zero, a drain ends once the node has started again, and so has another incarnation.
+  Incarnation only_for{};
 
   bool operator==(const NodeOrder&) const = default;
 };

@@ -11,10 +11,10 @@ using Kind = NodeOrder::Kind;
 constexpr size_t kMaxWaiting = 256;
 constexpr Duration kHeldFor = 5s;
 // Room for 2,000 nodes with names of 40 bytes.
-constexpr size_t kMaxOrderBytes = 128 << 10;
+constexpr size_t kMaxOrderBytes = 144 << 10;
 
 // About what an order adds to the record.
-size_t SizeOf(const std::string& node) { return 20 + node.size(); }
+size_t SizeOf(const std::string& node) { return 31 + node.size(); }
 
 std::optional<Kind> WantedBy(const wire::NodeOrder& request) {
   if (request.kind() == wire::NodeOrder::CANCEL) return std::nullopt;
@@ -55,7 +55,7 @@ void OrderChanges::Plan(PoolRecord& next) {
     if (overtaken || !record_.Contains(order.as_of()) || !Objection(order, next).empty()) continue;
     next.orders_changed_in = next.version + 1;
     if (const std::optional<Kind> kind = WantedBy(order)) {
-      next.orders[order.node()] = {*kind, next.orders_changed_in};
+      next.orders[order.node()] = {*kind, next.orders_changed_in, Incarnation{order.only_for()}};
     } else {
       next.orders.erase(order.node());
     }

@@ -165,6 +165,7 @@ std::string Serialize(const PoolRecord& record) {
     out.set_node(node);
     out.set_retired(order.kind == NodeOrder::Kind::kRetire);
     out.set_given_in(order.given_in);
+    out.set_only_for(Raw(order.only_for));
   }
   pool.set_orders_changed_in(record.orders_changed_in);
   for (const ShardRecord& shard : record.shards) {
@@ -246,7 +247,7 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
   }
   for (const auto& in : pool.orders())
     record.orders[in.node()] = {in.retired() ? NodeOrder::Kind::kRetire : NodeOrder::Kind::kDrain,
-                                in.given_in()};
+                                in.given_in(), Incarnation{in.only_for()}};
   record.orders_changed_in = pool.orders_changed_in();
   for (const auto& in : pool.shards()) {
     ShardRecord shard{

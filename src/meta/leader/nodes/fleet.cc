@@ -5,6 +5,7 @@
 #include "base/names.h"
 #include "base/probe.h"
 #include "kvtarn/limits.h"
+#include "wire/incarnations.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -146,6 +147,13 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
       order != orders_.end() && order->second.kind == NodeOrder::Kind::kRetire &&
       (heartbeat.map_version() >= order->second.given_in || KVTARN_MUTANT("old_heartbeat_ends_retirement"))) {
     KVTARN_REACHED("retired_node_returned");
+    LapseOrder(node.name);
+  }
+  if (const auto order = orders_.find(node.name);
+      order != orders_.end() && order->second.only_for != Incarnation{} &&
+      !ServedThroughout(order->second.only_for, incarnation) &&
+      heartbeat.map_version() >= order->second.given_in && !KVTARN_MUTANT("departure_outlasts_restart")) {
+    KVTARN_REACHED("departed_node_returned");
     LapseOrder(node.name);
   }
   ApplyOrder(node);
