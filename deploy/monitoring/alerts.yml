@@ -135,6 +135,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is heard, but cannot move payload. Check the network's MTU, and for forbidden system calls."
 
+      - alert: KvtarnNodeStaysDrained
+        expr: kvtarn_node_draining > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has taken no replicas for an hour. Stop it, or run kvtarn drain --cancel."
+
       - alert: KvtarnSsdFailed
         expr: kvtarn_node_ssd_failed > 0
         labels: {severity: warning}

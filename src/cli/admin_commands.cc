@@ -1,4 +1,4 @@
-// explain, drain, retire and recover: looking after a pool.
+// explain, retire and recover: looking after a pool.
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
@@ -8,12 +8,13 @@
 #include "base/status.h"
 #include "base/timing.h"
 #include "base/units.h"
+#include "cli/admin_flags.h"
 #include "cli/commands.h"
+#include "cli/drain_commands.h"
 #include "cli/patterns.h"
 #include "cli/pool_flags.h"
 #include "cli/table.h"
 #include "launch/local_pool.h"
-#include "launch/orders.h"
 #include "launch/survey.h"
 #include "launch/usage.h"
 #include "meta/control/gateway.h"
@@ -25,46 +26,6 @@ namespace kvtarn::cli {
 namespace {
 
 using launch::Survey;
-
-constexpr Duration kAskPatience = 5s;
-constexpr Duration kPollInterval = 100ms;
-
-struct AdminFlags {
-  PoolFlags pool;
-  std::string name;  // Of the server.
-  KeyFlags key;
-  Duration stall = 1min;
-  bool cancel = false;
-  bool dead = false;
-};
-
-absl::StatusOr<Survey> Look(AdminFlags& flags) {
-  KVTARN_TRY(Resolve(flags.pool));
-  // A server would only hang up on the order, which looks like a failure of the network.
-  if (ScopeOf(flags.pool).level != Scope::Level::kPool)
-    return absl::PermissionDeniedError("only the pool's own token may drain or retire a server");
-  return launch::ToChange(launch::TakeSurvey(flags.pool.address, flags.pool.identity()));
-}
-
-// Waits until `left` says none, printing how it goes. Fails if that number has not fallen for `stall`.
-absl::Status CountDown(const AdminFlags& flags, const std::string& noun,
-                       const std::function<std::optional<uint64_t>()>& left) {
-  uint64_t least = UINT64_MAX;
-  Instant next_line{};
-  for (Instant fell = Now(); Now() < fell + flags.stall; std::this_thread::sleep_for(kPollInterval)) {
-    const std::optional<uint64_t> count = left();
-    if (count == 0) return absl::OkStatus();
-    if (!count || *count >= least) continue;
-    least = *count;
-    fell = Now();
-    if (fell < next_line) continue;
-    next_line = fell + 1s;
-    absl::FPrintF(stderr, "%s: %s to move: %d\n", flags.name, noun, least);
-  }
-  return absl::DeadlineExceededError(
-      absl::StrCat("no ", noun, " have left ", flags.name, " for ", FormatDuration(flags.stall),
-                   "; they need other servers with room. The pool keeps trying: see `kvtarn status`"));
-}
 
 // What the user may have meant, if the leader knows nothing of the key.
 std::string Hint(const AdminFlags& flags, const net::Identity& identity) {
@@ -140,101 +101,6 @@ absl::Status Explain(AdminFlags& flags) {
   absl::PrintF("%s\n%s", found.summary(), FormatTable(rows));
   if (found.replicas().empty()) absl::PrintF("%s", Hint(flags, identity));
   return pieces_up.size() >= object.data_pieces && !found.held() ? absl::OkStatus() : absl::NotFoundError("");
-}
-
-// Whether the metadata servers agree with a node that says that it is empty. Its heartbeats must have told
-// them so too: if it were stopped before the next one, it would be taken for a failure.
-bool IsEmptyInTheIndex(const AdminFlags& flags) {
-  const absl::StatusOr<Survey> survey = launch::SurveyMeta(flags.pool.address, flags.pool.identity());
-  if (!survey.ok() || survey->shards == 0 || survey->unserved_shards() + survey->rebuilding_shards > 0)
-    return false;
-  const auto unaware = [&](const wire::NodeStatus& node) {
-    return node.name() == flags.name && node.up() && !node.emptied();
-  };
-  const auto lists_it = [&](const wire::MetaStatus::Shard& shard) {
-    return std::ranges::count(shard.draining_holders(), flags.name) > 0;
-  };
-  return !survey->unreachable_holders.contains(flags.name) &&
-         std::ranges::none_of(survey->meta, [&](const Survey::Meta& server) {
-           return std::ranges::any_of(server.status.nodes(), unaware) ||
-                  std::ranges::any_of(server.status.leads(), lists_it);
-         });
-}
-
-absl::Status Order(const AdminFlags& flags, const Survey& survey, wire::NodeOrder::Kind kind) {
-  return launch::GiveOrder(survey.map, flags.pool.identity(), flags.name, kind);
-}
-
-// Fails if another node has taken its address.
-absl::StatusOr<wire::NodeStatus> AskNodeItself(const AdminFlags& flags, const Address& address) {
-  wire::NodeMessage question;
-  question.mutable_status_request();
-  const absl::StatusOr<wire::NodeMessage> answer =
-      net::AskNode(address, flags.pool.identity(), question, kAskPatience);
-  KVTARN_TRY(answer.status());
-  if (const std::string& name = answer->node_status().name(); name != flags.name) {
-    return absl::FailedPreconditionError(
-        absl::StrCat("its address, ", address, ", is now that of '", absl::CHexEscape(name),
-                     "'. If it is gone for good, use `kvtarn retire --dead`"));
-  }
-  return answer->node_status();
-}
-
-// A node that is running learns of it with its next heartbeat, and until then refuses Puts.
-absl::Status CancelDrain(const AdminFlags& flags, const Survey& survey, const Address& address) {
-  KVTARN_TRY(Order(flags, survey, wire::NodeOrder::CANCEL));
-  const Instant deadline = Now() + kAskPatience;
-  const auto drains = [&](const wire::NodeStatus& node) {
-    return node.name() == flags.name && node.draining();
-  };
-  const auto avoids_it = [&](const Survey::Meta& server) {
-    return std::ranges::any_of(server.status.nodes(), drains);
-  };
-  while (
-      Now() < deadline &&
-      (drains(AskNodeItself(flags, address).value_or(wire::NodeStatus())) ||
-       std::ranges::any_of(
-           launch::SurveyMeta(flags.pool.address, flags.pool.identity()).value_or(Survey()).meta, avoids_it)))
-    std::this_thread::sleep_for(kPollInterval);
-  return absl::OkStatus();
-}
-
-// A drain stays with a name after the pool has forgotten the node.
-bool HasDrainOrder(const AdminFlags& flags, const Survey& survey) {
-  return std::ranges::count(survey.map.draining(), flags.name) > 0;
-}
-
-absl::Status Drain(AdminFlags& flags, const Survey& survey) {
-  const auto node = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
-  if (node == survey.nodes.end()) {
-    if (flags.cancel && HasDrainOrder(flags, survey)) return Order(flags, survey, wire::NodeOrder::CANCEL);
-    return absl::InvalidArgumentError(
-        absl::StrCat("the pool has no node '", flags.name, "'; see `kvtarn status`"));
-  }
-  Address address = node->address();
-  if (flags.cancel) return CancelDrain(flags, survey, address);
-  if (const absl::Status status = AskNodeItself(flags, address).status(); !status.ok()) {
-    return absl::Status(status.code(), absl::StrCat(flags.name, " cannot be drained: ", status.message()));
-  }
-  KVTARN_TRY(Order(flags, survey, wire::NodeOrder::DRAIN));
-
-  // The node may restart meanwhile, at another address.
-  KVTARN_TRY(CountDown(flags, "replicas", [&]() -> std::optional<uint64_t> {
-    const absl::StatusOr<wire::NodeStatus> answer = AskNodeItself(flags, address);
-    if (!answer.ok()) {
-      const Survey latest = launch::SurveyMeta(flags.pool.address, flags.pool.identity()).value_or(Survey());
-      const auto moved = std::ranges::find(latest.nodes, flags.name, &wire::NodeStatus::name);
-      if (moved != latest.nodes.end() && moved->up()) address = moved->address();
-      return std::nullopt;
-    }
-    // A node that has just started counts nothing until it has read its SSD, which it does before it
-    // attaches.
-    const uint64_t replicas = answer->stats().replicas();
-    if (answer->unattached_shards() > 0 || (replicas == 0 && !IsEmptyInTheIndex(flags))) return std::nullopt;
-    return replicas;
-  }));
-  absl::PrintF("%s is empty, and can be stopped\n", flags.name);
-  return absl::OkStatus();
 }
 
 absl::Status NotDead(const std::string& name) {
@@ -315,7 +181,9 @@ absl::Status RetireDeadNode(const AdminFlags& flags, const Survey& survey) {
 }
 
 absl::Status Retire(AdminFlags& flags) {
-  const absl::StatusOr<Survey> survey = Look(flags);
+  KVTARN_TRY(ResolveAsOwner(flags));
+  const absl::StatusOr<Survey> survey =
+      launch::ToChange(launch::TakeSurvey(flags.pool.address, flags.pool.identity()));
   KVTARN_TRY(survey.status());
   const auto server = std::ranges::find(survey->meta, flags.name, &Survey::Meta::name);
   const bool is_node = std::ranges::count(survey->nodes, flags.name, &wire::NodeStatus::name) > 0;
@@ -338,14 +206,6 @@ absl::Status Retire(AdminFlags& flags) {
   return absl::OkStatus();
 }
 
-AdminFlags& AddMovingFlags(Command& command, const std::string& what, const std::string& help) {
-  auto& flags = command.Keep<AdminFlags>();
-  command.Add(what, flags.name, help).Required();
-  AddPoolFlags(command, flags.pool);
-  command.Add("--timeout", flags.stall, "Stop waiting once nothing has moved for this long");
-  return flags;
-}
-
 void AddExplain(Command& kvtarn) {
   Command& explain = kvtarn.Subcommand("explain", "Say where a key is, or why it misses");
   explain.Footer("Exits 1 if the key would miss. It takes no lease, and does not count as a use.");
@@ -353,20 +213,6 @@ void AddExplain(Command& kvtarn) {
   AddPoolFlags(explain, flags.pool);
   AddKey(explain, flags.key);
   explain.Run([&flags] { return Explain(flags); });
-}
-
-void AddDrain(Command& kvtarn) {
-  Command& drain =
-      kvtarn.Subcommand("drain", "Move a node's replicas to other nodes, and wait until it is empty");
-  drain.Footer(
-      "The node keeps running. It takes nothing new, even after a restart or a long absence, until the\n"
-      "drain is cancelled or the node is retired with --dead.");
-  AdminFlags& flags = AddMovingFlags(drain, "NODE", "Its name");
-  drain.Add("--cancel", flags.cancel, "Let it take replicas again");
-  drain.Run([&flags] {
-    const absl::StatusOr<Survey> survey = Look(flags);
-    return survey.ok() ? Drain(flags, *survey) : survey.status();
-  });
 }
 
 void AddRetire(Command& kvtarn) {
@@ -382,7 +228,7 @@ void AddRetire(Command& kvtarn) {
 
 void AddAdminCommands(Command& kvtarn) {
   AddExplain(kvtarn);
-  AddDrain(kvtarn);
+  AddDrainCommands(kvtarn);
   AddRetire(kvtarn);
   AddRecoverCommand(kvtarn);
 }

@@ -9,9 +9,8 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "cli/commands.h"
+#include "cli/configured_server.h"
 #include "cli/pool_flags.h"
-#include "cli/server_flags.h"
-#include "cli/settings.h"
 #include "cli/table.h"
 #include "launch/problems.h"
 #include "launch/restart_gate.h"
@@ -190,32 +189,13 @@ absl::Status AnswerMayRestart(const StatusFlags& flags) {
   return objection->empty() ? absl::OkStatus() : absl::UnavailableError("");
 }
 
-// For a service manager, which knows a server only by its settings file and its variables. This command's
-// own flags beat both, as the server's would.
-absl::Status AskAboutServer(StatusFlags& flags) {
-  ServerFlags server{.listen = kDefaultMetaAddress, .identity = flags.pool.identity()};
-  std::string meta_servers;
-  std::string etcd;
-  Command settings("", "");
-  AddServerFlags(settings, server);
-  AddAddressList(settings, "--address", meta_servers, "");
-  settings.Add("--etcd", etcd, "");
-  KVTARN_TRY(settings.ReadSettingsOfServer(flags.server_config));
-
-  flags.may_restart = server.name.empty() ? HostName() : server.name;
-  // A machine's variables may be meant for both kinds of server. A file is for one.
-  flags.of_node = HasKey(flags.server_config, "address") || (!meta_servers.empty() && etcd.empty());
-  // A metadata server is asked itself.
-  const std::string& own_address = server.advertise.empty() ? server.listen : server.advertise;
-  if (flags.pool.address.empty()) flags.pool.address = flags.of_node ? meta_servers : own_address;
-  if (flags.pool.tls_dir.empty()) flags.pool.tls_dir = server.identity.tls_dir;
-  flags.pool.token = server.identity.token;
-  flags.pool.token_file = server.identity.token_file;
-  return absl::OkStatus();
-}
-
 absl::Status ShowStatus(StatusFlags& flags) {
-  if (!flags.server_config.empty()) KVTARN_TRY(AskAboutServer(flags));
+  if (!flags.server_config.empty()) {
+    const absl::StatusOr<ConfiguredServer> server = FindServer(flags.server_config, flags.pool);
+    KVTARN_TRY(server.status());
+    flags.may_restart = server->name;
+    flags.of_node = server->is_node;
+  }
   KVTARN_TRY(Resolve(flags.pool));
   if (!flags.may_restart.empty()) return AnswerMayRestart(flags);
   if (flags.wait > 0s) return absl::InvalidArgumentError("--wait goes with --may-restart");

@@ -232,6 +232,9 @@ std::vector<std::string> Problems(const Survey& survey) {
         "these. "
         "Add a node, or run `kvtarn drain --cancel NODE`.");
   }
+  name(
+      Naming(survey.nodes, [](const auto& n) { return n.started_draining() && n.stats().replicas() == 0; }),
+      "started again after a drain, and so takes no replicas. Run `kvtarn drain --cancel NODE`, or stop it.");
   if (DrainsIntoSharedRacks(survey))
     problems.emplace_back(
         "A drain is under way, and the racks are so few that objects may come to share one.");

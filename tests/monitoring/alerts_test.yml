@@ -171,6 +171,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="KvtarnPayloadStuck", instance="stuck"}', value: 1}
 
+  - name: one node is being drained, and another has come back drained
+    interval: 1m
+    input_series:
+      - {series: 'kvtarn_node_draining{instance="leaving"}', values: 0x60 1x10}
+      - {series: 'kvtarn_node_draining{instance="back"}', values: 1x70}
+    promql_expr_test:
+      - eval_time: 70m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="KvtarnNodeStaysDrained", instance="back"}', value: 1}
+
   - name: one disk has died, and another is worn and corrupts a chunk
     interval: 1m
     input_series:

@@ -1,0 +1,270 @@
+#include "cli/drain_commands.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "base/status.h"
+#include "base/timing.h"
+#include "base/units.h"
+#include "cli/configured_server.h"
+#include "launch/problems.h"
+#include "net/ask.h"
+#include "net/clock.h"
+
+namespace kvtarn::cli {
+namespace {
+
+using launch::Count;
+using launch::Survey;
+
+// Ends the process when its time is up, whatever server it is waiting for, and says what was left.
+class Deadline {
+ public:
+  // With no time, it never does.
+  Deadline(std::string node, Duration within) : node_(std::move(node)), within_(within) {
+    if (within > 0s) thread_ = std::jthread(std::bind_front(&Deadline::Watch, this));
+  }
+
+  void NoteLeft(const wire::NodeStats& stats) {
+    const std::lock_guard lock(mutex_);
+    left_ = stats;
+  }
+  void NoteOrdered() {
+    const std::lock_guard lock(mutex_);
+    ordered_ = true;
+  }
+  // The command has its own ending to tell.
+  void Cancel() { thread_ = {}; }
+
+ private:
+  void Watch(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    const Duration to_exit = std::min<Duration>(within_ / 10, 50ms);
+    if (wake_.wait_for(lock, stop, within_ - to_exit, [&] { return stop.stop_requested(); })) return;
+    if (ordered_) {
+      absl::PrintF(
+          "Time is up. %s still has %s, of %s. The most used have gone first, and the drain goes on.\n",
+          node_, Count(left_.replicas(), "replica"),
+          FormatSize(left_.memory_used_bytes() + left_.ssd_used_bytes()));
+    } else {
+      absl::FPrintF(stderr, "kvtarn: the drain of %s was not confirmed within %s; see `kvtarn status`\n",
+                    node_, FormatDuration(within_));
+    }
+    std::fflush(stdout);
+    std::_Exit(ordered_ ? 0 : 3);
+  }
+
+  const std::string node_;
+  const Duration within_;
+  std::mutex mutex_;
+  std::condition_variable_any wake_;
+  wire::NodeStats left_;
+  bool ordered_ = false;
+  std::jthread thread_;
+};
+
+// Whether the metadata servers agree with a node that says that it is empty. Its heartbeats must have told
+// them so too: if it were stopped before the next one, it would be taken for a failure.
+bool IsEmptyInTheIndex(const AdminFlags& flags) {
+  const absl::StatusOr<Survey> survey = launch::SurveyMeta(flags.pool.address, flags.pool.identity());
+  if (!survey.ok() || survey->shards == 0 || survey->unserved_shards() + survey->rebuilding_shards > 0)
+    return false;
+  const auto unaware = [&](const wire::NodeStatus& node) {
+    return node.name() == flags.name && node.up() && !node.emptied();
+  };
+  const auto lists_it = [&](const wire::MetaStatus::Shard& shard) {
+    return std::ranges::count(shard.draining_holders(), flags.name) > 0;
+  };
+  return !survey->unreachable_holders.contains(flags.name) &&
+         std::ranges::none_of(survey->meta, [&](const Survey::Meta& server) {
+           return std::ranges::any_of(server.status.nodes(), unaware) ||
+                  std::ranges::any_of(server.status.leads(), lists_it);
+         });
+}
+
+// Fails if another node has taken its address.
+absl::StatusOr<wire::NodeStatus> AskNodeItself(const AdminFlags& flags, const Address& address) {
+  wire::NodeMessage question;
+  question.mutable_status_request();
+  const absl::StatusOr<wire::NodeMessage> answer =
+      net::AskNode(address, flags.pool.identity(), question, kAskPatience);
+  KVTARN_TRY(answer.status());
+  if (const std::string& name = answer->node_status().name(); name != flags.name) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("its address, ", address, ", is now that of '", absl::CHexEscape(name),
+                     "'. If it is gone for good, use `kvtarn retire --dead`"));
+  }
+  return answer->node_status();
+}
+
+absl::Status NoSuchNode(const AdminFlags& flags) {
+  return absl::InvalidArgumentError(
+      absl::StrCat("the pool has no node '", flags.name, "'; see `kvtarn status`"));
+}
+
+// A node that is running learns of it with its next heartbeat, and until then refuses Puts.
+absl::Status CancelDrain(const AdminFlags& flags, const Survey& survey) {
+  const auto listed = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
+  if (listed == survey.nodes.end())
+    return HasDrainOrder(flags, survey) ? Order(flags, survey, wire::NodeOrder::CANCEL) : NoSuchNode(flags);
+  const Address& address = listed->address();
+  KVTARN_TRY(Order(flags, survey, wire::NodeOrder::CANCEL));
+  const Instant deadline = Now() + kAskPatience;
+  const auto drains = [&](const wire::NodeStatus& node) {
+    return node.name() == flags.name && node.draining();
+  };
+  const auto avoids_it = [&](const Survey::Meta& server) {
+    return std::ranges::any_of(server.status.nodes(), drains);
+  };
+  while (
+      Now() < deadline &&
+      (drains(AskNodeItself(flags, address).value_or(wire::NodeStatus())) ||
+       std::ranges::any_of(
+           launch::SurveyMeta(flags.pool.address, flags.pool.identity()).value_or(Survey()).meta, avoids_it)))
+    std::this_thread::sleep_for(kPollInterval);
+  return absl::OkStatus();
+}
+
+// For a node that keeps only what no other node can take.
+absl::Status TellOfTooFewNodes(const wire::NodeStatus& node) {
+  const std::string kept = absl::StrCat(node.name(), " keeps ", Count(node.stats().replicas(), "replica"),
+                                        ", since every node that stays has a piece of those objects already");
+  if (node.replicas_needed() > 0) {
+    return absl::FailedPreconditionError(
+        absl::StrCat(kept, ". Without the draining nodes, ", Count(node.replicas_needed(), "object"),
+                     " would be lost. Add a node, or run `kvtarn drain --cancel NODE`"));
+  }
+  absl::PrintF(
+      "%s.\nThey can be read without it, so it can be stopped. They are then short of a replica until a node "
+      "is added.\n",
+      kept);
+  return absl::OkStatus();
+}
+
+absl::Status AwaitEnd(const AdminFlags& flags, Address address, Deadline& deadline) {
+  wire::NodeStatus node;
+  Instant could_move_at = Now();
+  const absl::Status ended = CountDown(flags, "replicas", [&]() -> std::optional<uint64_t> {
+    const absl::StatusOr<wire::NodeStatus> answer = AskNodeItself(flags, address);
+    if (!answer.ok()) {  // It may have restarted, at another address.
+      const Survey latest = launch::SurveyMeta(flags.pool.address, flags.pool.identity()).value_or(Survey());
+      const auto moved = std::ranges::find(latest.nodes, flags.name, &wire::NodeStatus::name);
+      if (moved != latest.nodes.end() && moved->up()) address = moved->address();
+      return std::nullopt;
+    }
+    node = *answer;
+    deadline.NoteLeft(node.stats());
+    const uint64_t replicas = node.stats().replicas();
+    if (replicas == 0 || node.replicas_without_node() < replicas) could_move_at = Now();
+    // A node that has just started counts nothing until it has read its SSD, which it does before it
+    // attaches.
+    if (node.unattached_shards() > 0 || (replicas == 0 && !IsEmptyInTheIndex(flags))) return std::nullopt;
+    // By then it has asked about them again, and so would know of a node that has just been added.
+    return Now() > could_move_at + Timing().DrainReminder() + Timing().claim_term ? 0 : replicas;
+  });
+  deadline.Cancel();
+  KVTARN_TRY(ended);
+  if (node.stats().replicas() > 0) return TellOfTooFewNodes(node);
+  absl::PrintF("%s is empty, and can be stopped\n", flags.name);
+  return absl::OkStatus();
+}
+
+enum class Term { kUntilCancelled, kUntilRestart };
+
+absl::Status Drain(const AdminFlags& flags, const Survey& survey, Term term, Deadline& deadline) {
+  const auto node = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
+  if (node == survey.nodes.end()) return NoSuchNode(flags);
+  const absl::StatusOr<wire::NodeStatus> itself = AskNodeItself(flags, node->address());
+  if (!itself.ok()) {
+    return absl::Status(itself.status().code(),
+                        absl::StrCat(flags.name, " cannot be drained: ", itself.status().message()));
+  }
+  deadline.NoteLeft(itself->stats());
+  if (term == Term::kUntilCancelled) {
+    KVTARN_TRY(Order(flags, survey, wire::NodeOrder::DRAIN));
+  } else if (!HasDrainOrder(flags, survey)) {  // An operator's own drain must outlast this one.
+    KVTARN_TRY(Order(flags, survey, wire::NodeOrder::DRAIN, Incarnation{itself->incarnation()}));
+  }
+  deadline.NoteOrdered();
+  return AwaitEnd(flags, node->address(), deadline);
+}
+
+// It asks no other node, since many may be leaving.
+absl::StatusOr<Survey> Look(AdminFlags& flags) {
+  KVTARN_TRY(ResolveAsOwner(flags));
+  return launch::ToChange(launch::SurveyMeta(flags.pool.address, flags.pool.identity()));
+}
+
+Duration& AddWithin(Command& command) {
+  auto& within = command.Keep<Duration>();
+  command.Add("--within", within, "End by then, and say what is left; 0 for no limit", 0s);
+  return within;
+}
+
+void AddDrain(Command& kvtarn) {
+  Command& drain = kvtarn.Subcommand("drain", "Move a node's replicas to other nodes, the most used first");
+  drain.Footer(
+      "It waits until the node is empty, or keeps only what too few nodes are left to take. The node keeps\n"
+      "running. It takes nothing new, even after a restart or a long absence, until the drain is cancelled\n"
+      "or the node is retired with --dead. The drain goes on when this command has ended.");
+  AdminFlags& flags = AddMovingFlags(drain, "NODE", "Its name");
+  const Duration& within = AddWithin(drain);
+  bool& cancel = drain.Keep<bool>();
+  drain.Add("--cancel", cancel, "Let it take replicas again");
+  drain.Run([&]() -> absl::Status {
+    if (cancel && within > 0s) return absl::InvalidArgumentError("--within does not go with --cancel");
+    if (!drain.Given("--timeout")) flags.stall = std::max(flags.stall, within);
+    Deadline deadline(flags.name, within);
+    const absl::StatusOr<Survey> survey = Look(flags);
+    KVTARN_TRY(survey.status());
+    return cancel ? CancelDrain(flags, *survey) : Drain(flags, *survey, Term::kUntilCancelled, deadline);
+  });
+}
+
+void AddDepart(Command& kvtarn) {
+  Command& depart =
+      kvtarn.Subcommand("depart", "Drain a node whose machine is going away, from its stop hook");
+  depart.Footer(
+      "It is `kvtarn drain`, but the drain ends if the node starts again, and in a closed pool it does "
+      "nothing.");
+  auto& flags = depart.Keep<AdminFlags>();
+  auto& config = depart.Keep<std::string>();
+  depart.Add("NODE", flags.name, "Its name");
+  depart.Add("--node-config", config, "In place of NODE: the node's --config, which also names its pool");
+  AddPoolFlags(depart, flags.pool);
+  const Duration& within = AddWithin(depart);
+  depart.Run([&]() -> absl::Status {
+    if (config.empty() == flags.name.empty())
+      return absl::InvalidArgumentError("give either NODE or --node-config");
+    if (!config.empty()) {
+      const absl::StatusOr<ConfiguredServer> server = FindServer(config, flags.pool);
+      KVTARN_TRY(server.status());
+      flags.name = server->name;
+    }
+    Deadline deadline(flags.name, within);
+    const absl::StatusOr<Survey> survey = Look(flags);
+    KVTARN_TRY(survey.status());
+    if (!survey->closed()) return Drain(flags, *survey, Term::kUntilRestart, deadline);
+    absl::PrintF("The pool is closed, so %s keeps its replicas.\n", flags.name);
+    return absl::OkStatus();
+  });
+}
+
+}  // namespace
+
+absl::Status Drain(const AdminFlags& flags, const Survey& survey) {
+  Deadline none(flags.name, 0s);
+  return Drain(flags, survey, Term::kUntilCancelled, none);
+}
+
+void AddDrainCommands(Command& kvtarn) {
+  AddDrain(kvtarn);
+  AddDepart(kvtarn);
+}
+
+}  // namespace kvtarn::cli

@@ -1,0 +1,83 @@
+"""Nodes that leave a pool: in what order they are emptied, and how the commands end."""
+
+import re
+import signal
+from collections.abc import Callable
+
+from harness import MIB, Pool, missing, save, wait_until
+
+
+def test_what_is_in_use_outlives_two_nodes_that_go_half_drained(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=1, nodes=6)
+    leaving = {name: pool.add_node(name, "--max-rate", "8MB") for name in ("one", "two")}
+    pool.wait_healthy()
+    client = pool.client()
+    objects = save(client, "key", 120, MIB)
+    in_use = dict(list(objects.items())[::4])
+    for _ in range(3):
+        assert not missing(client, in_use)
+
+    before = {name: pool.node_status(name)["replicas"] for name in leaving}
+    for name in leaving:
+        pool.start("drain", name)
+    wait_until(
+        lambda: all(pool.node_status(name)["replicas"] <= before[name] // 2 for name in leaving),
+        "half of the replicas to move",
+        120,
+    )
+    for node in leaving.values():
+        node.kill()
+    assert not missing(client, in_use)
+
+
+def test_a_drain_ends_in_its_time_and_says_what_it_left(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=1, nodes=2, replicas=2)
+    pool.wait_healthy()
+    save(pool.client(), "key", 3, MIB)
+    pool.kill("store-b", number=signal.SIGTERM)
+    pool.add_node("full", "--max-rate", "1KB")
+    said = pool.run("drain", "store-a", "--within", "5s").stdout
+    assert re.match(r"Time is up\. store-a still has 3 replicas, of 3(\.\d+)? MiB", said), said
+    assert pool.node_status("store-a")["draining"]
+    assert "--within" in pool.run("drain", "store-a", "--within", "1s", "--cancel", code=2).stderr
+
+
+def test_a_drain_from_six_nodes_to_four_ends_and_one_to_three_is_refused(
+    make_pool: Callable[..., Pool],
+) -> None:
+    pool = make_pool(meta=1, nodes=6)
+    pool.wait_healthy()
+    client = pool.client()
+    objects = save(client, "key", 12, MIB)
+    first, second, third, *_ = pool.names("node")
+    pool.run("retire", first)
+    assert "it can be stopped" in pool.run("drain", second).stdout
+    assert "would be lost" in pool.run("retire", third, code=3).stderr
+    pool.run("drain", "--cancel", third)
+    pool.kill(second)
+    assert not missing(client, objects)
+
+
+def test_only_a_departure_ends_when_its_node_starts_again(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=1, nodes=4, replicas=2)
+    pool.wait_healthy()
+    client = pool.client()
+    objects = save(client, "key", 8, MIB)
+    pool.run("drain", "store-a")
+    for name in ("store-a", "store-b"):
+        assert "is empty" in pool.run("depart", name).stdout
+        pool.kill(name, number=signal.SIGTERM)
+        pool.restart(name)
+
+    def only_the_drained_one_is_named() -> bool:
+        return [line.split(",")[0] for line in pool.status()["problems"]] == [
+            "store-a: started again after a drain"
+        ]
+
+    wait_until(only_the_drained_one_is_named, "status to name store-a")
+    wait_until(lambda: not pool.node_status("store-b")["draining"], "store-b to take replicas")
+    assert not missing(client, objects)
+
+    pool.run("close")
+    assert "closed" in pool.run("depart", "store-c").stdout
+    assert not pool.node_status("store-c")["draining"]
