@@ -101,3 +101,31 @@ def test_the_pods_of_a_chart_that_is_deleted_do_not_wait_for_each_other(tmp_path
         cluster.uninstall()
         assert "The pool is closed" in cluster.log("pool-close")
         wait_until(lambda: not servers(), "every server to stop", 120)
+
+
+def test_a_node_is_drained_only_if_its_machine_is_leaving(tmp_path: Path) -> None:
+    def replace(machine: str) -> dict:
+        name = f"pool-node-{machine}"
+        old = cluster.pods[name]
+        cluster.replace(old)
+        wait_until(lambda: cluster.pods[name] is not old and cluster.pods[name].process, "its successor", 180)
+        return wait_until(lambda: healthy_status(cluster), "a healthy pool", 120)
+
+    with new_cluster(tmp_path, Processes()) as cluster:
+        cluster.apply(render({"node": NODE}, cluster.namespace))
+        wait_until(lambda: healthy_status(cluster), "a healthy pool", 120)
+        with kvtarn.Client(address_of(cluster), token=cluster.secret["token"], timeout=30) as client:
+            objects = save(client, "key", 30, MIB)
+            cluster.taints = {"gpu-a1": ["node.kubernetes.io/unschedulable"], "gpu-b1": ["kvtarn/leaving"]}
+            replace("gpu-a1")
+            assert "draining" not in cluster.log("pool-node-gpu-a1")
+
+            replace("gpu-b1")
+            assert "gpu-b1 is empty" in cluster.log("pool-node-gpu-b1")
+            assert not missing(client, objects)
+
+            def takes_replicas() -> bool:
+                status = healthy_status(cluster)
+                return bool(status) and not any(node["draining"] for node in status["nodes"])
+
+            wait_until(takes_replicas, "the machine that has stayed after all to take replicas", 60)

@@ -88,6 +88,7 @@ class Cluster:
         self.terminated: list[Pod] = []
         self.hosts: dict[str, str] = {}
         self.deletions: list[str] = []  # The machine of each pod that was deleted through the API.
+        self.taints: dict[str, list[str]] = {}  # By machine.
         self._replacers: list[threading.Thread] = []
         unseeded = random.SystemRandom()  # Tests that run side by side have one seed, and need two subnets.
         subnet = f"127.{unseeded.randrange(64, 255)}.{unseeded.randrange(255)}"
@@ -286,7 +287,9 @@ def _serve_api(cluster: Cluster) -> ThreadingHTTPServer:
             url, account = urlsplit(self.path), self.headers["Authorization"].removeprefix("Bearer ")
             if machine := re.fullmatch("/api/v1/nodes/(.+)", url.path):
                 labels = {"kvtarn/rack": cluster.racks[machine[1]]}
-                return {"metadata": {"labels": labels}} if cluster.allows(account, "get", "nodes") else None
+                taints = [{"key": key} for key in cluster.taints.get(machine[1], [])]
+                node = {"metadata": {"labels": labels}, "spec": {"taints": taints} if taints else {}}
+                return node if cluster.allows(account, "get", "nodes") else None
             assert url.path == f"/api/v1/namespaces/{cluster.namespace}/pods"
             if not cluster.allows(
                 account, {"GET": "list", "DELETE": "deletecollection"}[self.command], "pods"

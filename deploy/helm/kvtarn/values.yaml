@@ -44,6 +44,17 @@ node:
     - {key: nvidia.com/gpu, operator: Exists, effect: NoSchedule}
   # The label of a machine that names its rack. Machines that lack it are restarted one at a time.
   rackLabel: kvtarn/rack
+  # A node that is stopped while its machine is being deleted, or has one of these taints, is drained first.
+  departure:
+    # For so long at most, and the most used replicas first. Cluster Autoscaler allows 600. With 0, never.
+    drainSeconds: 540
+    taints:
+      - ToBeDeletedByClusterAutoscaler
+      - karpenter.sh/disrupted
+      - cloud.google.com/impending-node-termination
+      - aws-node-termination-handler/spot-itn
+      - aws-node-termination-handler/asg-lifecycle-termination
+      - kvtarn/leaving
   memory: 96GB
   # The size of the SSD tier, and the folders of the machine that hold it, one on each drive. With no folders,
   # a node has memory alone.

@@ -43,6 +43,15 @@ describe_rack() {
   printf '%s' "$machine" | jq --raw-output --arg name "$2" '.metadata.labels[$name] // empty | "rack = \(tojson)"'
 }
 
+# depart_if_leaving
+# Drains the pod's node if its machine is being deleted, or has one of the taints in DEPARTURE_TAINTS, a JSON list.
+# Any other stop is taken for a restart, and so is one about which Kubernetes does not answer soon.
+depart_if_leaving() {
+  leaving=$(api GET "nodes/$KVTARN_NAME" --retry 1 --max-time 5 | jq --argjson taints "$DEPARTURE_TAINTS" \
+    '.metadata.deletionTimestamp != null or any(.spec.taints[]?.key; IN($taints[]))')
+  if [ "$leaving" = true ]; then kvtarn depart "$KVTARN_NAME" --within "$DEPARTURE_TIME"; fi
+}
+
 # replace_pod MACHINE LABEL_SELECTOR
 # Returns once the pod has gone, if there was one. Its DaemonSet then starts another.
 replace_pod() {

@@ -127,8 +127,9 @@ livenessProbe:
   terminationGracePeriodSeconds: 180
 # Whoever deletes or evicts the pod, it first waits until the pool can spare it: up to an hour while the pool
 # says no, and a minute if no metadata server answers. `kvtarn close` ends the wait.
+# Before that, a node whose machine is going away is drained.
 lifecycle:
   preStop:
     exec:
-      command: [sh, -c, 'kvtarn status --may-restart "$KVTARN_NAME" --wait 60s --wait-if-refused 1h || true']
+      command: [sh, -c, '[ -z "$DEPARTURE_TAINTS" ] || (. /scripts/api.sh; depart_if_leaving); kvtarn status --may-restart "$KVTARN_NAME" --wait 60s --wait-if-refused 1h || true']
 {{- end }}

@@ -9,8 +9,8 @@ tolerations: {{ toJson .Values.node.tolerations }}
 # Payload should not pay for an overlay network.
 hostNetwork: true
 dnsPolicy: ClusterFirstWithHostNet
-# An hour to wait for the pool, and two minutes to move its memory to where the next pod will find it.
-terminationGracePeriodSeconds: 3750
+# The time for a drain, an hour to wait for the pool, and two minutes to move its memory to where the next pod will find it.
+terminationGracePeriodSeconds: {{ add .Values.node.departure.drainSeconds 3765 }}
 initContainers:
   # A pod cannot see its machine's labels without asking. And the kubelet makes a missing folder root's own.
   - name: prepare
@@ -54,6 +54,12 @@ containers:
       - {name: KVTARN_TOKEN_FILE, value: /etc/kvtarn/token}
       - {name: KVTARN_MEMORY, value: {{ quote .Values.node.memory }}}
       - {name: KVTARN_MEMORY_DIR, value: {{ include "kvtarn.memoryFolder" . }}}
+      {{- with .Values.node.departure }}
+      {{- if .drainSeconds }}
+      - {name: DEPARTURE_TAINTS, value: {{ toJson .taints | quote }}}
+      - {name: DEPARTURE_TIME, value: "{{ int .drainSeconds }}s"}
+      {{- end }}
+      {{- end }}
       {{- if $folders }}
       - {name: KVTARN_SSD, value: {{ quote .Values.node.ssd }}}
       - {name: KVTARN_DIR, value: {{ join "," $folders | quote }}}
@@ -66,6 +72,7 @@ containers:
     resources: {{ toJson .Values.node.resources }}
     volumeMounts:
       - {name: token, mountPath: /etc/kvtarn, readOnly: true}
+      - {name: scripts, mountPath: /scripts}
       - {name: machine, mountPath: /etc/kvtarn-machine, readOnly: true}
       - {name: shm, mountPath: /dev/shm}
       - {name: links, mountPath: /run/kvtarn-links}

@@ -25,7 +25,7 @@ spec:
       tolerations: {{ toJson .Values.node.tolerations }}
       automountServiceAccountToken: false
       # It may have to outlast its node's stop hook, and then the default keep-memory.
-      terminationGracePeriodSeconds: 7500
+      terminationGracePeriodSeconds: {{ add .Values.node.departure.drainSeconds 7515 }}
       containers:
         - name: janitor
           {{- include "kvtarn.container" . | nindent 10 }}
