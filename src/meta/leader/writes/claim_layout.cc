@@ -52,8 +52,8 @@ std::variant<Placement::Layout, Claims::NoLayout> Claims::FindLayout(const Write
   const std::optional<Placement::Layout> usual = Place(writer, group, [](NodeId) { return true; });
   std::optional<Placement::Layout> layout;
   if (usual)
-    layout =
-        PlaceWhereRoomIs(leadership_.shared_state(), *usual, writer.wanted.size_bytes, place_for(writer));
+    layout = PlaceWhereRoomIs(leadership_.shared_state(), *usual, group, writer.wanted.size_bytes,
+                              place_for(writer));
   // A writer rules out the nodes that have kept it waiting, as a lagging drive does. That is no cause to
   // evict from a far smaller one. Once refused, the writer tries them again.
   const bool rules_out = !writer.avoid_nodes.empty() || !writer.unreachable_nodes.empty();

@@ -60,6 +60,11 @@ class Placement {
   std::optional<NodeId> Choose(const Object& object, GroupId group, std::span<const NodeId> holders,
                                Filter suits);
 
+  // Of the capacity of the group's candidates, the share that is on nodes which are not full.
+  double ShareWithRoom(GroupId group) {
+    return with_room_.empty() ? 0 : RecentRanking(group).share_with_room;
+  }
+
   // The nodes that have been heard, in an order that depends only on the object's group. That group's own
   // nodes come last, and only if they are over a quarter of all.
   std::vector<NodeId> OthersFirst(const Object& object) const;
@@ -84,6 +89,7 @@ class Placement {
     uint64_t fleet_version = 0;
     absl::InlinedVector<NodeId, 32> nodes;
     double capacity = 0;
+    double share_with_room = 0;
     double median_age = 0;
     double mean_age = 0;  // Of those that are full, or zero.
   };

@@ -9,6 +9,9 @@ namespace {
 // before it has to evict.
 constexpr uint64_t kRoomShare = 8;
 constexpr uint64_t kSlackShare = 32;
+// Nodes that join a full pool take all its Puts until they are full too, if they are this much of it. Fewer
+// would be flooded, first by the Puts and then by the reads of all that is new.
+constexpr double kLeastShareToFill = 0.195;
 
 // Zero if all have room.
 uint64_t LargestWithoutRoom(const SharedState& shared_state, const Placement::Layout& layout,
@@ -56,7 +59,7 @@ bool MayHaveRoomSoon(const SharedState& shared_state, NodeId id, uint64_t bytes,
 }
 
 Placement::Layout PlaceWhereRoomIs(const SharedState& shared_state, const Placement::Layout& usual,
-                                   uint64_t bytes, Placer place) {
+                                   GroupId group, uint64_t bytes, Placer place) {
   const Fleet& fleet = shared_state.fleet;
   if (KVTARN_MUTANT("put_ignores_room")) return usual;
 
@@ -68,9 +71,15 @@ Placement::Layout PlaceWhereRoomIs(const SharedState& shared_state, const Placem
   const bool blocked = !std::ranges::all_of(usual.nodes, prompt);
 
   std::optional<Placement::Layout> better;
-  if ((margin > 0 || blocked) && fleet.most_have_room()) {
+  const bool grown = margin > 0 && !fleet.most_have_room() && !KVTARN_MUTANT("new_nodes_wait_their_turn") &&
+                     shared_state.placement.ShareWithRoom(group) >= kLeastShareToFill;
+  if (grown || ((margin > 0 || blocked) && fleet.most_have_room())) {
     better = place([&](NodeId node) { return roomy(node) && prompt(node); });
     if (!better) better = place(roomy);
+  }
+  if (!better && grown) {
+    better = place([&](NodeId node) { return HasRoomForPut(shared_state, node, bytes) && prompt(node); });
+    if (better && better->data_pieces < usual.data_pieces) better.reset();
   }
   if (!better && blocked) better = place(prompt);
   if (!better) return usual;

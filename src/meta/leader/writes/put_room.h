@@ -23,7 +23,7 @@ using Placer = absl::FunctionRef<std::optional<Placement::Layout>(Placement::Fil
 
 // `usual`, unless there is a better. A layout that evicts nothing comes before one with more pieces.
 Placement::Layout PlaceWhereRoomIs(const SharedState& shared_state, const Placement::Layout& usual,
-                                   uint64_t bytes, Placer place);
+                                   GroupId group, uint64_t bytes, Placer place);
 
 // Whether the layout would evict from a node, while `place` finds others that each have room for all of that
 // node.
