@@ -72,7 +72,6 @@ void Put::AskForClaim(Instant now, bool renewal) {
     claim.set_replicas(context_.settings.replicas);
     if (!renewal) ListFailedNodes(claim);
     claim.set_group(Raw(*group_));
-    claim.set_machine(context_.settings.machine);
     claim.set_renewal(renewal);
     if (in_doubt_) *claim.mutable_in_doubt() = *in_doubt_;
   };

@@ -97,8 +97,7 @@ void Lane::Decide(const Task& task, const wire::Abandon& item) {
 
 void Lane::Decide(const Task& task, const wire::Claim& item) {
   const Priority priority = item.renewal() ? Priority::kWorkUnderWay : Priority::kNewPut;
-  if (Leader* leader = Admit(task, priority, item.tag()))
-    leader->claims.Claim(task.sender->peer, item, task.sender->message.sender_host());
+  if (Leader* leader = Admit(task, priority, item.tag())) leader->claims.Claim(task.sender->peer, item);
 }
 
 void Lane::Decide(const Task& task, const wire::GroupRequest& item) {

@@ -2,20 +2,17 @@
 
 This gives one node and the readers a boot id that the other nodes lack, and the
 readers an address that no node has.
-Passes if the readers share a copy in that node. With `write`, passes if that node takes a piece of each Put.
+Passes if the readers share a copy in that node.
 """
 
 import os
 import subprocess
-import sys
-import time
 from pathlib import Path
 
 from harness import MIB, save
 from lib import new_pool
 from verdict import verdict
 
-WRITES = sys.argv[1:] == ["write"]
 HOST, POD = "10.9.0.1", "10.9.0.2"
 
 
@@ -29,9 +26,7 @@ def connect_from(address: str) -> None:
 
 
 assert os.getppid() == 1, "this changes routes and mounts, so run it with tests/bugs/one"
-pool = new_pool(
-    nodes=7 if WRITES else 3, memory="256MiB" if WRITES else "64MiB", token="a-token-for-the-pod-test"
-)
+pool = new_pool(nodes=3, memory="64MiB", token="a-token-for-the-pod-test")
 [(key, data)] = save(pool.client(), "hot", 1, MIB).items()
 
 boot_id = pool.dir / "boot_id"
@@ -47,13 +42,6 @@ readers = [pool.client(threads=1) for _ in range(2)]
 def sent_by_own_node() -> int:
     return next(int(node["payload_bytes_sent"]) for node in pool.status()["nodes"] if node["name"] == "own")
 
-
-if WRITES:
-    for prompt in range(20):
-        save(readers[0], f"prompt-{prompt}", 1, MIB)
-    time.sleep(2)  # For the node's heartbeat.
-    held = next(int(node["replicas"]) for node in pool.status()["nodes"] if node["name"] == "own")
-    verdict(held < 20, f"the writer's own node took a piece of {held} of its 20 Puts")
 
 reads = 0
 while reads < 200 and sent_by_own_node() == 0:

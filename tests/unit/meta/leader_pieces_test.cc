@@ -447,24 +447,6 @@ TEST_F(PiecesTest, PiecesGoByRoomWhateverTheNodesAges) {
   EXPECT_NEAR(pieces["2"], pieces["1"], 0.1 * pieces["1"]);
 }
 
-TEST_F(PiecesTest, AWritersNodeTakesADataPieceButInTheLongRunOnlyItsShare) {
-  MakePool(8);
-  nodes_["0"].host = 7;
-  Pass(1s);
-  const auto held_of = [&](int puts) {
-    int held = 0;
-    for (int i = 0; i < puts; ++i) {
-      held += std::ranges::count(Put(++last_key_), "0", &wire::Target::node) > 0 ? 1 : 0;
-      Pass(250ms);
-    }
-    return held;
-  };
-  writers_host_ = 7;
-  for (int i = 0; i < 10; ++i) EXPECT_EQ(Put(++last_key_)[0].node(), "0");
-  held_of(400);
-  EXPECT_NEAR(held_of(400), 250, 10);
-}
-
 TEST_F(PiecesTest, AConversationIsFollowedAndASystemPromptIsNot) {
   MakePool(8);
   group_ = 7;

@@ -50,10 +50,8 @@ class Placement {
   };
   // Nodes that `suits` accepts for a new object: for so many whole `copies` or, if that is zero, for as many
   // pieces as its size and the pool allow. Nothing if more than one replica is wanted and the object could
-  // not outlive the loss of any one rack. The `writers_node` takes a piece if it can, which then crosses no
-  // link.
-  std::optional<Layout> Place(GroupId group, uint32_t size_bytes, uint32_t copies, Filter suits,
-                              std::optional<NodeId> writers_node = {});
+  // not outlive the loss of any one rack.
+  std::optional<Layout> Place(GroupId group, uint32_t size_bytes, uint32_t copies, Filter suits);
 
   // One more node for an object, other than its `holders` and, if there is one, in a rack that none of them
   // is in. Any node with room comes before a full one of the group.
@@ -107,13 +105,11 @@ class Placement {
   NodeList AnyWithRoom(GroupId group, Filter accepts) const;
   size_t CountRacks(std::span<const NodeId> nodes) const;
   bool IsApart(NodeId node, std::span<const NodeId> others) const;
-  // False if the node is too far ahead of its share already.
-  bool TakeOutOfTurn(NodeId node, uint32_t size_bytes);
   double FillOf(NodeId node) const;
   // How many times its share each node of the group is to get.
   Shares ByFill(const NodeList& group) const;
   Shares ByAge(const Ranking& ranking, const NodeList& group) const;
-  // Adds to `chosen` until that has `count` nodes.
+  // Puts `count` nodes into `chosen`.
   void TakeTurns(const Ranking& ranking, const NodeList& group, const Shares& shares, size_t count,
                  uint32_t size_bytes, NodeList& chosen);
 
@@ -126,7 +122,6 @@ class Placement {
   BriefMutex mutex_;  // For the rest.
   Random& random_;
   std::vector<double> due_;         // By node: when its next turn is, in bytes for each unit of weight.
-  std::vector<double> owed_bytes_;  // By node: taken out of turn. It sits out as many.
   std::array<Ranking, 64> recent_;  // A prompt's chunks come together.
 };
 

@@ -21,7 +21,6 @@ struct Writer {
   Object wanted;      // Only its keys and its size.
   uint32_t replicas;  // Whole copies, or zero for pieces.
   GroupId group;
-  std::optional<NodeId> own_node;
   std::vector<NodeId> avoid_nodes;
   std::vector<NodeId> unreachable_nodes;
   std::optional<Object> in_doubt;
