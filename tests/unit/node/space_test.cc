@@ -225,12 +225,17 @@ TEST_F(NodeTest, ADrainingNodeTakesNothingAndOffersEverything) {
   EXPECT_EQ(Begin(5), nullptr);
   Poll();
   EXPECT_TRUE(sent_.heartbeat().draining());
-  EXPECT_TRUE(sent_.evictions(0).leaving());
+  EXPECT_TRUE(sent_.evictions(0).asks_use());
+  EXPECT_THAT(TakeProposals(), UnorderedElementsAre(1, 2, 3, 4));
+
+  for (const uint64_t n : {1, 2, 3, 4}) Rule(n, Verdict::USE);
+  Poll();
+  EXPECT_TRUE(sent_.evictions(0).leaving() && !sent_.evictions(0).asks_use());
   EXPECT_THAT(TakeProposals(), UnorderedElementsAre(1, 2, 3, 4));
 
   for (const uint64_t n : {1, 2}) Rule(n, Verdict::FREE);
   Deliver(3, VerdictOn(3, Verdict::KEEP, 0s, 1s));
-  Pass(timing_.resend);
+  Pass(2 * timing_.resend);
   EXPECT_THAT(TakeProposals(), ElementsAre(4));
 }
 
