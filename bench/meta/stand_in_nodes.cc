@@ -25,7 +25,7 @@ constexpr uint64_t kSsdBytes = 2'000'000'000'000;
 constexpr double kMostWritesSaved = 4;
 // A draining node offers this much at a time.
 constexpr uint64_t kDrainWindowBytes = uint64_t{1} << 30;
-constexpr uint64_t kDrainWindowReplicas = 256;
+constexpr uint64_t kDrainWindowReplicas = 64;
 // One tested object in so many is proposed until it goes, to see that its lease ends on time.
 constexpr ObjectNumber kTestsPerTiming = 16;
 

@@ -288,9 +288,11 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
     return sessions_.NodeOf(source.slot).repairs >= kMaxRepairsPerNode;
   };
   // A node that is being emptied limits its own copies. If they waited here as well, in the queues of many
-  // shards, the most used would no longer go first.
-  const bool paced = moving != nullptr && moving->id == leaving && sources.front().slot == moving->slot &&
-                     MayBeLeaving(sessions_, *moving);
+  // shards, the most used would no longer go first. But it must not crowd out the repair of what has been
+  // lost.
+  const bool repairs_wait = !queue_.empty() && !queue_.begin()->short_of_nothing;
+  const bool paced = !repairs_wait && moving != nullptr && moving->id == leaving &&
+                     sources.front().slot == moving->slot && MayBeLeaving(sessions_, *moving);
   if (!paced && std::ranges::any_of(sources, busy)) return false;
 
   // A piece that leaves its node may stay in its own rack.
