@@ -1,5 +1,6 @@
 #include "launch/problems.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
@@ -85,6 +86,15 @@ std::string Shortage(const Survey& survey) {
   return absl::StrCat("Every node that can take replicas is in rack '", *racks.begin(),
                       "', so Puts that must outlive a rack are refused. Add a rack, remove the labels, or "
                       "ask for one replica.");
+}
+
+std::string ReturnedDrained(const Survey& survey) {
+  const std::string names =
+      Naming(survey.nodes, [](const auto& n) { return n.started_draining() && n.stats().replicas() == 0; });
+  if (names.empty()) return "";
+  return names +
+         ": started again after a drain, and so takes no replicas. Run `kvtarn drain --cancel NODE`, or stop "
+         "it.";
 }
 
 }  // namespace
@@ -232,13 +242,12 @@ std::vector<std::string> Problems(const Survey& survey) {
         "these. "
         "Add a node, or run `kvtarn drain --cancel NODE`.");
   }
-  name(
-      Naming(survey.nodes, [](const auto& n) { return n.started_draining() && n.stats().replicas() == 0; }),
-      "started again after a drain, and so takes no replicas. Run `kvtarn drain --cancel NODE`, or stop it.");
   if (DrainsIntoSharedRacks(survey))
     problems.emplace_back(
         "A drain is under way, and the racks are so few that objects may come to share one.");
-  if (const std::string shortage = Shortage(survey); !shortage.empty()) problems.push_back(shortage);
+  // A node that stands idle is the first remedy for a shortage, so the two share a line.
+  const std::string unused = absl::StrCat(Shortage(survey), " ", ReturnedDrained(survey));
+  if (unused != " ") problems.emplace_back(absl::StripAsciiWhitespace(unused));
   name(Naming(survey.nodes, [&](const auto& n) { return survey.unchecked.contains(n.name()); }),
        absl::StrCat(Count(survey.unchecked_replicas(), "replica"),
                     " still unchecked after a crash or a bad read. Any that is damaged will be repaired.")
