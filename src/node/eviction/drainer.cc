@@ -210,7 +210,8 @@ Drainer::Window::iterator Drainer::End(Window::iterator move, Instant again_at) 
 Drainer::Window::iterator Drainer::Fail(Window::iterator move, Instant now, Duration least) {
   Candidate& candidate = move->second.candidate;
   const Duration pause = std::min(timing_.resend * (1 << candidate.failures), timing_.DrainReminder());
-  if (candidate.failures < kMostFailures && ++candidate.failures > 2)
+  if (candidate.failures < kMostFailures) ++candidate.failures;
+  if (candidate.failures > 2 && candidate.failures < kMostFailures)
     candidate.coldness = 2 * candidate.coldness + 1;
   return End(move, now + std::max(pause, least));
 }

@@ -180,6 +180,7 @@ void Placement::Rank(GroupId group, size_t candidates, Ranking& ranking) const {
   double full_nodes = 0;
   double usable = 0;  // Capacity.
   double roomy = 0;
+  size_t roomy_nodes = 0;
   ranking.nodes.clear();
   ranking.capacity = 0;
   candidates = std::min(candidates, ring_.size() / kPointsPerNode);
@@ -197,7 +198,7 @@ void Placement::Rank(GroupId group, size_t candidates, Ranking& ranking) const {
     // A node that is given nothing has an age that says nothing.
     if (!fleet_[id].takes_replicas() || fleet_[id].slow) continue;
     usable += member.capacity;
-    if (!fleet_[id].full()) roomy += member.capacity;
+    if (!fleet_[id].full()) roomy += member.capacity, ++roomy_nodes;
     ages.push_back(member.age);
     if (member.age != kNeverEvicts) age_sum += member.age, ++full_nodes;
   }
@@ -207,7 +208,8 @@ void Placement::Rank(GroupId group, size_t candidates, Ranking& ranking) const {
   if (ages.empty()) ages.push_back(0);
   const auto median = ages.begin() + (std::ssize(ages) - 1) / 2;
   std::ranges::nth_element(ages, median);
-  ranking.share_with_room = usable > 0 ? roomy / usable : 0;
+  // One node's link must not have to carry every Put.
+  ranking.share_with_room = roomy_nodes > 1 ? roomy / usable : 0;
   ranking.median_age = *median;
   ranking.mean_age = full_nodes > 0 ? age_sum / full_nodes : 0;
   ranking.group = group;

@@ -58,7 +58,8 @@ class Placement {
   std::optional<NodeId> Choose(const Object& object, GroupId group, std::span<const NodeId> holders,
                                Filter suits);
 
-  // Of the capacity of the group's candidates, the share that is on nodes which are not full.
+  // Of the capacity of the group's candidates, the share that is on nodes which are not full. Zero unless
+  // there are several.
   double ShareWithRoom(GroupId group) {
     return with_room_.empty() ? 0 : RecentRanking(group).share_with_room;
   }
