@@ -36,7 +36,7 @@ def test_a_drain_ends_in_its_time_and_says_what_it_left(make_pool: Callable[...,
     save(pool.client(), "key", 3, MIB)
     pool.kill("store-b", number=signal.SIGTERM)
     pool.add_node("full", "--max-rate", "1KB")
-    said = pool.run("drain", "store-a", "--within", "5s").stdout
+    said = pool.run("drain", "store-a", "--within", "15s").stdout
     assert re.match(r"Time is up\. store-a still has 3 replicas, of 3(\.\d+)? MiB", said), said
     assert pool.node_status("store-a")["draining"]
     assert "--within" in pool.run("drain", "store-a", "--within", "1s", "--cancel", code=2).stderr
