@@ -46,6 +46,7 @@ A page is a 23rd of these nodes, and they never earned one. A large node earns i
 
 The model's rule never shrinks in a pool that has room on its SSDs, however little the copies are read. So there is a second bound, a credit that hits fill, and that Puts and reads from SSD use up.
 It needs no clock while the pool is busy: once reads stop, the Puts that would have evicted objects take the copies' memory. Its prices are judgements.
+One limit is left. A replica is not demoted under a lease, so ten prompts that were restored in a tight loop held their replicas in memory, and the copies stopped at 158 MiB of the 160 that they needed.
 The nodes share no evidence, though the model's did. No run has needed that yet.
 
 ## For whom

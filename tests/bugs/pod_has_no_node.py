@@ -1,4 +1,4 @@
-"""A writer in a pod has another address than its server's node, which the leaders then do not know for its own.
+"""A writer in a pod has another address than its node, which the leaders then do not know for its own.
 
 This gives one node and the writer a boot id that the other nodes lack, and the writer an address that no node
 has. Passes if that node takes a piece of each Put.
