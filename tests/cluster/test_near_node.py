@@ -145,8 +145,9 @@ def test_copies_that_nobody_reads_cost_the_pool_nothing(make_pool: MakePool) -> 
 def test_copies_that_are_read_earn_memory_from_replicas_that_move_to_ssd(make_pool: MakePool) -> None:
     pool = near_pool(make_pool, nodes=1, replicas=1, memory="256MiB", ssd="1GiB")
     other, client = far(pool), near(pool)
-    objects = save(other, "cold", 300, MIB)
+    # These come first, and so move to SSD. In memory, the leases of the restores below would keep them there.
     prompts = [save(other, f"prompt-{i}", 16, MIB) for i in range(10)]
+    objects = save(other, "cold", 300, MIB)
     for count in range(1, len(prompts) + 1):
         wait_until(
             lambda live=prompts[:count]: (
