@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -148,13 +149,17 @@ def test_copies_that_are_read_earn_memory_from_replicas_that_move_to_ssd(make_po
     # These come first, and so move to SSD. In memory, the leases of the restores below would keep them there.
     prompts = [save(other, f"prompt-{i}", 16, MIB) for i in range(10)]
     objects = save(other, "cold", 300, MIB)
-    for count in range(1, len(prompts) + 1):
-        wait_until(
-            lambda live=prompts[:count]: (
-                sum(restore(client, prompt) for prompt in live) == len(live) * 16 * MIB
-            ),
-            f"room for {count} prompts",
-        )
+    live: list[Objects] = []
+
+    def all_are_near() -> bool:
+        if sum(restore(client, prompt) for prompt in live) == len(live) * 16 * MIB:
+            return True
+        time.sleep(0.5)  # Some may have been promoted since, so their leases must lapse.
+        return False
+
+    for prompt in prompts:
+        live.append(prompt)
+        wait_until(all_are_near, f"room for {len(live)} prompts")
     node = pool.node_status(NODE)
     assert node["memory_used_bytes"] >= node["near_earned_bytes"] >= 128 * MIB
     assert (node["memory_bytes"], node["evictions"]) == (256 * MIB, 0)
