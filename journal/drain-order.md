@@ -36,7 +36,16 @@ The drained nodes are killed after 30% of the time that their links need for the
 
 Two of the three new runs moved a sixth fewer pieces than the old. We did not find out whether that was the machine or the narrow window.
 
-**Not measured:** a drain under restores on full uplinks, and a large fleet. A node asks 8,192 questions a second at most. So 540 nodes that begin together can ask more than three metadata servers answer,
+Under load the gain is smaller. A full pool of 18 servers behind shared uplinks ran the main job at 0.4 of their capacity. Five servers drained for 12 s, which moved about a fifth of their pieces, and were killed. One run each:
+
+| | Pieces moved | Items | Restores failed, while draining | In the 8 s after | Hits then, of an ideal 84% | Puts failed then |
+|---|--:|--:|--:|--:|--:|--:|
+| 6028a78c | 939 | 90,091 | 3.4% | 46% | 41% | 0 |
+| Now | 754 | 6,002 | 1.7% | 25% | 67% | 17% |
+
+Here too it moved a fifth fewer pieces, so a least window of six is probably too narrow behind deep queues. A wider one was not tried, and we do not know why more Puts failed.
+
+**Not measured:** a large fleet. A node asks 8,192 questions a second at most. So 540 nodes that begin together can ask more than three metadata servers answer,
 and a node with 800,000 pieces needs 100 s to rank them all. It asks about its memory first. The stand-in nodes of `bench meta` ask no such questions. A rank is also not revised during a drain.
 
 ## From six nodes to four
