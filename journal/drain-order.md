@@ -17,12 +17,13 @@ The rank is (10 s + time since the last lookup + 10 ms for each step of depth) /
 The time alone would put a chunk that was just written, and never read, before a system prompt. No other weights were tried.
 
 Reading the leader's code showed a second trap. Its limit of two copies from a node is polled every 25 ms, and a new request is tried at once. So each newcomer would take the place for which a hotter piece was waiting.
-The node's window therefore replaces that limit, unless the shard has repairs waiting. It is 6 to 64 pieces, or what moved in the last eighth of a second. No test covers the exception for repairs.
+The node's window therefore replaces that limit, unless the shard has repairs waiting. It is 12 to 64 pieces, or what moved in the last eighth of a second. No test covers the exception for repairs.
 
 ## Measured
 
 Twelve servers in six racks, each a network namespace behind 20 Mbit/s, on four cores of a busy machine. They hold 120 prompts of eight chunks of 256 KiB, and a quarter of the prompts have been restored once.
 The drained nodes are killed after 30% of the time that their links need for their bytes. There is no other load. Release builds, alternately, seeds 1 to 3.
+These runs had a least window of 6.
 
 | | 6028a78c | Now |
 |---|--:|--:|
@@ -34,16 +35,17 @@ The drained nodes are killed after 30% of the time that their links need for the
 | Its time, where the links need 10.4 s | 12.2 s | 11.3 s |
 | One node at 1 Gbit/s, where the link needs 0.21 s | 0.74, 0.97, 0.74 s | 0.35, 0.65, 0.34 s |
 
-Two of the three new runs moved a sixth fewer pieces than the old. We did not find out whether that was the machine or the narrow window.
+Two of the three new runs moved a sixth fewer pieces than the old. With a least window of 12, those two seeds moved 303 and 266, and kept every prompt in use. So the window does not explain it.
 
 Under load the gain is smaller. A full pool of 18 servers behind shared uplinks ran the main job at 0.4 of their capacity. Five servers drained for 12 s, which moved about a fifth of their pieces, and were killed. One run each:
 
 | | Pieces moved | Items | Restores failed, while draining | In the 8 s after | Hits then, of an ideal 84% | Puts failed then |
 |---|--:|--:|--:|--:|--:|--:|
 | 6028a78c | 939 | 90,091 | 3.4% | 46% | 41% | 0 |
-| Now | 754 | 6,002 | 1.7% | 25% | 67% | 17% |
+| A least window of 6 | 754 | 6,002 | 1.7% | 25% | 67% | 17% |
+| **Of 12** (shipped) | 1,116 | 6,569 | 0 | 23% | 68% | 0 |
 
-Here too it moved a fifth fewer pieces, so a least window of six is probably too narrow behind deep queues. A wider one was not tried, and we do not know why more Puts failed.
+Six was meant to match the old two copies for each of three servers. Behind deep queues it is too few, since a place is now held for several round trips more. We do not know why Puts failed in that run.
 
 **Not measured:** a large fleet. A node asks 8,192 questions a second at most. So 540 nodes that begin together can ask more than three metadata servers answer,
 and a node with 800,000 pieces needs 100 s to rank them all. It asks about its memory first. The stand-in nodes of `bench meta` ask no such questions. A rank is also not revised during a drain.

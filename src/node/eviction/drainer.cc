@@ -6,7 +6,7 @@ namespace kvtarn::node {
 namespace {
 
 // The window is half a period's work, within these. A wider one would blur the order.
-constexpr size_t kLeastWindow = 6;
+constexpr size_t kLeastWindow = 12;
 constexpr size_t kMostWindow = 64;
 constexpr uint64_t kWindowBytes = uint64_t{1} << 30;
 constexpr size_t kQuestionsPerPeriod = 2048;
