@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/check.h"
-#include "net/clock.h"
 #include "net/thread.h"
 
 namespace kvtarn::net {
@@ -11,17 +10,6 @@ namespace {
 
 // Less work than this, in all, is done before another thread could wake.
 constexpr Duration kWorthSharing = 60us;
-// A busy server's next turn comes sooner than this, and would be over before a sleeping thread woke.
-constexpr Duration kLongestSpin = 200us;
-
-// It does not yield, which on a busy machine would give the core away for milliseconds.
-template <typename Value>
-Value AwaitChange(const std::atomic<Value>& value, Value from) {
-  for (const Instant until = Now() + kLongestSpin; value == from;) {
-    if (Now() >= until) value.wait(from);
-  }
-  return value;
-}
 
 }  // namespace
 
@@ -51,20 +39,20 @@ void LaneThreads::Run(std::span<Stint* const> stints, absl::FunctionRef<void(siz
   for (const size_t place : offered) {
     if (State state = kOffered; posts_[place].state.compare_exchange_strong(state, kIdle)) work(place);
   }
-  for (const size_t place : offered) AwaitChange(posts_[place].state, kBusy);
+  for (const size_t place : offered) posts_[place].state.wait(kBusy);
 }
 
 void LaneThreads::Post::Tell(State news) {
   state = news;
-  ++tellings;
-  tellings.notify_one();
+  state.notify_one();
 }
 
 void LaneThreads::Serve(size_t place) {
   pthread_setname_np(pthread_self(), "kvtarn-lane");
   PreferShortWaits();
   Post& post = posts_[place];
-  for (uint32_t heard = 0; post.state != kStopped; heard = AwaitChange(post.tellings, heard)) {
+  while (post.state != kStopped) {
+    post.state.wait(kIdle);
     if (State state = kOffered; !post.state.compare_exchange_strong(state, kBusy)) continue;
     (*work_)(place);
     post.state = kIdle;

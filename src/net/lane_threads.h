@@ -28,11 +28,9 @@ class LaneThreads {
  private:
   enum State : uint32_t { kIdle, kOffered, kBusy, kStopped };
   struct alignas(64) Post {
-    // Wakes the thread, which then stays awake for a while even if the stint has been taken back.
     void Tell(State news);
 
     std::atomic<State> state = kIdle;
-    std::atomic<uint32_t> tellings = 0;
     std::jthread thread;
   };
 

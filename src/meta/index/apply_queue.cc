@@ -14,6 +14,7 @@ const Key* KeyOf(const Entry& entry) {
   if (const auto* lease = std::get_if<Lease>(&entry)) return &lease->key;
   if (const auto* set = std::get_if<SetRecord>(&entry)) return &set->record.object.key;
   if (const auto* erase = std::get_if<EraseRecord>(&entry)) return &erase->key;
+  if (const auto* list = std::get_if<ListReplica>(&entry)) return &list->key;
   return nullptr;
 }
 

@@ -270,7 +270,13 @@ std::optional<Slot> Inventories::SlotOf(const Taking& taking) const {
 }
 
 void Inventories::Ask(Slot slot, Taking& taking) {
-  taking.ask_at = leadership_.now() + 3 * leadership_.timing().resend;
+  // A page queues behind those of all the nodes that are answering, and each late one adds a node to those.
+  // With a fixed patience, one delay would make every later page late, and so be sent several times.
+  // But a lost page must be asked for again long before a rebuild stops waiting for it (rebuild.h).
+  const auto answering = std::ranges::count_if(taking_, [](const Taking& each) { return each.page > 0; });
+  const Duration least = 3 * leadership_.timing().resend;
+  const Duration queued = std::min(least * answering / int{kPagesAwaited}, leadership_.timing().grace / 5);
+  taking.ask_at = leadership_.now() + std::max(least, queued);
   ++taking.asks;
   const Node& node = sessions_.NodeOf(slot);
   if (!node.present()) return;

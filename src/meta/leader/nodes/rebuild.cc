@@ -37,8 +37,9 @@ bool Rebuild::Owes(NodeId id) const {
          (given == pages_.end() || given->second != kWhole);
 }
 
+// Every poll asks this. Nodes take their turns roughly in the order of their ids, so it begins with the last.
 bool Rebuild::AnyOwes() const {
-  for (uint32_t i = 0; i < leadership_.fleet().size(); ++i) {
+  for (uint32_t i = leadership_.fleet().size(); i-- > 0;) {
     if (Owes(NodeId{i})) return true;
   }
   return false;

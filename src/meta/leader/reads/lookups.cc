@@ -284,6 +284,13 @@ class Answering {
 }  // namespace
 
 void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, uint64_t sender_host) {
+  if (KeysIn(request) > 1) {
+    Prefetcher prefetcher;
+    ForEachLookup(request, [&](uint64_t, const Key& key) {
+      prefetcher.AddHome(leader.leadership.index().records(), key);
+    });
+    prefetcher.Finish();
+  }
   Answering answering(leader, from, request, sender_host);
   ForEachLookup(request, [&](uint64_t tag, const Key& key) { answering.Answer(tag, key); });
 }
