@@ -68,6 +68,34 @@ TEST_F(LeaderTest, ARebuildServesLookupsButFreesAndAcceptsNothingThroughItsGrace
   EXPECT_EQ(AskVerdict(2, unpublished.targets(0)), Verdict::FREE);
 }
 
+TEST_F(LeaderTest, APageBehindThoseOfManyNodesIsAwaitedForLongerButIsAskedForAgain) {
+  for (int node = 0; node < 16; ++node) nodes_[std::to_string(node)];
+  AddNodes({});
+  for (uint64_t key = 1; key <= 200; ++key) {
+    group_ = key;
+    Put(key);
+  }
+  for (auto& [name, node] : nodes_) node.pages = 1;
+  const auto attached = [&] {
+    return std::ranges::count_if(nodes_, [](const auto& node) { return node.second.attached; });
+  };
+  Rebuild();
+  Pass(timing_.grace);
+  ASSERT_EQ(attached(), 0);
+  // All are asked at one moment.
+  leader_->HasUnread(3s);
+  Pass(3s);
+  leader_->HasUnread(0s);
+  AddNodes({});
+
+  for (auto& [name, node] : nodes_) node.pages = 1'000;
+  Pass(2s);
+  EXPECT_EQ(attached(), 0);
+  Pass(500ms);
+  EXPECT_EQ(attached(), 16);
+  for (uint64_t key = 1; key <= 200; ++key) EXPECT_EQ(Readable(key).size(), 2);
+}
+
 TEST_F(LeaderTest, ARebuildLastsWhileInventoriesKeepComingAndNoLonger) {
   AddNodes({"slow"});
   for (uint64_t key = 0; key < 30; ++key) Put(key, 1);
