@@ -1,6 +1,7 @@
 #include "net/io_thread.h"
 
 #include "base/log.h"
+#include "net/clerk.h"
 #include "net/clock.h"
 #include "net/handshake.h"
 #include "net/seats.h"
@@ -72,7 +73,9 @@ Task<void> IoThread::RunOutbound(LinkPtr link, std::function<void(const absl::St
   if (const auto tokens = identity_.Tokens(); !tokens.empty()) {
     link->line->rights = Rights(Scope(), "", tokens.front());
   }
-  const absl::Status dialled = co_await net::Dial(*link->stream, server, identity_);
+  Identity identity = identity_;
+  identity.from_desk = link->line->joins_desks;
+  const absl::Status dialled = co_await net::Dial(*link->stream, server, identity);
   if (dialled.ok()) link->line->pinned = PinnedAddresses(*link->stream, server);
   if (!link->line->pinned.empty()) link->resolved_at = Now();
   if (!absl::IsUnavailable(dialled)) answered(dialled);
@@ -111,7 +114,7 @@ bool IoThread::Deliver(Link& link, std::string_view received, std::string& parti
   const uint32_t max_bytes =
       link.line->rights.unlimited() ? wire::kMaxFrameBytes : wire::kMaxClientFrameBytes;
   while ((state = wire::TakeFrame(input, max_bytes, frame)) == wire::FrameState::kComplete) {
-    inbox_.Add(link.line, frame);
+    if (clerk_ == nullptr || !clerk_->Take(link.line, frame)) inbox_.Add(link.line, frame);
     link.frame_due = kNever;
   }
   if (!input.empty() && link.frame_due == kNever) link.frame_due = Now() + kFrameTimeout;
@@ -183,6 +186,8 @@ Task<void> IoThread::Drop(LinkPtr link) {
   Recount(*link);
   links_.erase(link->line->id);
   std::string().swap(link->unsent);
+  if (clerk_ != nullptr) clerk_->Forget(*link->line);
+  if (link->line->joins_desks) co_return;
   for (Duration pause = kFirstPause; Inbox::Holds(*link->line); pause = std::min(2 * pause, kLongestPause))
     co_await Sleep(pause);
   inbox_.AddEnd(link->line);

@@ -75,6 +75,7 @@ Settings Settings::Draw(uint64_t seed) {
                      .queue = dice.Between(20ms, 50ms),
                      .packet_bytes = dice.Between(500, 1500)};
   }
+  if (dice.Chance(0.3)) settings.desk_share = 0.5;
   return settings;
 }
 
