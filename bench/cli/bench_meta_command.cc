@@ -20,6 +20,11 @@ struct MetaBenchFlags {
 absl::Status Measure(MetaBenchFlags& flags) {
   bench::MetaBenchOptions& options = flags.options;
   if (options.replicas > options.nodes) return absl::InvalidArgumentError("--replicas is more than --nodes");
+  if (options.heads > 1 &&
+      (options.prompt_chunks % (4 * options.heads) != 0 || options.objects % options.heads != 0)) {
+    return absl::InvalidArgumentError(
+        "--prompt-chunks must be a multiple of four times --heads, and --objects a multiple of --heads");
+  }
   if (flags.kill_leader) options.faults.insert(options.faults.begin(), "kill");
   for (const std::string& fault : options.faults) {
     if (bench::StrikesServers(fault) || std::ranges::count(bench::kFleetFaults, fault) > 0) continue;
@@ -36,7 +41,7 @@ absl::Status Measure(MetaBenchFlags& flags) {
   const absl::StatusOr<bench::Report> report = bench::RunMetaBench(options);
   KVTARN_TRY(report.status());
   bench::PrintReport(*report, flags.json);
-  for (const char* broken : {"lost_objects", "lease_violations", "wrong_answers"}) {
+  for (const char* broken : {"lost_objects", "lease_violations", "wrong_answers", "answers_without_round"}) {
     if (report->at(broken) != 0) return absl::DataLossError(absl::StrCat(broken, " is not zero"));
   }
   return absl::OkStatus();
@@ -56,6 +61,9 @@ void AddBenchMetaCommand(Command& bench) {
   command.Add("--plain-keys", options.plain_keys, "Do not group the keys");
   command.Add("--prompt-chunks", options.prompt_chunks,
               "The mean length of a restore; a publish is a quarter of it", 4, 2048);
+  command.Add("--heads", options.heads,
+              "The keys of one chunk, as vLLM makes one for each KV head; other flags count each as a chunk",
+              1, 64);
   command.Add("--run-bytes", options.run_bytes,
               "The most in one run; 0 for the client's own limit, and 1 for no runs", 0, 256 << 20);
   command.Add("--meta", options.meta, "Metadata servers", 1, 32);

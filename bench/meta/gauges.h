@@ -15,6 +15,8 @@ enum class Stage {
   kLoading,   // The nodes attach, and the servers adopt their objects.
   kRunning,   // Lookups, Puts and evictions.
   kAuditing,  // What is under way ends, and the clients look for what should be there.
+  kStalled,   // One server runs, with no backup and no etcd to confirm that it leads.
+  kOver,
 };
 
 // Waits, in buckets 2% wide from a microsecond up. The last is for calls that failed.
@@ -43,7 +45,9 @@ enum Count {
   kLeaseViolations,
   kWrongAnswers,
   kAudited,
-  kLateEngineLookups,  // These five are the batches that failed, by their last cause.
+  kRoundsTested,         // Lookups that were sent in a stall,
+  kAnswersWithoutRound,  // and those that were answered in it.
+  kLateEngineLookups,    // These five are the batches that failed, by their last cause.
   kLateLookups,
   kUnavailableLookups,
   kLatePuts,

@@ -69,6 +69,7 @@ class Ledger {
     kRemoved = 16,  // A client has asked to remove its first key.
     kDrained = 32,  // A draining node has offered to give way to another.
     kFound = 64,    // The audit has found it, even if its Put was never confirmed.
+    kGone = 128,    // The Remove of its first key has been confirmed.
   };
 
   struct Row {

@@ -57,6 +57,24 @@ std::map<std::string, uint64_t> MessagesReceived(const launch::Survey& survey) {
   return received;
 }
 
+const launch::Survey::Meta& Busiest(const launch::Survey& survey) {
+  return *std::ranges::max_element(survey.meta, {},
+                                   [](const auto& each) { return each.status.leads_size(); });
+}
+
+// Of the answers to lookups between two surveys, those that left by a quick round.
+double QuickShare(const launch::Survey& before, const launch::Survey& after) {
+  const auto answers = [](const launch::Survey& survey) {
+    double sum = 0;
+    for (const launch::Survey::Meta& server : survey.meta) {
+      for (const uint64_t count : server.status.lookup_latency().counts()) sum += static_cast<double>(count);
+    }
+    return sum;
+  };
+  return Ratio(static_cast<double>(SumOf(after, "quick_answers") - SumOf(before, "quick_answers")),
+               answers(after) - answers(before));
+}
+
 double MostGained(const std::vector<double>& before, const std::vector<double>& after) {
   double most = 0;
   for (size_t i = 0; i < after.size(); ++i) most = std::max(most, after[i] - before[i]);
@@ -197,6 +215,7 @@ class MetaBench {
                {"lookup_p50_ms", Figure(steady.PercentileMs(kLookupWait, 0.5))},
                {"lookup_p99_ms", Figure(steady.PercentileMs(kLookupWait, 0.99))},
                {"lookup_p999_ms", Figure(steady.PercentileMs(kLookupWait, 0.999))},
+               {"quick_share", Figure(QuickShare(survey_before, survey))},
                {"put_p99_ms", Figure(steady.PercentileMs(kPutWait, 0.99))},
                {"hit_rate", Figure(Ratio(steady.Rate(kHits), steady.Rate(kLookups)))},
                {"evictions_declined_per_s", Figure(steady.Rate(kEvictionsDeclined))},
@@ -232,8 +251,7 @@ class MetaBench {
   absl::Status Suffer(const std::string& fault) {
     const launch::Survey survey = servers_.Survey();
     if (!survey.ready()) return absl::AbortedError("the metadata servers did not stay ready");
-    const auto leads = [](const auto& server) { return server.status.leads_size(); };
-    const launch::Survey::Meta& busiest = *std::ranges::max_element(survey.meta, {}, leads);
+    const launch::Survey::Meta& busiest = Busiest(survey);
     std::vector<std::string> victims = {busiest.name};
     if (fault == "lose-all") {
       NoteOverstay();
@@ -262,7 +280,7 @@ class MetaBench {
     const GaugeReading whole = Read().Since(before);
 
     Report& entry = report_[absl::StrCat("fault_", ++faults_, "_", fault)];
-    entry = {{"shards_led", fault == "lose-all" ? survey.shards : leads(busiest)},
+    entry = {{"shards_led", fault == "lose-all" ? survey.shards : busiest.status.leads_size()},
              {"live_leases", live_leases},
              {"longest_lookup_ms", Figure(whole.PercentileMs(kLookupWait, 1))},
              {"longest_put_ms", Figure(whole.PercentileMs(kPutWait, 1))},
@@ -363,7 +381,20 @@ class MetaBench {
     report_["objects_audited"] = total[kAudited];
     report_["leases_tested"] = total[kLeasesTested];
     report_["longest_lease_overstay_ms"] = overstay_;
-    return absl::OkStatus();
+    return TestRounds(Busiest(survey).name);
+  }
+
+  // A leader that answered without a round would seldom be caught at it by a failover, since the harm lasts
+  // for a moment. But while its backups and etcd are all stopped, it may answer nothing at all (R9).
+  absl::Status TestRounds(const std::string& leader) {
+    servers_.StallAllBut(leader);
+    panel_->controls.stage = Stage::kStalled;
+    const absl::Status sent = Await("testing the rounds", [&] { return Read()[kRoundsTested] > 0; });
+    Pass(Timing().resend, "testing the rounds");
+    panel_->controls.stage = Stage::kOver;
+    servers_.EndStall();
+    report_["answers_without_round"] = Read()[kAnswersWithoutRound];
+    return sent;
   }
 
   // A rebuild's grace period keeps everything, and is no lease.

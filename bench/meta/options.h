@@ -16,6 +16,7 @@ struct MetaBenchOptions {
   bool bare = false;  // No token, and no lookup before each restore.
   bool plain_keys = false;
   uint32_t prompt_chunks = 32;  // In the mean restore. The mean publish has a quarter as many.
+  uint32_t heads = 1;           // So many consecutive keys are one chunk of a prompt, as from vLLM's ranks.
   uint64_t run_bytes = 0;       // The most in one run. Zero is what a real client allows.
   int meta = 3;
   double lookups_per_s = 120'000;  // Chunks restored, a prompt at a time. Renewals come on top.

@@ -28,6 +28,7 @@ class Prompts {
   Prompts(const MetaBenchOptions& options, uint64_t most_run_bytes)
       : first_keys_(options.objects),
         chunks_(options.prompt_chunks),
+        heads_(options.heads),
         grouped_(!options.plain_keys),
         longest_run_(std::clamp<uint64_t>(most_run_bytes / options.object_bytes, 1, kMaxRunMembers)) {
     for (KeySpan run; run.end() < chunks_;) {
@@ -40,7 +41,7 @@ class Prompts {
   uint32_t PromptOf(KeyNumber key) const { return key / chunks_; }
   // The first key of its group.
   KeyNumber GroupOf(KeyNumber key) const {
-    return grouped_ ? key - key % chunks_ + FirstOfKeyGroup(key % chunks_) : key;
+    return grouped_ ? key - key % chunks_ + heads_ * FirstOfKeyGroup(key % chunks_ / heads_) : key;
   }
   // Of a publish of those keys.
   KeySpan FirstObjectIn(KeySpan keys) const {
@@ -64,6 +65,7 @@ class Prompts {
  private:
   uint32_t first_keys_;
   uint32_t chunks_;
+  uint32_t heads_;
   bool grouped_;
   uint32_t longest_run_;
   // Of the first prompt.

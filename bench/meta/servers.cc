@@ -3,6 +3,8 @@
 #include <absl/strings/escaping.h>
 
 #include <csignal>
+#include <fstream>
+#include <thread>
 
 #include "base/status.h"
 #include "base/token.h"
@@ -10,6 +12,17 @@
 #include "launch/local_pool.h"
 
 namespace kvtarn::bench {
+namespace {
+
+// In /proc/PID/stat, the state follows the name, which is in brackets.
+bool IsRunning(pid_t pid) {
+  std::string stat;
+  std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/stat"), stat);
+  const size_t name_end = stat.rfind(") ");
+  return name_end != std::string::npos && stat.find_first_of("TtZX", name_end) != name_end + 2;
+}
+
+}  // namespace
 
 absl::Status MetaServers::Start() {
   if (std::ranges::count(options_.faults, "cut") > 0) {
@@ -85,6 +98,18 @@ absl::Status MetaServers::Heal(const std::string& fault, const std::string& serv
   const absl::StatusOr<launch::PoolFile> file = launch::Restart(pool_->dir(), server, {.bound = true});
   if (file.ok()) file_ = *file;
   return file.status();
+}
+
+void MetaServers::StallAllBut(const std::string& server) const {
+  for (const launch::Process& process : file_.processes) {
+    if (process.name == server) continue;
+    launch::Signal(process.id, SIGSTOP);
+    while (IsRunning(process.id.pid)) std::this_thread::sleep_for(1ms);
+  }
+}
+
+void MetaServers::EndStall() const {
+  for (const launch::Process& process : file_.processes) launch::Signal(process.id, SIGCONT);
 }
 
 }  // namespace kvtarn::bench

@@ -25,6 +25,9 @@ class MetaServers {
   // `fault` is one of kMetaFaults.
   absl::Status Strike(const std::string& fault, const std::string& server);
   absl::Status Heal(const std::string& fault, const std::string& server);
+  // Pauses etcd and every other server, and returns once they have stopped.
+  void StallAllBut(const std::string& server) const;
+  void EndStall() const;
 
  private:
   const MetaBenchOptions& options_;

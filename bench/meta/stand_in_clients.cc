@@ -11,6 +11,7 @@
 
 #include "bench/meta/stand_ins.h"
 #include "bench/tape.h"
+#include "meta/index/member_table.h"
 #include "net/clock.h"
 #include "wire/joint_lookups.h"
 
@@ -64,6 +65,8 @@ class StandInClients : public Actor {
       next = std::min(next, Arrive(now));
     } else if (part_.controls.stage == Stage::kAuditing) {
       Audit(now);
+    } else if (part_.controls.stage == Stage::kStalled && now >= next_round_test_) {
+      TestRounds(now);
     }
     while (!sequels_.empty() && sequels_.begin()->first <= now) {
       Start(now, std::move(sequels_.extract(sequels_.begin()).mapped()));
@@ -87,6 +90,7 @@ class StandInClients : public Actor {
     kPublishes,
     kRemove,
     kAudit,
+    kRoundTest,
   };
   enum class Step : uint8_t { kLookup, kAskGroup, kClaim, kRenewClaim, kPublish, kRemove, kDone };
 
@@ -97,6 +101,7 @@ class StandInClients : public Actor {
     MemberSet answered = 0;  // Those of them, in a lookup.
     uint8_t attempt = 0;
     bool was_stored = false;
+    bool was_gone = false;
     bool succeeded = false;  // A lookup has hit, or a claim has been granted.
     bool on_ssd = false;     // The first replica that a lookup named.
     uint64_t sent_in_epoch = 0;
@@ -114,6 +119,7 @@ class StandInClients : public Actor {
     Duration waited_before{};  // By the same Puts, for their claims.
     Duration unread_for{};     // A restore's prompt, if this is its first read in the run.
     std::vector<Item> items;
+    std::vector<Item> prompt;  // Of an engine's lookup: what it will then restore.
     Instant asked_at;
     Instant writes_until{};  // The chunks whose claims have been granted so far.
     size_t unfinished = 0;
@@ -122,15 +128,15 @@ class StandInClients : public Actor {
   using Batches = absl::flat_hash_map<uint64_t, Batch>;
 
   struct Tag {
-    uint64_t place : 6;  // In the item's object.
-    uint64_t attempt : 2;
+    uint64_t place : 6;    // In the item's object.
+    uint64_t attempt : 5;  // Enough for them all, or a late answer could be taken for a later object's.
     uint64_t item : 12;
-    uint64_t batch : 44;
+    uint64_t batch : 41;
   };
 
   static uint64_t TagOf(uint64_t id, const Batch& batch, const Item& item, uint32_t place = 0) {
     return std::bit_cast<uint64_t>(
-        Tag{place, item.attempt % 4U, static_cast<uint64_t>(&item - batch.items.data()), id});
+        Tag{place, item.attempt, static_cast<uint64_t>(&item - batch.items.data()), id});
   }
 
   // `act` returns false for an answer that decides nothing. The request goes again when its batch does.
@@ -163,8 +169,11 @@ class StandInClients : public Actor {
     return keys;
   }
 
-  // Evenly from one upwards.
-  uint32_t DrawLength(uint32_t mean) { return static_cast<uint32_t>(1 + random_.Below(2 * mean - 1)); }
+  // Evenly from one chunk's heads upwards.
+  uint32_t DrawLength(uint32_t mean) {
+    const uint32_t heads = part_.options.heads;
+    return heads * static_cast<uint32_t>(1 + random_.Below(2 * mean / heads - 1));
+  }
   uint32_t mean_put_chunks() const { return part_.options.prompt_chunks / 4; }
 
   static bool Done(Item& item) {
@@ -240,9 +249,24 @@ class StandInClients : public Actor {
       chunk += wanted;
     }
     batch.term = options.bare ? TermFor(chunks, 0s) : timing_.lookup_lease;
-    if (!options.bare) batch.kind = Kind::kEngineLookup;
+    if (!options.bare) {
+      batch.kind = Kind::kEngineLookup;
+      batch.prompt = std::exchange(batch.items, FirstHeadsOf(batch.items));
+    }
     const double restores_per_s = part_.controls.load * options.lookups_per_s / options.prompt_chunks;
     batch.unread_for = Gap(restores_per_s / (rank * std::log(prompts)));
+  }
+
+  // An engine's scheduler asks for one key of each chunk.
+  std::vector<Item> FirstHeadsOf(std::vector<Item> items) const {
+    for (Item& item : items) {
+      const KeyNumber first = ledger_.KeysOf(item.object).first;
+      meta::ForEachPlace(item.keys, [&](uint32_t place) {
+        if ((first + place) % part_.options.heads != 0) item.keys &= ~OnlyMember(place);
+      });
+    }
+    std::erase_if(items, [](const Item& item) { return item.keys == 0; });
+    return items;
   }
 
   void Audit(Instant now) {
@@ -258,10 +282,22 @@ class StandInClients : public Actor {
     part_.gauges.busy = !batches_.empty() || !sequels_.empty();
   }
 
+  void TestRounds(Instant now) {
+    next_round_test_ = now + timing_.resend / 10;
+    Batch batch = Draw(Kind::kRoundTest, now);
+    for (uint32_t i = 0; i < kObjectsAtOnce; ++i)
+      batch.items.push_back(LookupOf(static_cast<ObjectNumber>(random_.Below(ledger_.first_objects())), 1));
+    Start(now, std::move(batch));
+    part_.gauges.Add(kRoundsTested, kObjectsAtOnce);
+  }
+
   void Start(Instant now, Batch batch) {
     batch.asked_at = now;
     batch.unfinished = batch.items.size();
-    for (Item& item : batch.items) item.was_stored = ledger_[item.object].flags & Ledger::kStored;
+    for (Item& item : batch.items) {
+      item.was_stored = ledger_[item.object].flags & Ledger::kStored;
+      item.was_gone = ledger_[item.object].flags & Ledger::kGone;
+    }
     const uint64_t id = ++last_batch_;
     Send(now, id, batches_[id] = std::move(batch), /*only_if_moved=*/false);
     resends_.emplace(now + timing_.resend, id);
@@ -338,9 +374,11 @@ class StandInClients : public Actor {
       case Kind::kRemove:
         note(kRemoveWait);
         part_.gauges.Add(kRemoves);
+        if (!batch.failed) ledger_[batch.items[0].object].flags |= Ledger::kGone;
         break;
       case Kind::kClaimRenewals:
       case Kind::kAudit:
+      case Kind::kRoundTest:
         break;
     }
     batches_.erase(finished);
@@ -348,8 +386,8 @@ class StandInClients : public Actor {
 
   // All the keys are asked for again, so that the rate of restores does not depend on that of hits.
   void Restore(Instant now, const Batch& lookup) {
-    Batch& restore = Schedule(lookup, Kind::kRestore, now, lookup.items, Step::kLookup);
-    restore.term = TermFor(lookup.items.size(), 0s);
+    Batch& restore = Schedule(lookup, Kind::kRestore, now, lookup.prompt, Step::kLookup);
+    restore.term = TermFor(KeysIn(lookup.prompt), 0s);
     restore.unread_for = lookup.unread_for;
   }
 
@@ -548,6 +586,9 @@ class StandInClients : public Actor {
       gauges.Add(kHits, hit);
       gauges.Add(kPlans, answer.has_plan());
     }
+    if (batch.kind == Kind::kRoundTest)
+      gauges.Add(kAnswersWithoutRound, part_.controls.stage == Stage::kStalled);
+    gauges.Add(kWrongAnswers, hit && place == 0 && item.was_gone);
     if (hit) return true;
     const bool removed = place == 0 && row.flags & Ledger::kRemoved;
     if (denied && !removed && item.was_stored && row.undeclined == 0 && !ledger_.HoldersOutstayed(row, now))
@@ -645,6 +686,7 @@ class StandInClients : public Actor {
   Random random_{FreshSeed()};
   Leaders leaders_{part_.seeds, timing_, random_};
   bool connected_ = false;
+  Instant next_round_test_{};
   std::optional<Instant> arrivals_[3];
   Batches batches_;
   absl::btree_multimap<Instant, Batch> sequels_;

@@ -26,6 +26,12 @@ def test_leases_are_tested_across_a_failover(tmp_path):
     assert report["evictions_per_s"] > 0
 
 
+def test_the_audit_finds_no_answer_without_a_round(tmp_path: Path) -> None:
+    flags = ["--objects=3200", "--puts=50", "--chunk-ms=1", "--meta=2", "--heads=8", "--object-bytes=100000"]
+    report = bench_meta(tmp_path, *SMALL, *flags)
+    assert report["answers_without_round"] == 0
+
+
 def test_tenants_at_their_limits_lose_nothing_else(tmp_path):
     flags = ["--objects=20000", "--puts=500", "--chunk-ms=1", "--tenants=20", "--quota=0.5"]
     report = bench_meta(tmp_path, *SMALL, *flags)
