@@ -116,7 +116,6 @@ If you read only three, read the first of each of the first three tables.
 - [A crowd waits for its busiest relay](crowds-and-busy-relays.md)
 - [The newest families of models](engines-families.md)
 - [When a request's name is checked](engines-true-names.md)
-- [Erasing what was removed](erasure.md)
 - [The last runs for release 0.4.0](last-runs-0.4.md)
 - [How an object is aged](max-age.md)
 - [Keeping what is read often through a scan: modelled, and not built](outliving-a-scan.md)
@@ -157,3 +156,13 @@ If you read only three, read the first of each of the first three tables.
 - [An outside check of greatest ages and replacements](ages-and-replacements-checked.md)
 - [An outside check of Removes, restores of etcd and the choice of a pool](check-of-removes-and-restores.md)
 - [An independent check of restarts, hooks and resumed copies](operators-check.md)
+- [A codec for bfloat16](codec.md)
+- [Packed objects in the client](packed-objects.md)
+- [Ranks fill the slots, and the keeper only gives them out](near-copies-in-the-client.md)
+- [Near copies in the node](near-copies-in-the-node.md)
+- [Lookups that wait for no turn](quick-rounds.md)
+- [Behind a full uplink, a client goes by its waits](shared-uplinks.md)
+- [What a drain moves first, and how a fleet shrinks and grows](drain-order.md)
+- [A conversation stays in its group](conversation-in-its-group.md)
+- [Erasing what was removed](erasure.md)
+- [A protocol of the clients' own](clients-protocol.md)
