@@ -1,8 +1,9 @@
 # Erasing what was removed
 
-The wiping of drives and kept memory shipped in 0.6.0. Erasing one member of a run has not.
+This was built for b32ecbc, which was never released, and the figures are of that. The wiping of drives and kept memory shipped in 0.6.0.
+Erasing one member of a run has not: it changes how a repair verifies a piece, and so would a second parity. `tests/bugs/removed_member_not_erased.py` is expected to fail until then.
 
-A minute and two restarts after a Clear, 197 of 198 MiB were still on SSD. The design is that of b32ecbc, which was never released.
+A minute and a restart after a Clear, the SSDs still had the bytes of 173 of 173 objects. A removed member of a run stayed until the whole run went.
 
 ## Which space to wipe
 
@@ -16,7 +17,7 @@ So a node wipes whatever is still free 10 s after it was freed, and all its free
 | **Mark the range unwritten, and write zeros only where that is not to be had** | No wear on ext4 and XFS, and the space stays | The device keeps the bytes, as flash may in any case |
 | A key for each object | Reaches the device | Ends the lending of pages to sockets |
 
-Only the third was built. Kept memory had a leak of its own: it saved whole granules, with the tail of whatever had been there before.
+Only the third was built. Kept memory turned out to have a leak of its own: it saved whole granules, with the tail of whatever had been there before.
 
 ## One member of a run
 
@@ -25,6 +26,17 @@ Only the third was built. Kept memory had a leak of its own: it saved whole gran
 | Evict the whole run | It takes live keys. |
 | Zero it in place | Readers, relays, demotions and the buffers' labels all rely on it that a replica never changes. Row and payload cannot change atomically. |
 | Promote it, and zero the copy | Its neighbours would no longer outlive a power cut. |
-| Replace each replica by a copy in its own tier | It needs room for one more replica, and a repair must check each live member in place of the run. |
+| **Replace each replica by a copy in its own tier** | It needs room for one more replica. |
 
-b32ecbc has the last. It was not ported with the rest, since it changes how a repair verifies a piece, and so does a second parity. `tests/bugs/removed_member_not_erased.py` is expected to fail until then.
+The run's checksum then no longer adds up, so a repair checks each live member's instead. A replica states which members it lacks, because a rebuild forgets a Remove whose bar never reached etcd.
+
+## What it costs
+
+`kvtarn bench replay --scale 0.05 --real-disk --seconds 25`, on five cores of a busy machine and ext4, in turns. Only the servers differed.
+
+| Seeds 2, 3, 4 | Mean wait over a perfect link's | p99 over the link's limit | CPU s/GB |
+|---|---|---|---|
+| 7310f90 | 1.34, 1.31, 1.15 | 1.18, 1.20, 1.21 | 12.9, 12.5, 10.7 |
+| With erasure | 1.35, 1.24, 1.13 | 1.34, 1.22, 1.20 | 13.2, 12.0, 11.4 |
+
+The same build had given means of 1.07, 1.11 and 1.18 minutes earlier, so this shows only that there is no large cost. No large drive was tried.
