@@ -72,7 +72,7 @@ Leader* Lane::Admit(const Task& task, Priority priority, std::optional<uint64_t>
   if (leader != nullptr) KVTARN_REACHED("request_shed");
   ++(leader != nullptr ? state_.counters.requests_shed : state_.counters.requests_misdirected);
   const auto reason = leader != nullptr ? leader->leadership.TurnAway() : wire::Deferral::NOT_LEADER;
-  if (tag) Defer(outbox(), task.sender->peer, *tag, reason);
+  if (tag) Defer(said_, task.sender->peer, *tag, reason);
   if (tag && leader == nullptr) state_.misdirected.insert(task.sender->peer);
   return nullptr;
 }
@@ -97,8 +97,7 @@ void Lane::Decide(const Task& task, const wire::Abandon& item) {
 
 void Lane::Decide(const Task& task, const wire::Claim& item) {
   const Priority priority = item.renewal() ? Priority::kWorkUnderWay : Priority::kNewPut;
-  if (Leader* leader = Admit(task, priority, item.tag()))
-    leader->claims.Claim(task.sender->peer, item, task.sender->message.sender_host());
+  if (Leader* leader = Admit(task, priority, item.tag())) leader->claims.Claim(task.sender->peer, item);
 }
 
 void Lane::Decide(const Task& task, const wire::GroupRequest& item) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "meta/leader/copies/copy_tickets.h"
+#include "meta/leader/copies/drains.h"
 #include "meta/leader/copies/repairs.h"
 #include "meta/leader/nodes/inventories.h"
 #include "meta/leader/reads/fan_out.h"
@@ -23,7 +24,8 @@ struct Leader {
   Instant Poll() {
     leadership.racks().FollowLabels();
     return std::min({bars.Poll(), rebuild.Poll(), claims.Poll(), confirmations.Poll(), copies.Poll(),
-                     inventories.Poll(), removals.Poll(), wishes.Poll(), fan_out.Poll()});
+                     drains.Poll(), inventories.Poll(), removals.Poll(), wishes.Poll(), fan_out.Poll(),
+                     leadership.GiveUpOverdueQuickRounds()});
   }
 
   // Chores are the work that grows with the index: walking it to sweep, count and repair it. They are done in
@@ -55,6 +57,7 @@ struct Leader {
   Rechecks readers_rechecks{leadership, sessions};  // Apart, so that no reader can hold up the others.
   Surplus surplus{leadership, sessions, removals, copies, confirmations, rechecks};
   Repairs repairs{leadership, sessions, removals, copies, confirmations, rechecks, surplus};
+  Drains drains{leadership, sessions, removals, confirmations, rechecks, repairs};
   Inventories inventories{leadership, sessions, removals, bars, rebuild};
   Sweeper sweeper{leadership, sessions, removals};
   FanOut fan_out{leadership, sessions};
@@ -64,7 +67,10 @@ struct Leader {
 };
 
 // lookups.cc
-void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, uint64_t sender_host);
+// At the desk there is a `shortcut`. This completes it, or closes it if an answer rests on anything
+// unsettled.
+void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, uint64_t sender_host,
+            Shortcut* shortcut = nullptr);
 
 // publish.cc
 void Publish(Leader& leader, const Address& from, const wire::Publish& request);

@@ -5,6 +5,7 @@
 #include "base/names.h"
 #include "base/probe.h"
 #include "kvtarn/limits.h"
+#include "wire/incarnations.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -148,6 +149,13 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
     KVTARN_REACHED("retired_node_returned");
     LapseOrder(node.name);
   }
+  if (const auto order = orders_.find(node.name);
+      order != orders_.end() && order->second.only_for != Incarnation{} &&
+      !ServedThroughout(order->second.only_for, incarnation) &&
+      heartbeat.map_version() >= order->second.given_in && !KVTARN_MUTANT("departure_outlasts_restart")) {
+    KVTARN_REACHED("departed_node_returned");
+    LapseOrder(node.name);
+  }
   ApplyOrder(node);
   node.draining |= heartbeat.draining();
   node.gone_by_hearsay = false;
@@ -179,7 +187,8 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.replace_now &= node.stuck;
   node.emptied = heartbeat.draining() && (attached || node.emptied) && node.stats.replicas() == 0;
   node.has_failed_drive = node.stats.ssd_failed() > 0 || (node.has_failed_drive && !attached);
-  node.link_bytes_per_s = LinkRateOf(node.stats);
+  node.best_bytes_per_s = std::max(attached ? 0 : node.best_bytes_per_s, LinkRateOf(node.stats));
+  node.link_bytes_per_s = node.congested ? node.best_bytes_per_s : LinkRateOf(node.stats);
   node.machine = heartbeat.machine();
   return Heard{*id, arrived};
 }
