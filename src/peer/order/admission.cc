@@ -20,6 +20,9 @@ constexpr double kDemandOfOverload = 0.8;
 constexpr double kTimeInLine = 0.5;
 constexpr double kTimeAlone = 1;
 constexpr double kTimeInABurst = 1.5;
+// Small restores that are each a little late have a very low pace, which says nothing of what a long line
+// would get. So a line is judged by this share of the link's best, at least.
+constexpr double kLeastShareOfTheLink = 1.0 / 32;
 
 bool HasYetToBegin(const Line::Work& work) {
   return work.job.optional && work.job.deadline != kNever && !work.begun;
@@ -61,6 +64,8 @@ double Channel::RateFor(Instant now, const Line& line, const Line::Strand& stran
 // All of the line counts, since a restore that passed the others would only make those late. If all are
 // refused, nothing waits, and the pace is soon forgotten.
 bool Channel::WouldWaitTooLong(Instant now, const Line::Work& work, double pace) const {
+  if (!KVTARN_MUTANT("small_restores_set_the_pace"))
+    pace = std::max(pace, kLeastShareOfTheLink * WithinCap(gauge_.best_ever()));
   const uint64_t bytes = lines_[kRestores].backlog();
   const double others_demand = waits_.Demand(now, work.weighed_bytes);
   const bool overloaded = others_demand > pace * kDemandOfOverload;

@@ -12,8 +12,11 @@ namespace {
 constexpr Duration kMemory = 3s;
 // The share of that which must have gone in waiting.
 constexpr double kLeastWaiting = 0.2;
-// If nothing comes for longer, it is this process or its peers that stand still, and not the network.
+// If nothing comes for longer, it is the peers that stand still, and not the network.
 constexpr Duration kLongestGap = 250ms;
+// A process that waits looks at its clock twice in this time. If it finds that more has passed, it was
+// paused.
+constexpr Duration kShortestPause = 80ms;
 
 // A few restores that come together are no overload.
 constexpr Duration kMemoryOfDemand = 2 * kMemory;
@@ -25,9 +28,10 @@ double Kept(Duration passed, Duration memory = kMemory) {
 }  // namespace
 
 Instant Waits::NoteRunning(Instant now) {
-  const bool paused = now - std::exchange(running_at_, now) > kLongestGap && !owed_.empty();
+  const Duration shortest = KVTARN_MUTANT("short_pause_counts_as_waiting") ? kLongestGap : kShortestPause;
+  const bool paused = now - std::exchange(running_at_, now) > shortest && !owed_.empty();
   if (paused && !KVTARN_MUTANT("pause_counts_as_waiting")) resumed_at_ = now;
-  return owed_.empty() ? kNever : now + kLongestGap / 2;
+  return owed_.empty() ? kNever : now + kShortestPause / 2;
 }
 
 // A wait for one peer alone says nothing of the network.

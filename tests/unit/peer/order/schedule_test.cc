@@ -347,6 +347,26 @@ TEST_F(Fetcher, ItsWindowShrinksBehindAFullUplinkButNotAfterItsOwnPauses) {
   EXPECT_LE(owed(), 8 * LinkSettings().least_range_bytes);
 }
 
+TEST_F(Fetcher, AProcessThatWasStarvedByShortPausesRefusesNothing) {
+  Start(Restore(3'000 * kMB), 16);
+  for (int i = 0; i < 15; ++i) {
+    link_.now += 200ms;
+    link_.Run(20ms);
+  }
+  const auto job = Start(Optional(Restore(4 * kMB), link_.now + 5s));
+  link_.Finish(job);
+  EXPECT_FALSE(link_.at(job[0]).turned_away);
+}
+
+TEST_F(Fetcher, SmallRestoresThatWereLateGetNoLargerOneRefused) {
+  link_.Run(1min);
+  link_.lag = 100ms;
+  for (int i = 0; i < 30; ++i) link_.Finish(Start(Restore(40'000)));
+  const auto job = Start(Optional(Restore(8 * kMB), link_.now + 5s));
+  EXPECT_LT(link_.Finish(job), 5);
+  EXPECT_FALSE(link_.at(job[0]).turned_away);
+}
+
 TEST_F(Fetcher, RestoresThatWaitForAFullUplinkDoNotKeepTheirServersPutsWaiting) {
   link_.AddForeignTraffic(100 * kMB);
   Start(Restore(100'000 * kMB));
