@@ -23,9 +23,10 @@ NearLoan::Pages NearLoan::Allowed() const {
   };
   // An object that fits the node must not be kept out by near copies.
   const uint64_t kept = std::min(whole, std::max(whole / kReplicasShare, 2 * writers_.next_bytes()));
+  const uint64_t most = ssd_.LendsToNearCopies() ? whole - kept : std::min(whole - kept, memory.ceded_bytes());
   // In an empty node they displace nothing, and it must read as empty.
   const uint64_t earned =
-      table_.size() == 0 ? 0 : std::min({wanted_.earned, wanted_.all, (whole - kept) / kLoanBytes});
+      table_.size() == 0 ? 0 : std::min({wanted_.earned, wanted_.all, most / kLoanBytes});
   const uint64_t headroom = headroom_.WantedBytes();
   const uint64_t firm = std::min(earned, std::max(lent, leaving(headroom / 2)));
   const uint64_t spare =
@@ -54,7 +55,7 @@ uint64_t NearLoan::Depth() const {
   uint64_t bytes = table_.memory().whole_bytes();
   for (size_t i = 0; i < ssd_.drive_count(); ++i) {
     const auto drive = static_cast<DriveId>(i);
-    if (ssd_.store(drive).in_service()) bytes += table_.CapacityOf(drive);
+    if (ssd_.store(drive).in_service() && !ssd_.store(drive).full()) bytes += table_.CapacityOf(drive);
   }
   return bytes / table_.memory().whole_bytes();
 }

@@ -17,6 +17,9 @@ constexpr uint64_t kPriceOfAMiss = 8;
 constexpr uint64_t kSsdReadsForAHit = 2;
 // A burst of Puts may be so large a share of the memory before it takes any from copies that are being read.
 constexpr uint64_t kSlackShare = 16;
+// Near copies earn at most one part in so many of the memory, and one in so many of the drives.
+constexpr uint64_t kMemoryShare = 16;
+constexpr uint64_t kDrivesShare = 4;
 
 // Raises `shares` toward `wanted` evenly, by so much in all. Returns what is left of that.
 uint64_t Level(uint64_t pages, const std::vector<uint64_t>& wanted, std::vector<uint64_t>& shares) {
@@ -38,6 +41,10 @@ uint64_t MostToEarn(Scope::Level level, bool pool_has_quotas, uint64_t memory_by
   if (level == Scope::Level::kPool) return memory_bytes;
   if (pool_has_quotas) return 0;
   return level == Scope::Level::kWrite ? memory_bytes : FanOutRoom(memory_bytes, /*tenant=*/1);
+}
+
+uint64_t MostToEarnInAll(uint64_t depth, uint64_t memory_bytes) {
+  return memory_bytes / kMemoryShare + (depth - 1) * memory_bytes / kDrivesShare;
 }
 
 void Earnings::SetDepth(uint64_t depth) { depth_ = std::clamp<uint64_t>(depth, 1, kMostDepth); }

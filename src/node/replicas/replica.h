@@ -22,7 +22,7 @@ enum class DriveId : uint8_t {};
 inline constexpr size_t kMaxDrives = 64;
 
 // What brings new bytes into a node's memory, and so pushes others out.
-enum class Arrival : uint8_t { kNone, kPut, kRepair, kFanOut, kPromotion };
+enum class Arrival : uint8_t { kNone, kPut, kRepair, kFanOut, kPromotion, kNearCopies };
 
 struct Replica {
   bool IsOn(DriveId which) const { return tier == wire::SSD && drive == which; }

@@ -144,7 +144,16 @@ void SsdTier::FindBorrower(Replica& replica, Instant now) {
   } else if (for_promotions()) {
     replica.on_loan_for = Arrival::kPromotion;
     promotions_lack_bytes_ -= std::min(promotions_lack_bytes_, bytes);
+  } else if (near_lack_bytes_ > 0) {
+    replica.on_loan_for = Arrival::kNearCopies;
+    near_lack_bytes_ -= std::min(near_lack_bytes_, bytes);
   }
+}
+
+void SsdTier::NoteCeded() {
+  const uint64_t before = std::exchange(ceded_bytes_, table_.memory().ceded_bytes());
+  near_lack_bytes_ += ceded_bytes_;
+  near_lack_bytes_ = std::min(near_lack_bytes_ - std::min(near_lack_bytes_, before), ceded_bytes_);
 }
 
 void SsdTier::PromotionArrives(const Replica& source) {
@@ -286,6 +295,7 @@ std::unique_ptr<Reservation> SsdTier::Reserve(Instant now, ReplicaId id, const R
   IsOnLoan(source) ? drive.budget->Borrow(bytes, now) : drive.budget->Spend(bytes, now, tenant);
   if (source.on_loan_for == Arrival::kFanOut) copies_loan_bytes_ += bytes;
   if (source.on_loan_for == Arrival::kPromotion) promotions_loan_bytes_ += bytes;
+  if (source.on_loan_for == Arrival::kNearCopies) near_loan_bytes_ += bytes;
   bytes_written_ += bytes;
   memory_evictor_.Demoting(source);
   return reservation;
@@ -347,6 +357,7 @@ void SsdTier::Kept(Replica& replica, Instant now) {
     if (borrower == Arrival::kRepair) repaired_bytes_ += bytes;
     if (borrower == Arrival::kFanOut) copies_lack_bytes_ += bytes;
     if (borrower == Arrival::kPromotion) promotions_lack_bytes_ += bytes;
+    if (borrower == Arrival::kNearCopies) near_lack_bytes_ += bytes;
   }
   Replica* spare = table_.Find(replica.counterpart);
   if (replica.tier == wire::MEMORY && !replica.damaged && spare != nullptr &&
@@ -421,12 +432,13 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool write
   if (writers_wait) inflow_.Press(now);
   inflow_.Poll(now);
   admits_all_ = AdmitsAll(now);
-  if (copies_loan_bytes_ + promotions_loan_bytes_ > 0) {
+  NoteCeded();
+  if (copies_loan_bytes_ + promotions_loan_bytes_ + near_loan_bytes_ > 0) {
     uint64_t owed = 0;
     for (const Drive& drive : drives_) owed += Budget(drive.id, now).LoanBytes(now);
     // The copies' part is paid back first, since it keeps memory empty.
-    promotions_loan_bytes_ = std::min(promotions_loan_bytes_, owed);
-    copies_loan_bytes_ = std::min(copies_loan_bytes_, owed - promotions_loan_bytes_);
+    for (uint64_t* part : {&near_loan_bytes_, &promotions_loan_bytes_, &copies_loan_bytes_})
+      owed -= *part = std::min(*part, owed);
   }
   Instant next = kNever;
   for (Drive& drive : drives_) {

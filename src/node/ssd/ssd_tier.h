@@ -87,6 +87,10 @@ class SsdTier {
   // Whether what another fan-out copy pushed out of memory would be written on loan. Without a limit, Puts
   // that filled the memory which copies had left would never meet the budget.
   bool LendsToCopies() const { return copies_loan_bytes_ < table_.memory().capacity_bytes(); }
+  // The same for near copies, which may otherwise earn no more.
+  bool LendsToNearCopies() const {
+    return near_loan_bytes_ + near_lack_bytes_ < table_.memory().whole_bytes();
+  }
   Arrival last_arrival() const { return last_arrival_; }
 
   // These take replicas of either tier. The first is called in place of Evictor::Published.
@@ -152,6 +156,8 @@ class SsdTier {
   bool Ailing() const;
   // Whether it keeps an operation waiting far longer than another drive does. That shows long before it lags.
   bool Trails(const Drive& drive) const;
+  // Follows the memory that near copies have earned.
+  void NoteCeded();
   // Puts a replica that is to leave memory on loan, if anything but a Put answers for it.
   void FindBorrower(Replica& replica, Instant now);
   // The drive to which the object would be demoted just now, if any would take it.
@@ -183,6 +189,10 @@ class SsdTier {
   // The same two for promotions.
   uint64_t promotions_lack_bytes_ = 0;
   uint64_t promotions_loan_bytes_ = 0;
+  // And for near copies. Free memory that they earn displaces something too, once Puts would have filled it.
+  uint64_t near_lack_bytes_ = 0;
+  uint64_t near_loan_bytes_ = 0;
+  uint64_t ceded_bytes_ = 0;      // As last noted.
   uint64_t kept_for_copies_ = 0;  // Of the free memory, as of the last NoteCopies.
   uint64_t bytes_written_ = 0;
   uint64_t demotions_skipped_ = 0;

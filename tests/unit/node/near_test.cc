@@ -185,6 +185,11 @@ TEST(NearSharesTest, TokensGetEqualSharesOfWhatTheyHaveEarnedAndThenOfTheRest) {
   EXPECT_THAT(Divide({1000, 130}, wanted), ElementsAre(100, 100, 5, 100));
 }
 
+TEST(NearSharesTest, OnlyLargeDrivesLetThemEarnMostOfTheMemory) {
+  EXPECT_EQ(MostToEarnInAll(/*depth=*/1, kWholeMemory), kWholeMemory / 16);
+  EXPECT_GT(MostToEarnInAll(/*depth=*/5, kWholeMemory), kWholeMemory);
+}
+
 TEST(NearSharesTest, ANarrowTokenDisplacesNothingThatItCouldNotOtherwise) {
   using enum Scope::Level;
   EXPECT_EQ(MostToEarn(kPool, true, kWholeMemory), kWholeMemory);

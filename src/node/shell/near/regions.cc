@@ -197,6 +197,7 @@ void Regions::Plan(Instant now) {
       sum.all += wanted.back().all;
       sum.earned += wanted.back().earned;
     }
+    sum.earned = std::min(sum.earned, MostToEarnInAll(node.near_loan().Depth(), memory_bytes_) / kLoanBytes);
     return node.near_loan().Ask(sum);
   });
   const std::vector<uint64_t> shares = Divide(given, wanted);
