@@ -62,19 +62,6 @@ const launch::Survey::Meta& Busiest(const launch::Survey& survey) {
                                    [](const auto& each) { return each.status.leads_size(); });
 }
 
-// Of the answers to lookups between two surveys, those that left by a quick round.
-double QuickShare(const launch::Survey& before, const launch::Survey& after) {
-  const auto answers = [](const launch::Survey& survey) {
-    double sum = 0;
-    for (const launch::Survey::Meta& server : survey.meta) {
-      for (const uint64_t count : server.status.lookup_latency().counts()) sum += static_cast<double>(count);
-    }
-    return sum;
-  };
-  return Ratio(static_cast<double>(SumOf(after, "quick_answers") - SumOf(before, "quick_answers")),
-               answers(after) - answers(before));
-}
-
 double MostGained(const std::vector<double>& before, const std::vector<double>& after) {
   double most = 0;
   for (size_t i = 0; i < after.size(); ++i) most = std::max(most, after[i] - before[i]);
@@ -215,7 +202,6 @@ class MetaBench {
                {"lookup_p50_ms", Figure(steady.PercentileMs(kLookupWait, 0.5))},
                {"lookup_p99_ms", Figure(steady.PercentileMs(kLookupWait, 0.99))},
                {"lookup_p999_ms", Figure(steady.PercentileMs(kLookupWait, 0.999))},
-               {"quick_share", Figure(QuickShare(survey_before, survey))},
                {"put_p99_ms", Figure(steady.PercentileMs(kPutWait, 0.99))},
                {"hit_rate", Figure(Ratio(steady.Rate(kHits), steady.Rate(kLookups)))},
                {"evictions_declined_per_s", Figure(steady.Rate(kEvictionsDeclined))},

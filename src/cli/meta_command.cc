@@ -58,8 +58,7 @@ void AddMetaCommand(Command& kvtarn) {
   // Put, against 237 ms with even shares (docs/results/metadata.md). No gain to a pool was measured. Off,
   // since it leaves the load uneven. Turn it on only for that benchmark. No journal entry covers it.
   command.Add("--keep-leaders", config.keep_leaders, "Do not hand shards over to even the load");
-  command.Add("--threads", flags.options.socket_threads,
-              "Threads for the sockets of nodes, and again of clients; 0 goes by the cores", 0, 64);
+  command.Add("--threads", flags.options.socket_threads, "Threads for sockets; 0 goes by the cores", 0, 64);
   command.Footer("SIGTERM hands this server's shards to the others before it exits.");
   command.Run([&flags] { return Serve(flags); });
 }

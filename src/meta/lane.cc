@@ -72,14 +72,8 @@ Duration Lane::Length() const {
 }
 
 void Lane::Work() {
-  const std::lock_guard lock(gate_);
-  working_ = true;
   state_.namespaces.BeginWork();
-  for (const ShardId shard : led_) {
-    if (!seats_[Raw(shard)].done) continue;
-    ReleaseAnswers(seats_[Raw(shard)]);
-    EndDecision();
-  }
+  for (const ShardId shard : led_) ReleaseAnswers(seats_[Raw(shard)]);
   answers_due_ = 0;
   if (KVTARN_MUTANT("tasks_before_arrivals")) DoTasks();
   FollowFleet();
@@ -87,44 +81,6 @@ void Lane::Work() {
   if (std::exchange(chore_allowed_, false)) DoChore();
   PollLeaders();
   state_.namespaces.EndWork();
-  working_ = false;
-  std::swap(said_, outbox());
-}
-
-// Within Work: lets the other lanes have the tenants, and the desk this lane.
-void Lane::EndDecision() {
-  state_.namespaces.EndDecision();
-  gate_.unlock();
-  gate_.lock();
-}
-
-void Lane::LookUpAtDesk(Instant now, const Task& task, Shortcut& shortcut) {
-  const std::lock_guard lock(gate_);
-  if (!KVTARN_MUTANT("desk_keeps_the_turns_clock")) state_.AdvanceClock(now);
-  state_.namespaces.BeginWork();
-  if (!KVTARN_MUTANT("desk_before_arrivals")) FollowFleet();
-  Seat& seat = seats_[Raw(task.shard)];
-  state_.payer = task.sender->message.sender_token();
-  shortcut.open = shortcut.open && seat.leader && seat.leader->leadership.Admits(Priority::kLookup);
-  if (shortcut.open) {
-    Lookup(*seat.leader, task.sender->peer, *std::get<const wire::Lookup*>(task.item),
-           task.sender->message.sender_host(), &shortcut);
-  } else {
-    Do(task);
-  }
-  state_.payer = 0;
-  // Any order to a node, and any timer that the lookup has set, can wait as long as its round may.
-  shortcut.wants_turn = !shortcut.open || !said_.batches().empty();
-  const Instant poll_due = shortcut.wants_turn ? Instant::min() : now + kQuickRoundOverdue;
-  poll_due_ = std::min(poll_due_, poll_due);
-  if (seat.leader) seat.poll_due = std::min(seat.poll_due, poll_due);
-  working_ ? state_.namespaces.EndDecision() : state_.namespaces.EndWork();
-}
-
-void Lane::ReleaseAtDesk(Instant now, ShardId shard, uint64_t number, Outbox& outbox) {
-  const std::lock_guard lock(gate_);
-  state_.AdvanceClock(now);
-  if (Leader* leader = Find(shard)) leader->leadership.QuickRoundDone(number, outbox);
 }
 
 // The fleet has taken all of the turn's heartbeats, so this comes before any task. Otherwise:
@@ -152,7 +108,7 @@ void Lane::DoTasks() {
     Prefetch(some);
     for (const Task& task : some) {
       Do(task);
-      EndDecision();
+      state_.namespaces.EndDecision();
     }
     rest = rest.subspan(some.size());
   }
@@ -168,20 +124,17 @@ void Lane::DoChore() {
   Leader& leader = *Wake(*next);
   std::rotate(led_.begin(), next + 1, led_.end());
   if (leader.leadership.Admits(Priority::kRepair)) leader.Walk();
-  EndDecision();
 }
 
 void Lane::PollLeaders() {
-  for (const ShardId shard : led_) {
-    Seat& seat = seats_[Raw(shard)];
-    if (seat.poll_due > state_.now) continue;
-    seat.poll_due = seat.leader->Poll();
-    seat.chores_due = seat.leader->ChoresDue();
-    EndDecision();
-  }
   poll_due_ = chores_due_ = kNever;
   for (const ShardId shard : led_) {
-    const Seat& seat = seats_[Raw(shard)];
+    Seat& seat = seats_[Raw(shard)];
+    if (seat.poll_due <= state_.now) {
+      seat.poll_due = seat.leader->Poll();
+      seat.chores_due = seat.leader->ChoresDue();
+      state_.namespaces.EndDecision();
+    }
     poll_due_ = std::min(poll_due_, seat.poll_due);
     chores_due_ = std::min(chores_due_, seat.chores_due);
   }

@@ -4,9 +4,6 @@
 // work, side by side, while nothing else in the server changes. Only when all have finished does the server
 // send what they have logged, and begin their rounds. So to replication a turn is what it would be with one
 // thread, and R9 and R10 need nothing more.
-//
-// The desk (quick_rounds.h) may come at any moment in which the server's own thread is not at work on the
-// server. It takes the lane's gate, which Work opens between any two decisions, and then acts as the lane.
 #pragma once
 
 #include <memory>
@@ -14,7 +11,6 @@
 #include <vector>
 
 #include "meta/leader/leader.h"
-#include "net/gate.h"
 #include "wire/stint.h"
 
 namespace kvtarn::meta {
@@ -44,14 +40,10 @@ struct Task {
 
 class alignas(64) Lane : public Stint {
  public:
-  explicit Lane(ServerState& server) : state_{server, said_}, seats_(server.shard_count) {}
+  explicit Lane(ServerState& server) : state_{server, outbox()}, seats_(server.shard_count) {}
 
   Duration Length() const override;
   void Work() override;
-
-  // As in Shards.
-  void LookUpAtDesk(Instant now, const Task& task, Shortcut& shortcut);
-  void ReleaseAtDesk(Instant now, ShardId shard, uint64_t number, Outbox& outbox);
 
   // ---- The rest is for the server's own thread, while no lane is at work. ----
 
@@ -86,7 +78,6 @@ class alignas(64) Lane : public Stint {
     std::optional<Round> done;  // Its answers have yet to be released.
   };
 
-  void EndDecision();
   void FollowFleet();
   void ReleaseAnswers(Seat& seat);
   void DoTasks();
@@ -110,9 +101,6 @@ class alignas(64) Lane : public Stint {
   template <typename NodesItem>
   void Decide(const Task& task, const NodesItem& item);
 
-  Gate gate_;
-  bool working_ = false;
-  Outbox said_;  // It becomes the stint's outbox at the end of Work, since that is emptied outside the gate.
   SharedState state_;
   std::vector<Seat> seats_;   // By shard.
   std::vector<ShardId> led_;  // The one whose turn it is for chores comes first.

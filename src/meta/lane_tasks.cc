@@ -72,7 +72,7 @@ Leader* Lane::Admit(const Task& task, Priority priority, std::optional<uint64_t>
   if (leader != nullptr) KVTARN_REACHED("request_shed");
   ++(leader != nullptr ? state_.counters.requests_shed : state_.counters.requests_misdirected);
   const auto reason = leader != nullptr ? leader->leadership.TurnAway() : wire::Deferral::NOT_LEADER;
-  if (tag) Defer(said_, task.sender->peer, *tag, reason);
+  if (tag) Defer(outbox(), task.sender->peer, *tag, reason);
   if (tag && leader == nullptr) state_.misdirected.insert(task.sender->peer);
   return nullptr;
 }

@@ -29,7 +29,6 @@ MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Arc
           [this, &random, config, backups, workers](const PoolRecord& record, ShardLog& log) -> Replicated& {
             shards_.emplace(record.shards.size(), record.default_replicas, config.timing, random, log,
                             outbox(), config.lanes, workers);
-            quick_rounds_.emplace(self(), record, config.timing, replicator_.copies(), *shards_);
             shards_->UseArchive(archive_, record.id);
             if (config.bars_per_pack) shards_->SetBarsPerPack(*config.bars_per_pack);
             shards_->ApplyBackupsWith(backups);
@@ -94,14 +93,6 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (message.has_set_quota()) replicator_.SetQuota(from, message.set_quota());
   if (message.has_retire()) Retire(from, message.retire());
   if (message.has_node_order()) Order(from, message.node_order());
-}
-
-// It is closed whenever Poll would do nothing for the shards.
-Desk::Outcome MetaServer::Attend(Instant now, const Address& from, const wire::Message& message,
-                                 Outbox& outbox) {
-  if (!quick_rounds_ || held_back_ || replicator_.record_store().found_behind() || replicator_.outcome())
-    return {};
-  return quick_rounds_->Attend(now, from, message, outbox);
 }
 
 void MetaServer::PassToShards(Instant now, const Address& from, const wire::Message& message) {

@@ -3,14 +3,13 @@
 
 #include "meta/control/restitution.h"
 #include "meta/leaves.h"
-#include "meta/quick_rounds.h"
 #include "meta/replicator.h"
 #include "meta/rivals.h"
 #include "meta/shards.h"
 
 namespace kvtarn::meta {
 
-class MetaServer : public Actor, public Desk {
+class MetaServer : public Actor {
  public:
   // No call to `etcd` or `archive` may end after this object has been destroyed. `backups`, if given, applies
   // the entries of the shards that this server does not lead. `workers` runs the lanes.
@@ -24,7 +23,6 @@ class MetaServer : public Actor, public Desk {
   void Overwhelmed(size_t frames) override;
   void HasUnread(Duration period) override;
   Instant Poll(Instant now) override;
-  Outcome Attend(Instant now, const Address& from, const wire::Message& message, Outbox& outbox) override;
 
   // Between these two it only says who it is, and leaves etcd alone. Call the first before any turn.
   void HoldBack() { held_back_ = true; }
@@ -66,8 +64,7 @@ class MetaServer : public Actor, public Desk {
   Random& random_;
   Etcd& etcd_;
   RecentWrites archive_;
-  std::optional<Shards> shards_;             // From enrolment on.
-  std::optional<QuickRounds> quick_rounds_;  // Likewise.
+  std::optional<Shards> shards_;  // From enrolment on.
   // Until then: the clients that have connected, and their namespaces.
   absl::btree_map<Address, std::pair<NamespaceId, std::string>> early_clients_;
   absl::btree_map<Address, wire::MapRequest> early_map_requests_;  // A command asks only once.

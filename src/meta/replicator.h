@@ -52,7 +52,6 @@ class Replicator {
   void ProbeEtcd() { probe_wanted_ = true; }
 
   void set_nodes_heard(uint32_t count) { peers_.set_nodes_heard(count); }
-  Copies& copies() { return *copies_; }  // From the call to MakeIndex on.
   Witnesses& witnesses() { return witnesses_; }
   void NoteWrites(uint64_t count) { record_store_.NoteWrites(count); }
 

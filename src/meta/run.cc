@@ -81,7 +81,6 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
     asio::post(backups, [task = std::move(task)]() mutable { task(); });
   };
   MetaServer server(config, random, etcd, archive, apply, loop.StartWorkers(config.lanes));
-  loop.OpenDesk(server);
   ReadWallClock(server);
   SavedNames saved_names(options.etcd);
   const auto exchange_names = [&](Instant now) {

@@ -131,32 +131,8 @@ absl::btree_set<Address> Shards::TakeMisdirected() {
   return clients;
 }
 
-bool Shards::HasFollowed(const PoolRecord& record) const { return record_version_ == record.version; }
-
-void Shards::CountFrameAtDesk(const wire::Message& message) {
-  ++counters_->received_frames;
-  for (const wire::Lookup& lookup : message.lookups()) counters_->received_lookups += KeysIn(lookup);
-}
-
-void Shards::LookUpAtDesk(Instant now, const Address& from, const wire::Message& message,
-                          const wire::Lookup& lookup, Shortcut& shortcut) {
-  const Sender sender{from, message};
-  const Key key = FromWire(lookup.key());
-  const ShardId shard = ShardOf(key, indexes_.size());
-  lanes_->Of(shard).LookUpAtDesk(now, {&lookup, &sender, shard, key}, shortcut);
-}
-
-void Shards::ReleaseAtDesk(Instant now, ShardId shard, uint64_t number, Outbox& outbox) {
-  lanes_->Of(shard).ReleaseAtDesk(now, shard, number, outbox);
-}
-
-void Shards::SetClocks(Instant now) const {
-  server_->now = now;
-  for (Lane& lane : *lanes_) lane.state().AdvanceClock(now);
-}
-
 Instant Shards::Poll(Instant now) {
-  SetClocks(now);
+  server_->now = now;
   if (now >= server_->fleet.next_tick()) Tick(now);
   for (const ShardId shard : std::exchange(server_->archive_answered, {})) lanes_->Of(shard).Wake(shard);
   FollowTenants();
@@ -251,7 +227,7 @@ void Shards::TellOfAwaitedNodes(Instant now, const PoolRecord& record, Incarnati
 void Shards::HearOfAwaitedNode(const wire::AwaitedNode& report) { server_->fleet.HearOf(report); }
 
 void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
-  SetClocks(now);
+  server_->now = now;
   for (const auto& queue : unapplied_) queue->Flush();
   server_->fleet.Report(status);
   server_->reachability.Report(now, status);
@@ -304,7 +280,7 @@ bool Shards::Snapshot(Instant now, ShardId shard, uint64_t& cursor, std::string&
 }
 
 void Shards::StartLeading(Instant now, ShardId shard, Epoch epoch, Succession succession) {
-  SetClocks(now);
+  server_->now = now;
   UnappliedOf(shard).Flush();
   lanes_->Assign(shard).StartLeading(shard, *indexes_[Raw(shard)], epoch, succession);
 }
@@ -315,10 +291,7 @@ bool Shards::WindDown(ShardId shard) {
   return leader.claims.size() == 0 && !leader.confirmations.HasWriters();
 }
 
-void Shards::StopLeading(Instant now, ShardId shard) {
-  lanes_->Of(shard).state().AdvanceClock(now);
-  lanes_->Of(shard).StopLeading(shard);
-}
+void Shards::StopLeading(Instant, ShardId shard) { lanes_->Of(shard).StopLeading(shard); }
 
 void Shards::RoundDone(Instant, ShardId shard, Round round) { lanes_->Of(shard).RoundDone(shard, round); }
 

@@ -9,7 +9,6 @@
 #include "base/random.h"
 #include "base/timing.h"
 #include "meta/index/executor.h"
-#include "meta/leader/reads/shortcut.h"
 #include "meta/leader/time_budget.h"
 #include "meta/replicated.h"
 #include "meta/tenants/calendar.h"
@@ -72,16 +71,6 @@ class Shards : public Replicated {
   // Call it at the end of every turn, before replication sends what was appended. Returns when to call again.
   Instant Poll(Instant now);
 
-  // For the desk (quick_rounds.h), which may call these while the lanes work.
-  // Whether FollowQuotas has seen this version of the record.
-  bool HasFollowed(const PoolRecord& record) const;
-  void CountFrameAtDesk(const wire::Message& message);
-  // Decides one of the message's lookups now, and completes `shortcut`.
-  void LookUpAtDesk(Instant now, const Address& from, const wire::Message& message,
-                    const wire::Lookup& lookup, Shortcut& shortcut);
-  // That quick round is done. Moves those of its answers that are still held to `outbox`.
-  void ReleaseAtDesk(Instant now, ShardId shard, uint64_t number, Outbox& outbox);
-
   // The clients that have been deferred for want of a leader here, since the last call.
   absl::btree_set<Address> TakeMisdirected();
   Namespaces& namespaces();
@@ -104,7 +93,6 @@ class Shards : public Replicated {
   void RoundDone(Instant now, ShardId shard, Round round) override;
 
  private:
-  void SetClocks(Instant now) const;
   std::optional<NodeId> Hear(const Address& from, const wire::Message& message);
   void HearOfNodes(const Address& from, const wire::Message& message);
   void Tick(Instant now);

@@ -74,8 +74,6 @@ void AddLookups(const wire::MetaStatus& status, Counters& counters, Exposition& 
   out.Histogram("lookup_seconds",
                 "From deciding a lookup until the backups have confirmed it, and it is answered.",
                 status.lookup_latency(), 25us, 10s);
-  out.Counter("quick_answers", "Answers to lookups that waited for no server's turn.",
-              counters.Take("quick_answers"));
   out.Counter("hints", "Requests about keys that take no lease.", "kind", counters.TakeAll("hints_"));
   out.Gauge("kept_bytes", "The space of the objects that clients wish kept.", counters.Take("kept_bytes"));
   out.Gauge("bars", "Removed keys that are remembered.", counters.Take("bars"));

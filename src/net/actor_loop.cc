@@ -13,7 +13,6 @@
 #include "base/log.h"
 #include "base/timing.h"
 #include "net/admission.h"
-#include "net/clerk.h"
 #include "net/clock.h"
 #include "net/forward.h"
 #include "net/lane_threads.h"
@@ -25,21 +24,17 @@
 namespace kvtarn::net {
 namespace {
 
-// How long one turn spends on frames of one urgency, beyond the first. A lookup that no desk has taken waits
-// out a turn on its leader, one on the backups and one on the leader again, so the other callers' queues get
-// little of each turn for as long as they keep up.
+// Marks the name of a connection that the peer opened, which cannot be dialled.
+constexpr char kInboundMark = '#';
+// How long one turn spends on frames of one urgency, beyond the first. A lookup waits out a turn on its
+// leader, one on the backups and one on the leader again, so the other callers' queues get little of each
+// turn for as long as they keep up.
 constexpr Duration kUrgentSlice = 800us;
 constexpr Duration kBriefSlice = 50us;
 constexpr Duration kCatchUpSlice = 300us;
 // Once a frame has waited for the first, its queue is behind; for the second, the actor is overwhelmed.
 constexpr Duration kBehind = 5ms;
 constexpr Duration kFarBehind = 25ms;
-// The actor's thread then needs the time for which clerks would keep it out, and its lanes can take lookups
-// side by side.
-constexpr Duration kDeskStaysClosed = 100ms;
-// Having waited for the gate, it keeps that for as long, up to this. It would otherwise get one short frame
-// in between each two of a busy desk's long ones.
-constexpr Duration kLongestStay = 100us;
 constexpr size_t kParsingBytes = 256 << 10;
 // So many connections stay on the actor's own thread, where a frame costs no other thread a wake. In a small
 // pool that is all of them. The other servers' always do, or their rounds would wait behind a crowd.
@@ -57,28 +52,25 @@ class ActorLoop::Impl {
 
   void Serve(Fd listener, int threads) {
     serving_ = true;
-    io_threads_ = threads > 0 ? threads : std::min(UsableCores() / 4, 2);
-    for (size_t i = 0; i < io_threads_; ++i) Start(AddStationOfItsOwn(), "kvtarn-io");
+    if (threads == 0) threads = std::min(UsableCores() / 4, 2);
+    for (int i = 0; i < threads; ++i) {
+      auto io = std::make_unique<asio::io_context>(1);
+      Station& station = AddStation(*io);
+      station.own_io = std::move(io);
+      station.thread = std::jthread([&station] {
+        pthread_setname_np(pthread_self(), "kvtarn-io");
+        PreferShortWaits();
+        station.io.run();
+      });
+    }
     admission_.emplace(std::move(listener), identity_, io_, std::bind_front(&Impl::Accept, this));
-  }
-
-  void OpenDesk(Desk& desk) {
-    const auto employ = [&](Station& station) -> Station& {
-      const Clerk::Office office{
-          desk, gate_, inbox_, last_line_, desk_closed_until_, [this] { ScheduleTurn(); }};
-      station.io_thread.Employ(station.clerk.emplace(office, station.io, station.io_thread));
-      return station;
-    };
-    has_desk_ = true;
-    if (io_threads_ == 0) employ(*stations_.front());
-    for (size_t i = 0; i < io_threads_; ++i) Start(employ(AddStationOfItsOwn()), "kvtarn-desk");
   }
 
   Workers StartWorkers(size_t count) {
     lane_threads_ = std::make_unique<LaneThreads>(count);
     stint_mail_ = StintMail(count);
     return [this](std::span<Stint* const> stints) {
-      lane_threads_->Run(stints, gate_, [&](size_t place) {
+      lane_threads_->Run(stints, [&](size_t place) {
         stints[place]->Work();
         stint_mail_.Encode(place, stints[place]->outbox(), lines_);
       });
@@ -104,9 +96,7 @@ class ActorLoop::Impl {
 
   void Post(std::function<void(Instant)> event) {
     asio::post(io_, [this, event = std::move(event)] {
-      Enter();
       event(Now());
-      Leave();
       ScheduleTurn();
     });
   }
@@ -132,7 +122,6 @@ class ActorLoop::Impl {
     std::unique_ptr<asio::io_context> own_io;
     asio::io_context& io;
     IoThread io_thread;
-    std::optional<Clerk> clerk;
     Shipment shipment;
     std::atomic<size_t> unsent_shipments = 0;
     std::deque<Instant> posted_at;  // Of those, and perhaps of a few before them.
@@ -143,48 +132,14 @@ class ActorLoop::Impl {
     return *stations_.emplace_back(new Station{nullptr, io, IoThread(io, identity_, inbox_)});
   }
 
-  Station& AddStationOfItsOwn() {
-    auto io = std::make_unique<asio::io_context>(1);
-    Station& station = AddStation(*io);
-    station.own_io = std::move(io);
-    return station;
-  }
-
-  static void Start(Station& station, const char* name) {
-    station.thread = std::jthread([&station, name] {
-      pthread_setname_np(pthread_self(), name);
-      PreferShortWaits();
-      station.io.run();
-    });
-  }
-
-  // Every call into the actor is made between these two, which keeps the clerks out.
-  void Enter() {
-    if (inside_) return;
-    const Instant began = Now();
-    inside_.lock();
-    const Instant now = Now();
-    kept_out_for_ += now - began;
-    stay_until_ = now + std::min(now - began, kLongestStay);
-  }
-  void Leave() {
-    if (inside_) inside_.unlock();
-  }
-
-  // The place of the station that is to carry a caller's connection.
-  size_t PlaceFor(const wire::Hello& hello, bool from_server, uint64_t id) const {
-    if (io_threads_ == 0) return 0;
-    const size_t ordinary = 1 + id % io_threads_;
-    if (!hello.forward_to().empty()) return ordinary;
-    if (has_desk_ && (hello.from_desk() || !hello.name_space().empty())) return io_threads_ + ordinary;
-    return from_server || stations_.front()->io_thread.size() < kOwnLines ? 0 : ordinary;
-  }
-
   void Accept(Caller caller) {
     const uint64_t id = ++last_line_;
+    const size_t threads = stations_.size() - 1;
     const Address& onward = caller.hello.forward_to();
     const bool from_server = caller.hello.metadata_server() && caller.rights.unlimited();
-    const size_t io_thread = PlaceFor(caller.hello, from_server, id);
+    const bool own =
+        threads == 0 || ((from_server || stations_.front()->io_thread.size() < kOwnLines) && onward.empty());
+    const size_t io_thread = own ? 0 : 1 + id % threads;
     Station& station = *stations_[io_thread];
     if (!onward.empty()) {
       // Only to a server that this one has itself dialled and been admitted by, which makes it a peer.
@@ -196,7 +151,6 @@ class ActorLoop::Impl {
     line->peer = kInboundMark + std::to_string(id);
     line->io_thread = io_thread;
     line->from_server = from_server;
-    line->joins_desks = has_desk_ && from_server && caller.hello.from_desk();
     line->rights = std::move(caller.rights);
     line->token = line->rights.token_id();
     line->buffered = std::move(caller.buffered);
@@ -215,26 +169,16 @@ class ActorLoop::Impl {
     Instant now = Now();
     const bool crowded = serving_ && lines_.size() >= kLinesOfACrowd;
     const size_t dropped = inbox_.Collect(now, /*heartbeats_wait=*/crowded);
-    if (dropped > 0 || WaitOfWorkUnderWay(now) > kFarBehind) {
-      desk_closed_until_ = now + kDeskStaysClosed;
-      Enter();
-      actor_->Overwhelmed(dropped);
-    }
+    if (dropped > 0 || WaitOfWorkUnderWay(now) > kFarBehind) actor_->Overwhelmed(dropped);
     for (const Urgency urgency : {kReplication, kLookupsUnderWay, kNewLookups, kWorkUnderWay, kNodesWork,
                                   kHeartbeats, kNewPuts, kMonitoring}) {
       const Instant end = now + actor_->Backlog() + SliceOf(now, urgency);
-      kept_out_for_ = {};
-      for (; inbox_.Has(urgency) && now + actor_->Backlog() < end + kept_out_for_; now = Now()) {
-        if (now >= stay_until_) Leave();
+      for (; inbox_.Has(urgency) && now + actor_->Backlog() < end; now = Now())
         Receive(now, inbox_.Take(urgency));
-      }
       if (inbox_.Has(urgency)) ScheduleTurn();
     }
-    if (now >= stay_until_) Leave();
-    Enter();
     actor_->HasUnread(inbox_.WaitOfNodes(now) + WaitOfShipments(now));
     const Instant wake = actor_->Poll(now);
-    Leave();
     for (auto& [peer, batch] : actor_->outbox().Take()) Send(peer, *batch);
     stint_mail_.Join([&](size_t io_thread) -> Shipment& { return stations_[io_thread]->shipment; });
     Ship();
@@ -275,18 +219,15 @@ class ActorLoop::Impl {
   void Receive(Instant now, const Inbox::Arrival& arrival) {
     Line& line = *arrival.line;
     KVTARN_CHECK(!line.ended);  // R16.
-    if (!line.greeted) {
+    if (!std::exchange(line.known, true)) {
       lines_[line.peer] = arrival.line;
-      Enter();
       if (!line.rights.name().empty())
         actor_->Greeted(line.peer, line.rights.name_space(), line.rights.name());
-      line.greeted = true;
     }
     if (arrival.ended) {
       line.ended = true;
       lines_.erase(line.peer);
       admitted_by_.erase(line.peer);
-      Enter();
       return actor_->Disconnected(now, line.peer);
     }
     if (line.hung_up) return;
@@ -299,8 +240,8 @@ class ActorLoop::Impl {
       KVTARN_LOG(kWarn, "hanging up on a peer that asked for more than its token allows");
       ++rejections.requests;
     } else {
-      line.NameSender(batch);
-      Enter();
+      batch.set_sender_host(batch.detoured() ? 0 : line.host);
+      batch.set_sender_token(line.token);
       return actor_->Receive(now, line.peer, batch);
     }
     line.hung_up = true;
@@ -328,14 +269,12 @@ class ActorLoop::Impl {
   LinePtr Dial(const Address& peer) {
     auto line = std::make_shared<Line>();
     line->peer = peer;
-    line->greeted = true;
+    line->known = true;
     line->id = ++last_line_;
     stations_.front()->io_thread.Dial(line, [this, line](const absl::Status& outcome) {
       NoteHandshake(line->peer, outcome);
       if (line->pinned.empty()) return;
-      Enter();
       actor_->Dialled(Now(), line->peer, line->pinned);
-      Leave();
       ScheduleTurn();
     });
     return line;
@@ -389,21 +328,14 @@ class ActorLoop::Impl {
   asio::steady_timer timer_{io_};
   Instant timer_due_ = kNever;
   Actor* actor_ = nullptr;
-  Gate gate_;
-  std::unique_lock<Gate> inside_{gate_, std::defer_lock};
-  Instant stay_until_{};
-  Duration kept_out_for_{};  // In this slice of the turn.
-  std::atomic<Instant> desk_closed_until_{};
   bool serving_ = false;
-  bool has_desk_ = false;
-  size_t io_threads_ = 0;  // Besides the actor's own and the desk's.
   std::atomic<bool> turn_scheduled_ = false;
   Inbox inbox_{[this] { ScheduleTurn(); }};
   const std::unique_ptr<char[]> parsing_space_ = std::make_unique_for_overwrite<char[]>(kParsingBytes);
   std::optional<google::protobuf::Arena> parsed_;
   std::unique_ptr<LaneThreads> lane_threads_;
   StintMail stint_mail_{1};
-  std::atomic<uint64_t> last_line_ = 0;
+  uint64_t last_line_ = 0;
   absl::flat_hash_map<Address, LinePtr> lines_;
   std::vector<std::unique_ptr<Station>> stations_;
   absl::flat_hash_set<Address> admitted_by_;
@@ -416,7 +348,6 @@ class ActorLoop::Impl {
 ActorLoop::ActorLoop(Identity identity) : impl_(std::make_unique<Impl>(std::move(identity))) {}
 ActorLoop::~ActorLoop() = default;
 void ActorLoop::Serve(Fd listener, int threads) { impl_->Serve(std::move(listener), threads); }
-void ActorLoop::OpenDesk(Desk& desk) { impl_->OpenDesk(desk); }
 Workers ActorLoop::StartWorkers(size_t stints) { return impl_->StartWorkers(stints); }
 void ActorLoop::TuneDialled(Tune tune) { impl_->TuneDialled(tune); }
 void ActorLoop::Run(Actor& actor) { impl_->Run(actor); }

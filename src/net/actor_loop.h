@@ -17,10 +17,6 @@ namespace asio {
 class io_context;
 }
 
-namespace kvtarn {
-class Desk;
-}
-
 namespace kvtarn::net {
 
 // A connection is opened when the actor first sends to an address, and again after it fails. What cannot be
@@ -35,10 +31,6 @@ class ActorLoop {
   // threads. Zero means one for every four cores, up to two; on a smaller machine the actor's thread makes
   // them.
   void Serve(Fd listener, int threads);
-
-  // After Serve and before Run: starts as many threads again, which carry the clients' connections and serve
-  // the actor's desk. If there are none, the actor's thread serves it between turns.
-  void OpenDesk(Desk& desk);
 
   // Before Run: starts threads on which the actor can have so many stints done at once.
   Workers StartWorkers(size_t stints);

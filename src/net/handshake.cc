@@ -164,7 +164,6 @@ Task<absl::Status> DialOnce(Stream& stream, std::string address, const Identity&
   hello.set_version(ProtocolFor(hello));
   hello.set_scope(credential.scope);
   hello.set_metadata_server(identity.metadata_server);
-  hello.set_from_desk(identity.from_desk);
   if (!tokens.empty()) {
     hello.set_nonce(RandomSecret());
     *hello.mutable_addressee() = AddresseeOf(stream, address);

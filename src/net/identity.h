@@ -21,7 +21,6 @@ struct Identity {
   std::string tls_dir;     // If set, every connection uses TLS.
   std::string advertised;  // Servers only: the address under which the pool knows this one.
   bool metadata_server = false;
-  bool from_desk = false;  // As in wire::Hello.
   // A client's may be on a network file system, and its calls have deadlines. After the first time they are
   // then read by other threads, for which nobody waits more than a moment.
   bool files_may_hang = false;

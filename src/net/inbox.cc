@@ -124,10 +124,6 @@ bool Inbox::Holds(const Line& line) {
   return std::ranges::any_of(line.waiting_bytes, [](const auto& bytes) { return bytes != 0; });
 }
 
-bool Inbox::HoldsLookups(const Line& line) {
-  return line.waiting_bytes[kLookupsUnderWay] + line.waiting_bytes[kNewLookups] > 0;
-}
-
 bool Inbox::IsFull(const Line& line) {
   const auto& waiting = line.waiting_bytes;
   if (waiting[kLookupsUnderWay] + waiting[kNewLookups] > kShareBytes[kNewLookups]) return true;

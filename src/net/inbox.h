@@ -40,25 +40,15 @@ enum Urgency {
 
 class Buffered;
 
-// Marks the name of a connection that the peer opened, which cannot be dialled.
-inline constexpr char kInboundMark = '#';
-
 // One connection, as far as both the actor's thread and its I/O thread's know it.
 struct Line {
-  // Writes in the fields that no sender may choose.
-  void NameSender(wire::Message& batch) const {
-    batch.set_sender_host(batch.detoured() ? 0 : host);
-    batch.set_sender_token(token);
-  }
-
   std::array<std::atomic<uint32_t>, kUrgencies> waiting_bytes{};
   // The rest has cache lines of its own, which do not travel between the threads with every frame.
   alignas(64) Address peer;
   uint64_t id = 0;  // Never used again.
   size_t io_thread = 0;
-  bool joins_desks = false;           // Those of two servers (wire/desk.h). The actor hears nothing of it.
-  std::atomic<bool> greeted = false;  // The actor knows of it.
-  bool hung_up = false;               // The actor's thread alone uses these two.
+  bool known = false;  // To the actor's thread, which alone uses these three.
+  bool hung_up = false;
   bool ended = false;
   Rights rights;                       // These five are fixed before its first frame.
   uint64_t token = 0;                  // The rights' token_id.
@@ -89,7 +79,6 @@ class Inbox {
   void AddEnd(const LinePtr& line);
   // Whether any of the line's frames has yet to be taken.
   static bool Holds(const Line& line);
-  static bool HoldsLookups(const Line& line);
   // Whether the line has had its share of the inbox, and should not be read until the actor has caught up.
   static bool IsFull(const Line& line);
 

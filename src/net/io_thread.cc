@@ -1,7 +1,6 @@
 #include "net/io_thread.h"
 
 #include "base/log.h"
-#include "net/clerk.h"
 #include "net/clock.h"
 #include "net/handshake.h"
 #include "net/seats.h"
@@ -73,9 +72,7 @@ Task<void> IoThread::RunOutbound(LinkPtr link, std::function<void(const absl::St
   if (const auto tokens = identity_.Tokens(); !tokens.empty()) {
     link->line->rights = Rights(Scope(), "", tokens.front());
   }
-  Identity identity = identity_;
-  identity.from_desk = link->line->joins_desks;
-  const absl::Status dialled = co_await net::Dial(*link->stream, server, identity);
+  const absl::Status dialled = co_await net::Dial(*link->stream, server, identity_);
   if (dialled.ok()) link->line->pinned = PinnedAddresses(*link->stream, server);
   if (!link->line->pinned.empty()) link->resolved_at = Now();
   if (!absl::IsUnavailable(dialled)) answered(dialled);
@@ -114,7 +111,7 @@ bool IoThread::Deliver(Link& link, std::string_view received, std::string& parti
   const uint32_t max_bytes =
       link.line->rights.unlimited() ? wire::kMaxFrameBytes : wire::kMaxClientFrameBytes;
   while ((state = wire::TakeFrame(input, max_bytes, frame)) == wire::FrameState::kComplete) {
-    if (clerk_ == nullptr || !clerk_->Take(link.line, frame)) inbox_.Add(link.line, frame);
+    inbox_.Add(link.line, frame);
     link.frame_due = kNever;
   }
   if (!input.empty() && link.frame_due == kNever) link.frame_due = Now() + kFrameTimeout;
@@ -186,8 +183,6 @@ Task<void> IoThread::Drop(LinkPtr link) {
   Recount(*link);
   links_.erase(link->line->id);
   std::string().swap(link->unsent);
-  if (clerk_ != nullptr) clerk_->Forget(*link->line);
-  if (link->line->joins_desks) co_return;
   for (Duration pause = kFirstPause; Inbox::Holds(*link->line); pause = std::min(2 * pause, kLongestPause))
     co_await Sleep(pause);
   inbox_.AddEnd(link->line);

@@ -27,8 +27,6 @@ struct Shipment {
   std::string frames;  // Of each parcel in turn.
 };
 
-class Clerk;
-
 // Every call must come from the loop's thread.
 class IoThread {
  public:
@@ -41,8 +39,6 @@ class IoThread {
   void Dial(LinePtr line, std::function<void(const absl::Status&)> answered);
   // For the lines that are dialled from now on.
   void TuneDialled(Tune tune) { tune_ = tune; }
-  // Before it has any line. The clerk is then offered each frame first.
-  void Employ(Clerk& clerk) { clerk_ = &clerk; }
 
   void Send(const Shipment& shipment);
   void HangUpAll();
@@ -83,7 +79,6 @@ class IoThread {
   const Identity& identity_;
   Inbox& inbox_;
   Tune tune_ = nullptr;
-  Clerk* clerk_ = nullptr;
   absl::flat_hash_map<uint64_t, LinkPtr> links_;
   absl::flat_hash_map<Address, Instant> recently_failed_;
 };

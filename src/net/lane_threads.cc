@@ -22,7 +22,7 @@ LaneThreads::~LaneThreads() {
   for (Post& post : posts_) post.Tell(kStopped);
 }
 
-void LaneThreads::Run(std::span<Stint* const> stints, Gate& gate, absl::FunctionRef<void(size_t)> work) {
+void LaneThreads::Run(std::span<Stint* const> stints, absl::FunctionRef<void(size_t)> work) {
   KVTARN_CHECK(stints.size() <= posts_.size());
   absl::InlinedVector<size_t, 8> due;
   Duration length{};
@@ -33,7 +33,6 @@ void LaneThreads::Run(std::span<Stint* const> stints, Gate& gate, absl::Function
   }
   const size_t kept = length < kWorthSharing ? due.size() : 1;
   const auto offered = std::span(due).subspan(kept);
-  gate.unlock();
   work_.emplace(work);
   for (const size_t place : offered) posts_[place].Tell(kOffered);
   for (const size_t place : std::span(due).first(kept)) work(place);
@@ -41,7 +40,6 @@ void LaneThreads::Run(std::span<Stint* const> stints, Gate& gate, absl::Function
     if (State state = kOffered; posts_[place].state.compare_exchange_strong(state, kIdle)) work(place);
   }
   for (const size_t place : offered) posts_[place].state.wait(kBusy);
-  gate.lock();
 }
 
 void LaneThreads::Post::Tell(State news) {

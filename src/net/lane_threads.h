@@ -12,7 +12,6 @@
 #include <thread>
 #include <vector>
 
-#include "net/gate.h"
 #include "wire/stint.h"
 
 namespace kvtarn::net {
@@ -23,9 +22,8 @@ class LaneThreads {
   explicit LaneThreads(size_t stints);
   ~LaneThreads();
 
-  // Calls `work` with the place of each stint that has any, and returns when all those calls have. The caller
-  // holds `gate`, which is open meanwhile.
-  void Run(std::span<Stint* const> stints, Gate& gate, absl::FunctionRef<void(size_t)> work);
+  // Calls `work` with the place of each stint that has any, and returns when all those calls have.
+  void Run(std::span<Stint* const> stints, absl::FunctionRef<void(size_t)> work);
 
  private:
   enum State : uint32_t { kIdle, kOffered, kBusy, kStopped };

@@ -18,10 +18,6 @@ CodedInputStream Reading(std::string_view frame) {
   return CodedInputStream(reinterpret_cast<const uint8_t*>(frame.data()), static_cast<int>(frame.size()));
 }
 
-bool IsOfLookups(int field) {
-  return field == wire::Message::kLookupsUnderWayFieldNumber || field == wire::Message::kLookupsFieldNumber;
-}
-
 }  // namespace
 
 size_t FirstPortionBytes(std::string_view frame) {
@@ -49,25 +45,6 @@ std::string EnvelopeOf(std::string_view frame) {
   envelope.ParseFromString(fields);
   envelope.DiscardUnknownFields();
   return envelope.SerializeAsString();
-}
-
-bool BeginsWithLookups(std::string_view frame) {
-  return IsOfLookups(WireFormatLite::GetTagFieldNumber(Reading(frame).ReadTag()));
-}
-
-std::string WithoutLookups(std::string_view frame) {
-  CodedInputStream input = Reading(frame);
-  std::string rest;
-  bool has_item = false;
-  for (size_t begin = 0; begin < frame.size(); begin = input.CurrentPosition()) {
-    const uint32_t tag = input.ReadTag();
-    if (!WireFormatLite::SkipField(&input, tag)) break;
-    const int field = WireFormatLite::GetTagFieldNumber(tag);
-    if (IsOfLookups(field)) continue;
-    rest.append(frame, begin, input.CurrentPosition() - begin);
-    has_item |= field != wire::Message::kPoolFieldNumber;
-  }
-  return has_item ? rest : std::string();
 }
 
 }  // namespace kvtarn::net

@@ -13,8 +13,4 @@ size_t FirstPortionBytes(std::string_view frame);
 // The fields that hold for all the frame's items, and so belong in every portion.
 std::string EnvelopeOf(std::string_view frame);
 
-bool BeginsWithLookups(std::string_view frame);
-// Of a frame that can be parsed. Empty if that would leave nothing to act on.
-std::string WithoutLookups(std::string_view frame);
-
 }  // namespace kvtarn::net

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "meta/meta_server.h"
-#include "sim/front.h"
 #include "sim/stage.h"
 
 namespace kvtarn::sim {
@@ -32,20 +31,15 @@ class MetaHost final : public Process {
                          settings.least_piece_bytes, settings.bars_per_pack, settings.lanes, machine},
         *random_, etcd_, etcd_);
     server_->Greeted("a client of the limited tenant", kLimitedNamespace, kLimitedName);
-    return front_.emplace(scheduler_, *server_, settings.desk_share);
+    return *server_;
   }
 
   Instant Poll(Instant now) override {
     server_->ReadWallClock(now, meta::Date{ToMicros(50 * 365 * 24h + scheduler_.now() + wall_clock_error)});
-    const Instant wake = front_->EndTurn(now, events_in_turn());
-    for (auto& [peer, message] : server_->outbox().Take()) network_.Send(*this, peer, std::move(message));
-    return wake;
+    return server_->Poll(now);
   }
 
-  void Destroy() override {
-    front_.reset();
-    server_.reset();
-  }
+  void Destroy() override { server_.reset(); }
 
   void AfterTurn() override {
     const std::optional<absl::Status> outcome = server_->outcome();
@@ -60,7 +54,6 @@ class MetaHost final : public Process {
   EtcdClient etcd_{stage_.etcd, *this};
   std::optional<Random> random_;
   std::optional<meta::MetaServer> server_;
-  std::optional<Front> front_;
 };
 
 }  // namespace kvtarn::sim

@@ -85,7 +85,6 @@ void Process::Resume() {
   resumed_at_ = scheduler_.now();
   // Its timers may fire before it has looked at its sockets.
   if (scheduler_.Chance(0.5)) EndTurn();
-  events_in_turn_ += backlog_.size();
   for (const Event& event : std::exchange(backlog_, {})) event(Now());
   EndTurn();
 }
@@ -93,7 +92,6 @@ void Process::Resume() {
 void Process::Post(Life life, Event event) {
   if (life != life_ || !up()) return;
   if (paused_) return backlog_.push_back(std::move(event));
-  ++events_in_turn_;
   event(Now());
   // Now and then, other events join the turn.
   scheduler_.Chance(0.9) ? EndTurn() : WakeAt(scheduler_.now() + scheduler_.Between(1us, 200us));
@@ -108,7 +106,6 @@ void Process::PostAfter(Duration delay, Event event) {
 void Process::EndTurn() {
   const Instant now = Now();
   const Instant next = Poll(now);
-  events_in_turn_ = 0;
   AfterTurn();
   for (auto& [peer, message] : actor_->outbox().Take()) network_.Send(*this, peer, std::move(message));
 

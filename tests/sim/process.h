@@ -64,8 +64,6 @@ class Process {
   virtual Instant Poll(Instant now) { return actor_->Poll(now); }
   virtual void AfterTurn() {}
   void EndTurn();
-  // Since the last Poll.
-  uint32_t events_in_turn() const { return events_in_turn_; }
 
   Scheduler& scheduler_;
   Network& network_;
@@ -86,7 +84,6 @@ class Process {
   std::deque<Event> backlog_;
   Time wake_at_ = Time::max();
   uint32_t busy_turns_ = 0;
-  uint32_t events_in_turn_ = 0;
 
   // Its clock read `clock_origin_` at `clock_set_at_`.
   Instant clock_origin_;

@@ -81,7 +81,6 @@ Settings Settings::Draw(uint64_t seed) {
     settings.keepers = dice.Chance(0.7) ? 1 : 2;
     settings.near_bytes = settings.object_bytes * dice.Between(1, dice.Chance(0.5) ? 6 : 24);
   }
-  if (dice.Chance(0.3)) settings.desk_share = 0.5;
   return settings;
 }
 

@@ -33,8 +33,7 @@ struct Settings {
   uint64_t cap_bytes_per_s = 0;   // What each node keeps to.
   uint64_t least_range_bytes = LinkSettings().least_range_bytes;
   uint32_t bars_per_pack = 512;
-  uint32_t lanes = 2;     // Of each metadata server.
-  double desk_share = 1;  // Of the frames with lookups: so many are offered to a server's desk.
+  uint32_t lanes = 2;  // Of each metadata server.
   Timing timing;
   bool packs = false;       // Most clients have a layout.
   uint32_t group_keys = 0;  // The most in a group. Zero if no key is grouped.

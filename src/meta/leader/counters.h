@@ -17,7 +17,6 @@ namespace kvtarn::meta {
   X(lookup_misses_absent)     /* Every replica is on an absent node. */                           \
   X(lookup_misses_rebuilding) /* Not yet adopted. */                                              \
   X(lookup_misses_held)       /* Until `kvtarn release`. */                                       \
-  X(quick_answers)            /* To lookups, that left by a quick round. */                       \
   X(hints_probe)              /* Keys. */                                                         \
   X(hints_prefetch)           /* Objects that were on SSD. */                                     \
   X(hints_read_ahead)         /* Likewise. */                                                     \

@@ -44,55 +44,10 @@ size_t HeldAnswers::SizeOf(uint64_t payer) const {
   return found == by_payer_.end() ? 0 : found->second;
 }
 
-void HeldAnswers::Uncount(uint64_t payer, size_t items) {
-  const auto count = by_payer_.find(payer);
-  if ((count->second -= items) == 0) by_payer_.erase(count);
-}
-
 void HeldAnswers::PopFirst() {
-  Uncount(held_.front().payer, 1);
+  const auto count = by_payer_.find(held_.front().payer);
+  if (--count->second == 0) by_payer_.erase(count);
   held_.pop_front();
-}
-
-void HeldAnswers::Hold(Round round, const DeskAnswers& answers) {
-  while (!held_.empty() && answers.since - held_.front().since > kLongestHold) PopFirst();
-  for (wire::LookupAnswer* item : answers.items) {
-    held_.push_back({answers.since, round, answers.peer, answers.payer, answers.arena, item});
-    ++by_payer_[answers.payer];
-  }
-}
-
-void HeldAnswers::HoldForQuickRound(uint64_t number, DeskAnswers answers) {
-  if (answers.items.empty()) return;
-  by_payer_[answers.payer] += answers.items.size();
-  quick_size_ += answers.items.size();
-  quick_.emplace(number, std::make_unique<DeskAnswers>(std::move(answers)));
-}
-
-DeskAnswers HeldAnswers::TakeQuick(Quick::iterator place) {
-  DeskAnswers answers = std::move(*quick_.extract(place).mapped());
-  Uncount(answers.payer, answers.items.size());
-  quick_size_ -= answers.items.size();
-  return answers;
-}
-
-std::optional<Instant> HeldAnswers::quick_since() const {
-  return quick_.empty() ? std::nullopt : std::optional(quick_.begin()->second->since);
-}
-
-void HeldAnswers::ReleaseQuick(Instant now, uint64_t number, Outbox& outbox, Counters& counters) {
-  for (auto next = quick_.lower_bound(number); next != quick_.end() && next->first == number;
-       next = quick_.lower_bound(number)) {
-    KVTARN_REACHED("answer_leaves_by_quick_round");
-    const DeskAnswers answers = TakeQuick(next);
-    counters.quick_answers += answers.items.size();
-    outbox.Borrow(answers.arena);
-    wire::Message& message = outbox.To(answers.peer);
-    for (wire::LookupAnswer* item : answers.items) {
-      Observe(counters.lookup_latency, now - answers.since);
-      Add(message, item);
-    }
-  }
 }
 
 // A deferral tells a client that its request had no effect. A lookup or a claim can be sent away like that,
@@ -100,7 +55,6 @@ void HeldAnswers::ReleaseQuick(Instant now, uint64_t number, Outbox& outbox, Cou
 // reached the next leader, and the object would be seen after its writer was told otherwise (R3). So it gets
 // no word, like everything else here, and its writer asks again.
 void HeldAnswers::Redirect(Outbox& outbox, absl::btree_set<Address>& redirected) {
-  while (!quick_.empty()) Hold(Round{}, TakeFirstQuick());
   by_payer_.clear();
   for (const Held& held : std::exchange(held_, {})) {
     if (const auto* lookup = std::get_if<wire::LookupAnswer*>(&held.item)) {

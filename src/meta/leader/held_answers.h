@@ -11,19 +11,16 @@
 // (backup_log.h), and then the answer is never sent. A miss changes nothing, but waits all the same, because
 // B may have stored the key in the meantime. So do orders to nodes.
 //
-// Rounds are done in order, so what is held is a queue. What waits for a quick round lies apart.
+// Rounds are done in order, so what is held is a queue.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/inlined_vector.h>
 
 #include <deque>
 #include <memory>
-#include <optional>
 #include <variant>
 
-#include "meta/leader/counters.h"
 #include "meta/replicated.h"
 #include "wire/actor.h"
 
@@ -31,16 +28,6 @@ namespace kvtarn::meta {
 
 // Needs no round, since it says only that nothing is promised.
 void Defer(Outbox& outbox, const Address& peer, uint64_t tag, wire::Deferral::Reason reason);
-
-// The answers to one lookup at the desk (meta/quick_rounds.h), and the leases that they grant.
-struct DeskAnswers {
-  Instant since;
-  Address peer;
-  uint64_t payer;
-  std::shared_ptr<Outbox::Arena> arena;
-  absl::InlinedVector<wire::LookupAnswer*, 16> items{};
-  std::string leases{};  // As encoded at `since`. The log lacks them.
-};
 
 class HeldAnswers {
  public:
@@ -57,19 +44,10 @@ class HeldAnswers {
   // Counts into `lookup_latency` how long each answer to a lookup was held.
   void Release(Instant now, Round done, Outbox& outbox, wire::Histogram& lookup_latency);
 
-  // Their leases must be in that round.
-  void Hold(Round round, const DeskAnswers& answers);
-
-  void HoldForQuickRound(uint64_t number, DeskAnswers answers);
-  void ReleaseQuick(Instant now, uint64_t number, Outbox& outbox, Counters& counters);
-  // Since when the first of those has waited, if there are any.
-  std::optional<Instant> quick_since() const;
-  DeskAnswers TakeFirstQuick() { return TakeQuick(quick_.begin()); }
-
   // The rounds will never be done. Sends clients to the next leader, where that says nothing of an outcome.
   void Redirect(Outbox& outbox, absl::btree_set<Address>& redirected);
 
-  size_t size() const { return held_.size() + quick_size_; }
+  size_t size() const { return held_.size(); }
   size_t SizeOf(uint64_t payer) const;
 
  private:
@@ -91,15 +69,9 @@ class HeldAnswers {
         item;
   };
 
-  using Quick = absl::btree_multimap<uint64_t, std::unique_ptr<DeskAnswers>>;  // By the round's number.
-
   void PopFirst();
-  DeskAnswers TakeQuick(Quick::iterator place);
-  void Uncount(uint64_t payer, size_t items);
 
   std::deque<Held> held_;
-  Quick quick_;
-  size_t quick_size_ = 0;                       // In items.
   absl::btree_map<uint64_t, size_t> by_payer_;  // None is zero.
 };
 

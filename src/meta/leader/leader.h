@@ -24,8 +24,7 @@ struct Leader {
   Instant Poll() {
     leadership.racks().FollowLabels();
     return std::min({bars.Poll(), rebuild.Poll(), claims.Poll(), confirmations.Poll(), copies.Poll(),
-                     drains.Poll(), inventories.Poll(), removals.Poll(), wishes.Poll(), fan_out.Poll(),
-                     leadership.GiveUpOverdueQuickRounds()});
+                     drains.Poll(), inventories.Poll(), removals.Poll(), wishes.Poll(), fan_out.Poll()});
   }
 
   // Chores are the work that grows with the index: walking it to sweep, count and repair it. They are done in
@@ -67,10 +66,7 @@ struct Leader {
 };
 
 // lookups.cc
-// At the desk there is a `shortcut`. This completes it, or closes it if an answer rests on anything
-// unsettled.
-void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, uint64_t sender_host,
-            Shortcut* shortcut = nullptr);
+void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, uint64_t sender_host);
 
 // publish.cc
 void Publish(Leader& leader, const Address& from, const wire::Publish& request);

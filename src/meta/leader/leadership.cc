@@ -23,8 +23,6 @@ namespace {
 Leadership::Leadership(SharedState& shared_state, Index& index, ShardId shard, Epoch epoch,
                        Succession succession)
     : shared_state_(shared_state), index_(index), shard_(shard), epoch_(epoch) {
-  // The backups may lack the end of the log that it has inherited.
-  if (!KVTARN_MUTANT("inherited_tail_counts_as_settled")) unsettled_.NoteAll(next_round());
   quotas().StartLeading(shard);
   index_.records().spaces().ForEach([&](const Spaces::Name& name, const Holdings& holdings) {
     namespaces().Add(name.name_space, name.generation, holdings);
@@ -73,7 +71,6 @@ void Leadership::Commit(const Entry& entry) {
     namespaces().Subtract(object.key.name_space, object.generation, Holdings::OfKeys(object, drop->members));
   }
   const uint64_t records = index_.records().size();
-  unsettled_.Note(next_round(), index_, entry);
   racks_.Before(entry);
   index_.Apply(now(), entry);
   racks_.After(entry);
@@ -84,35 +81,6 @@ void Leadership::Commit(const Entry& entry) {
   }
   shared_state_.log.Append(shard_, encoded_);
   if (const auto* set = std::get_if<SetRecord>(&entry)) LogName(set->record.object.key.name_space);
-}
-
-void Leadership::Grant(const Entry& lease, DeskAnswers& answers) {
-  Encode(answers.since, lease, answers.leases);
-  index_.Apply(now(), lease);
-}
-
-void Leadership::Hold(DeskAnswers answers, Shortcut& shortcut) {
-  if (!shortcut.open) return HoldForLog(answers);
-  shortcut.leases = answers.leases;
-  answers_.HoldForQuickRound(shortcut.number, std::move(answers));
-}
-
-// A backup counts a lease from when it hears of it, so the log gets only what is left of each (R5).
-void Leadership::HoldForLog(const DeskAnswers& answers) {
-  encoded_.clear();
-  for (std::string_view rest = answers.leases; !rest.empty();)
-    Encode(now(), Decode(answers.since, rest).value(), encoded_);
-  if (!KVTARN_MUTANT("late_answer_leaves_without_its_lease")) shared_state_.log.Append(shard_, encoded_);
-  answers_.Hold(next_round(), answers);
-}
-
-Instant Leadership::GiveUpOverdueQuickRounds() {
-  while (const std::optional<Instant> since = answers_.quick_since()) {
-    if (now() < *since + kQuickRoundOverdue) return *since + kQuickRoundOverdue;
-    KVTARN_REACHED("quick_round_given_up");
-    HoldForLog(answers_.TakeFirstQuick());
-  }
-  return kNever;
 }
 
 void Leadership::CommitLastReplica(const Record& record) {

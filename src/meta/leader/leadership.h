@@ -6,8 +6,6 @@
 #include "meta/index/index.h"
 #include "meta/leader/held_answers.h"
 #include "meta/leader/nodes/racks.h"
-#include "meta/leader/reads/shortcut.h"
-#include "meta/leader/reads/unsettled.h"
 #include "meta/leader/shared_state.h"
 
 namespace kvtarn::meta {
@@ -59,7 +57,7 @@ class Leadership {
     return namespaces().IsCleared(name_space, shared_state_.log.GenerationForClears(generation, epoch));
   }
   std::optional<Duration> AgeOf(const Object& object) const {
-    return meta::AgeOf(object.id, shared_state_.server.calendar.At(now()));
+    return meta::AgeOf(object.id, shared_state_.server.today());
   }
   // Whether its namespace has a greatest age, and it is not known to be younger (R19).
   bool IsExpired(const Object& object) const;
@@ -113,24 +111,10 @@ class Leadership {
   std::optional<Round> done_round() const { return done_round_; }
   void RoundDone(Instant at, Round round) {
     done_round_ = round;
-    unsettled_.RoundDone(round);
     answers_.Release(at, round, shared_state_.outbox, counters().lookup_latency);
     for (; !unsent_tickets_.empty() && unsent_tickets_.front().first <= round; unsent_tickets_.pop_front())
       quotas().TicketSent(unsent_tickets_.front().second);
   }
-
-  // For lookups at the desk (meta/quick_rounds.h).
-  const Unsettled& unsettled() const { return unsettled_; }
-  // Applies the lease to this copy, and leaves it to the answers to bring it to the others.
-  void Grant(const Entry& lease, DeskAnswers& answers);
-  // Holds the answers for the shortcut's round if that is open, and otherwise for the next ordinary one.
-  void Hold(DeskAnswers answers, Shortcut& shortcut);
-  void QuickRoundDone(uint64_t number, Outbox& outbox) {
-    answers_.ReleaseQuick(now(), number, outbox, counters());
-  }
-  // Returns when to call it again.
-  Instant GiveUpOverdueQuickRounds();
-
   // Charges a ticket that is about to be sent, unless it is charged already.
   void ChargeTicket(Quota& quota, const Object& object) {
     if (quotas().ChargeTicket(now(), quota, shard_, object) && !index_.Find(object.key))
@@ -150,7 +134,6 @@ class Leadership {
   wire::Deferral::Reason TurnAway();
 
  private:
-  void HoldForLog(const DeskAnswers& answers);
   // Adds the record's replicas to the spread of its quota, or takes them off.
   void CountInSpread(Quota& quota, const Record& record, int sign) const;
   // Before the wish to keep an object goes, if there is one.
@@ -165,7 +148,6 @@ class Leadership {
   Racks racks_{index_, shared_state_.fleet};
   bool old_leases_ended_ = false;
   HeldAnswers answers_;
-  Unsettled unsettled_;
   std::optional<Round> done_round_;
   std::deque<std::pair<Round, ObjectId>> unsent_tickets_;
   std::string encoded_;  // Kept for its capacity.

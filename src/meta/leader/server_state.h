@@ -1,7 +1,7 @@
 // What all the lanes of one server share (meta/lane.h).
 //
 // The server's own thread changes it between the lanes' spells of work. The lanes only read it, except for
-// what is Relaxed or has a lock. So does the desk, which works as one of the lanes.
+// what is Relaxed or has a lock.
 #pragma once
 
 #include "base/random.h"

@@ -25,8 +25,6 @@ struct SharedState {
   // server that repeated its questions while the answers stood in its own queue would never catch up.
   Instant heard_until() const { return now - unread; }
 
-  void AdvanceClock(Instant to) { now = std::max(now, to); }
-
   FreesDue& FreesDueTo(NodeId node) {
     if (Raw(node) >= frees_due.size()) frees_due.resize(fleet.size());
     return frees_due[Raw(node)];
@@ -49,13 +47,13 @@ struct SharedState {
   const bool& fan_out = server.fan_out;
   const uint32_t& shards_led = server.shards_led;
   const Duration& unread = server.unread;
+  const Instant& now = server.now;
   Fleet& fleet = server.fleet;
   Placement& placement = server.placement;
   Relaxed<uint32_t>& repairs = server.repairs;
   TenantView namespaces{log, server.namespaces, server.quotas, server.tenants_mutex};
 
   // ---- The lane's own ----
-  Instant now = server.now;  // A lookup at the desk may put it ahead of the server's.
   Random random{server.random.Next()};
   uint64_t payer = 0;  // The token whose request is being decided, as in Message.sender_token.
   Counters counters{};

@@ -35,21 +35,7 @@ bool BackupLog::Accept(Instant now, const wire::LogBatch& batch, Replicated& ind
   }
 
   KVTARN_INVARIANT(tail_.base() <= matched_ && matched_ <= tail_.last());
-  return ApplyUpTo(std::min(matched_, batch.committed()), index);
-}
-
-// The leases are of records that are committed, but this copy may not have heard so. A lease does nothing to
-// an index that lacks its record.
-bool BackupLog::AcceptQuick(Instant now, const wire::QuickRound::Part& part, Replicated& index) {
-  if ((resigned_ && !KVTARN_MUTANT("resigned_backup_acks_quickly")) || matched_ < part.sequence())
-    return false;
-  if (!KVTARN_MUTANT("quick_lease_before_its_record") && !ApplyUpTo(part.sequence(), index)) return false;
-  return part.leases().empty() || KVTARN_MUTANT("backup_drops_quick_leases") ||
-         index.Apply(now, shard_, part.leases());
-}
-
-bool BackupLog::ApplyUpTo(uint64_t sequence, Replicated& index) {
-  for (; tail_.base() < sequence; tail_.PopFront()) {
+  for (; tail_.base() < std::min(matched_, batch.committed()); tail_.PopFront()) {
     const Batch& next = tail_[tail_.base() + 1];
     if (!next.entries.empty() && !index.Apply(next.learned_at, shard_, next.entries)) return false;
   }

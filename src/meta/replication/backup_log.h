@@ -19,15 +19,12 @@ class BackupLog {
   // Returns false if the copy is spoiled.
   [[nodiscard]] bool Accept(Instant now, const wire::LogBatch& batch, Replicated& index);
 
-  // Returns whether it has applied the leases, and so may acknowledge that part of a quick round.
-  [[nodiscard]] bool AcceptQuick(Instant now, const wire::QuickRound::Part& part, Replicated& index);
-
   bool ack_due() const { return ack_due_; }
   void Acknowledge(wire::LogAck& ack);
 
-  // From before this server proposes to replace the leader until that swap is decided, it takes no batch
-  // and no quick round. That is what fences the leader (R9). To stop only on hearing that the swap had
-  // succeeded would be too late:
+  // From before this server proposes to replace the leader until that swap is decided, it takes no batch.
+  // That is what fences the leader (R9). To stop only on hearing that the swap had succeeded would be too
+  // late:
   //   1. This server sends the swap, and etcd applies it. etcd's answer is delayed.
   //   2. The old leader, which was only slow, sends a batch, and this server acknowledges it.
   //   3. The old leader finishes that round and answers clients, in an epoch that etcd has ended.
@@ -38,9 +35,6 @@ class BackupLog {
   LogTail TakeTail() && { return std::move(tail_); }
 
  private:
-  // Stops at a batch that is malformed, and then returns false.
-  bool ApplyUpTo(uint64_t sequence, Replicated& index);
-
   ShardId shard_;
   Epoch epoch_;
   uint64_t joined_at_;

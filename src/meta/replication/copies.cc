@@ -108,16 +108,6 @@ void Copies::Receive(Instant now, const wire::Replication& frame) {
   }
 }
 
-bool Copies::AcceptQuick(Instant now, const wire::QuickRound& round) {
-  const auto accepts = [&](const wire::QuickRound::Part& part) {
-    const Copy* copy = Find(part.shard(), part.epoch());
-    return copy != nullptr && copy->backup &&
-           record_.shards[part.shard()].leader == Incarnation{round.from()} &&
-           copy->backup->AcceptQuick(now, part, *index_);
-  };
-  return std::ranges::all_of(round.parts(), accepts) || KVTARN_MUTANT("any_server_acks_quickly");
-}
-
 void Copies::Accept(Instant now, const wire::Replication& frame, const wire::LogBatch& batch) {
   const ShardId shard{batch.shard()};
   Copy* copy = Find(batch.shard(), batch.epoch());

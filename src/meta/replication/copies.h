@@ -21,8 +21,6 @@ class Copies : public ShardLog {
   // After each change of the record.
   void FollowRecord(Instant now);
   void Receive(Instant now, const wire::Replication& frame);
-  // Returns whether this server has applied all the round's leases, and may acknowledge it.
-  bool AcceptQuick(Instant now, const wire::QuickRound& round);
 
   // A turn ends with Advance, then the index's own work, then Flush. Advance tells the index which rounds are
   // done, and returns whether some shard is now ready for a change in the record.

@@ -180,22 +180,6 @@ bool LeaderLog::Commit() {
   return advanced;
 }
 
-// A leader that may be alone needs etcd's word. A learner may have had the record already, and would never
-// get the lease. But one whose snapshot is yet to begin will find it in that.
-LeaderLog::Backups LeaderLog::QuickBackups() const {
-  if (may_be_alone_ && !KVTARN_MUTANT("lone_leader_answers_quickly")) return {};
-  Backups backups;
-  for (const Follower& follower : followers_) {
-    if (peers_.Gone(follower.id)) return {};
-    if (follower.standing == Standing::kListed) {
-      backups.push_back(follower.id);
-    } else if (follower.joined_at != 0 && !KVTARN_MUTANT("quick_round_passes_learner")) {
-      return {};
-    }
-  }
-  return backups;
-}
-
 bool LeaderLog::AdvanceLearner() {
   if (learner() == nullptr) return false;
   Follower& follower = followers_.back();

@@ -1,8 +1,6 @@
 // A shard's log on its leader, for one epoch: who has acknowledged what, and so which rounds are done (R9).
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <vector>
 
 #include "meta/replicated.h"
@@ -38,8 +36,6 @@ struct Follower {
 // a learner needs no second stream and applies only what is committed.
 class LeaderLog {
  public:
-  using Backups = absl::InlinedVector<Incarnation, kCopies>;
-
   // The index has applied all of `tail`. The first round will make the backups' logs equal to it.
   LeaderLog(ShardId shard, const ShardRecord& record, LogTail tail, Peers& peers, const Timing& timing);
 
@@ -67,9 +63,6 @@ class LeaderLog {
   bool Commit();
   // Returns whether a learner has just become ready.
   bool AdvanceLearner();
-
-  // Who must acknowledge a quick round. None if their word would not be enough.
-  Backups QuickBackups() const;
 
   uint64_t last() const { return tail_.last(); }
   uint64_t committed() const { return committed_; }

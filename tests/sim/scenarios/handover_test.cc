@@ -312,7 +312,7 @@ TEST_F(Handover, RepeatedFailoversNeitherCutNorStretchALease) {
 }
 
 TEST_F(Handover, CopiesThatAreSentAMalformedLogStandDown) {
-  Boot({.desk_share = 0});  // So each lookup makes a batch.
+  Boot({});
   const Item item = Saved();
   MetaHost& dying = leader();
   const auto garble = [&](Process& victim) {

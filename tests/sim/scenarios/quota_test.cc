@@ -305,9 +305,7 @@ TEST_F(Quota, NothingIsEvictedForAFanOutCopyWhosePlanHasNotLeft) {
   }
   const Items items = Save(4);
   RunFor(1s);
-  Hold([](const Packet& packet) {
-    return packet.message->has_replication() || !packet.message->quick_rounds().empty();
-  });
+  Hold([](const Packet& packet) { return packet.message->has_replication(); });
   for (ClientHost& reader : world().clients) reader.Restore({items.back()}, 5s, [](auto) {});
   RunFor(50ms);
   ASSERT_GT(leader().Status().counters().at("fan_out_copies"), 0);

@@ -106,24 +106,6 @@ TEST_F(LeaderRunsTest, MembersHitThroughAFailoverAndARebuildButTheRunsOwnKeyDoes
   }
 }
 
-TEST_F(LeaderRunsTest, NoMemberOfAnEvictedRunMissesByAQuickRoundUntilTheBackupsKnow) {
-  const ClaimAnswer run = PutRun({1, 2, 3});
-  Pass(1s);
-  rounds_finish_ = false;
-  for (const wire::Target& replica : run.targets()) {
-    wire::Message message;
-    About(replica.node(), run.object().key().low(), message.add_evictions()).set_replica(replica.replica());
-    SendFromNode(replica.node(), message);
-  }
-  ASSERT_EQ(Status().counters().at("evictions"), 3);
-  for (const uint64_t key : {1, 2, 3, 4}) {
-    const wire::Message message = JointLookup({key});
-    Shortcut shortcut{.number = key};
-    leader_->LookUpAtDesk(now_, "reader", message, message.lookups(0), shortcut);
-    EXPECT_EQ(shortcut.open, key == 4);
-  }
-}
-
 TEST_F(LeaderRunsTest, OneAnswerAndOneLeaseServeAllOfARunAndAnotherAllMisses) {
   const ClaimAnswer odd = PutRun({1, 3, 5});
   PutRun({2, 4});

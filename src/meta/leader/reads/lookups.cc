@@ -77,12 +77,10 @@ void AddLocations(const Candidates& candidates, SpareLocations& spares, wire::Lo
 // The answering of one item's keys. Those that hit one run share a lease, a count of demand and an answer.
 class Answering {
  public:
-  Answering(Leader& leader, const Address& from, const wire::Lookup& request, uint64_t sender_host,
-            DeskAnswers* at_desk)
+  Answering(Leader& leader, const Address& from, const wire::Lookup& request, uint64_t sender_host)
       : leader_(leader),
         from_(from),
         request_(request),
-        at_desk_(at_desk),
         readers_node_(request.local_node().empty()
                           ? leadership_.fleet().FindOn(sender_host, request.machine())
                           : leadership_.fleet().Find(request.local_node())) {}
@@ -96,7 +94,6 @@ class Answering {
       return;
     if (ShardOf(key, leadership_.shared_state().shard_count) != leadership_.shard()) return SendAway(tag);
     const std::optional<Removals::Found> found = leader_.removals.FindKey(key);
-    RestsOn(found ? found->record.object.key : key);
     if (!found) return Miss(tag, key, /*held=*/false);
     for (Run& run : runs_) {
       if (run.next.position == found->home.position && Join(tag, run, found->home)) return;
@@ -113,8 +110,6 @@ class Answering {
     is_advice() ? PassOn(record, needed) : Present(tag, *found, needed);
   }
 
-  bool settled() const { return settled_; }
-
  private:
   // One that has been hit.
   struct Run {
@@ -129,17 +124,8 @@ class Answering {
     return request_.intent() == wire::Lookup::PREFETCH || request_.intent() == wire::Lookup::READ_AHEAD;
   }
 
-  void RestsOn(const Key& key) {
-    if (at_desk_ == nullptr || !leadership_.unsettled().Has(key)) return;
-    KVTARN_REACHED("lookup_of_unsettled_key");
-    settled_ = false;
-  }
-
   wire::LookupAnswer& Say(uint64_t tag, wire::LookupAnswer::Outcome outcome) {
-    auto& answer = at_desk_ != nullptr
-                       ? *at_desk_->items.emplace_back(
-                             Outbox::Arena::CreateMessage<wire::LookupAnswer>(at_desk_->arena.get()))
-                       : leadership_.Say<wire::LookupAnswer>(from_);
+    auto& answer = leadership_.Say<wire::LookupAnswer>(from_);
     answer.set_tag(tag);
     answer.set_outcome(outcome);
     return answer;
@@ -206,10 +192,9 @@ class Answering {
     const bool on_ssd = std::ranges::any_of(needed, &Candidate::on_ssd);
     CountHit(on_ssd);
     const Duration term = std::min(FromMicros(request_.term_us()), leadership_.timing().max_lease);
-    const Entry lease = Lease{record.object.key,
-                              leadership_.now() + (KVTARN_MUTANT("no_clock_margin") ? term : Guarded(term)),
-                              IsUse(record.object)};
-    at_desk_ != nullptr ? leadership_.Grant(lease, *at_desk_) : leadership_.Commit(lease);
+    leadership_.Commit(Lease{record.object.key,
+                             leadership_.now() + (KVTARN_MUTANT("no_clock_margin") ? term : Guarded(term)),
+                             IsUse(record.object)});
     wire::LookupAnswer& answer = Say(tag, wire::LookupAnswer::HIT);
     answer.set_on_ssd(on_ssd);
     ToWire(record.object, answer.mutable_object());
@@ -290,9 +275,7 @@ class Answering {
   const RecordTable& records_ = leadership_.index().records();
   const Address& from_;
   const wire::Lookup& request_;
-  DeskAnswers* const at_desk_;  // Null in a turn.
   const std::optional<NodeId> readers_node_;
-  bool settled_ = true;
   std::optional<RecordTable::Position> touched_;  // The latest.
   absl::InlinedVector<Run, 4> runs_;
   wire::LookupAnswer* miss_ = nullptr;  // The latest.
@@ -300,8 +283,7 @@ class Answering {
 
 }  // namespace
 
-void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, uint64_t sender_host,
-            Shortcut* shortcut) {
+void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, uint64_t sender_host) {
   if (KeysIn(request) > 1) {
     Prefetcher prefetcher;
     ForEachLookup(request, [&](uint64_t, const Key& key) {
@@ -309,14 +291,8 @@ void Lookup(Leader& leader, const Address& from, const wire::Lookup& request, ui
     });
     prefetcher.Finish();
   }
-  SharedState& lane = leader.leadership.shared_state();
-  std::optional<DeskAnswers> at_desk;
-  if (shortcut != nullptr) at_desk = {lane.now, from, lane.payer, lane.outbox.arena()};
-  Answering answering(leader, from, request, sender_host, at_desk ? &*at_desk : nullptr);
+  Answering answering(leader, from, request, sender_host);
   ForEachLookup(request, [&](uint64_t tag, const Key& key) { answering.Answer(tag, key); });
-  if (shortcut == nullptr) return;
-  shortcut->open = answering.settled();
-  leader.leadership.Hold(*std::move(at_desk), *shortcut);
 }
 
 }  // namespace kvtarn::meta

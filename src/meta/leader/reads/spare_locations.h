@@ -7,9 +7,7 @@
 #include <google/protobuf/arena.h>
 
 #include <array>
-#include <atomic>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <vector>
 
@@ -19,7 +17,7 @@ namespace kvtarn::meta {
 
 class SpareLocations {
  public:
-  // Adds an empty location. The answer's arena may end on any thread, and may outlive this object.
+  // Adds an empty location. The answer's arena must end on this thread, and may outlive this object.
   wire::Location& AddTo(wire::LookupAnswer& answer) {
     if (shelf_->borrower != answer.GetArena() || shelf_->unused.empty())
       google::protobuf::Arena::Create<Loan>(answer.GetArena(), shelf_, answer.GetArena());
@@ -35,11 +33,9 @@ class SpareLocations {
   static constexpr size_t kMostSpareBlocks = 1024;
 
   struct Shelf {
-    std::mutex mutex;  // For making and ending loans.
     std::vector<std::unique_ptr<Block>> spares;
-    std::atomic<const google::protobuf::Arena*> borrower =
-        nullptr;                       // Of the latest block, while that is on loan.
-    std::span<wire::Location> unused;  // Of that block.
+    const google::protobuf::Arena* borrower = nullptr;  // Of the latest block, while that is on loan.
+    std::span<wire::Location> unused;                   // Of that block.
   };
 
   // An arena's hold on one block.
@@ -47,7 +43,6 @@ class SpareLocations {
    public:
     Loan(std::shared_ptr<Shelf> shelf, const google::protobuf::Arena* borrower)
         : shelf_(std::move(shelf)), borrower_(borrower) {
-      const std::lock_guard lock(shelf_->mutex);
       if (shelf_->spares.empty()) shelf_->spares.push_back(std::make_unique<Block>());
       block_ = std::move(shelf_->spares.back());
       shelf_->spares.pop_back();
@@ -56,7 +51,6 @@ class SpareLocations {
     }
     Loan(const Loan&) = delete;
     ~Loan() {
-      const std::lock_guard lock(shelf_->mutex);
       if (shelf_->borrower == borrower_) shelf_->borrower = nullptr;
       if (shelf_->spares.size() < kMostSpareBlocks) shelf_->spares.push_back(std::move(block_));
     }
