@@ -23,10 +23,10 @@ NearLoan::Pages NearLoan::Allowed() const {
   };
   // An object that fits the node must not be kept out by near copies.
   const uint64_t kept = std::min(whole, std::max(whole / kReplicasShare, 2 * writers_.next_bytes()));
-  const uint64_t most = ssd_.LendsToNearCopies() ? whole - kept : std::min(whole - kept, memory.ceded_bytes());
+  const uint64_t most =
+      ssd_.LendsToNearCopies() ? whole - kept : std::min(whole - kept, memory.ceded_bytes());
   // In an empty node they displace nothing, and it must read as empty.
-  const uint64_t earned =
-      table_.size() == 0 ? 0 : std::min({wanted_.earned, wanted_.all, most / kLoanBytes});
+  const uint64_t earned = table_.size() == 0 ? 0 : std::min({wanted_.earned, wanted_.all, most / kLoanBytes});
   const uint64_t headroom = headroom_.WantedBytes();
   const uint64_t firm = std::min(earned, std::max(lent, leaving(headroom / 2)));
   const uint64_t spare =

@@ -14,8 +14,8 @@ namespace kvtarn::node {
 // likes. So a narrow token gets nothing that it could not push out in another way, and no quota knows of it.
 uint64_t MostToEarn(Scope::Level level, bool pool_has_quotas, uint64_t memory_bytes);
 
-// The most that all tokens together may earn, on a node of that NearLoan::Depth. What they earn counts as used,
-// so any more would make a pool that has room look full, and evict for it.
+// The most that all tokens together may earn, on a node of that NearLoan::Depth. What they earn counts as
+// used, so any more would make a pool that has room look full, and evict for it.
 uint64_t MostToEarnInAll(uint64_t depth, uint64_t memory_bytes);
 
 // One token's.

@@ -438,7 +438,7 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool write
     for (const Drive& drive : drives_) owed += Budget(drive.id, now).LoanBytes(now);
     // The copies' part is paid back first, since it keeps memory empty.
     for (uint64_t* part : {&near_loan_bytes_, &promotions_loan_bytes_, &copies_loan_bytes_})
-      owed -= *part = std::min(*part, owed);
+      owed -= * part = std::min(*part, owed);
   }
   Instant next = kNever;
   for (Drive& drive : drives_) {
