@@ -1,8 +1,9 @@
 """Engines' restores evict objects from a pool that has room, through the memory that their near copies earn.
 
-With `ssd`, the drives are nearly empty and have the default write budget, which was charged for what near copies
-pushed out. With `memory` there are no drives, and the earned memory made the pool look full. Either way the objects
-would all fit in memory, and are all kept with `control`, where the engines use no near copies.
+With `ssd`, the drives are nearly empty and have the default write budget, which was charged for what near
+copies pushed out. With `memory` there are no drives, and the earned memory made the pool look full. Either
+way the objects would all fit in memory, and are all kept with `control`, where the engines use no near
+copies.
 Passes if no object is lost.
 """
 
