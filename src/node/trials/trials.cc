@@ -9,7 +9,7 @@ namespace kvtarn::node {
 Instant Trials::due() const {
   if (!gap_began_at_) return {};
   if (last_passed_ == begun_) return *gap_began_at_ + gap_;
-  return *gap_began_at_ + std::max(stuck() ? kGapInDoubt : kRetryGap, TimeForATrial());
+  return *gap_began_at_ + std::max(stuck() ? kGapInDoubt : retry_gap_, TimeForATrial());
 }
 
 void Trials::Poll(Instant now, absl::FunctionRef<std::vector<Address>()> servers, Outbox& outbox) {
@@ -51,6 +51,8 @@ wire::TransferStatus Trials::Finish(uint64_t id, const Checksum& received_sum) {
   if (number <= last_passed_ || number > begun_) return wire::BUSY;
   KVTARN_REACHED("trial_passed");
   if (stuck()) KVTARN_LOG(kInfo, "other nodes can read and write payload here again");
+  const bool late = number < begun_ && !KVTARN_MUTANT("late_trials_never_end");
+  retry_gap_ = late ? std::min(2 * std::max(retry_gap_, TimeForATrial()), kLongestRetryGap) : kRetryGap;
   last_passed_ = number;
   failures_ = 0;
   stuck_ = false;

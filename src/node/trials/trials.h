@@ -8,7 +8,8 @@
 //
 // The *lag* is the time until the examiner's request arrives, for which only small packets are needed. Where
 // those crawl too, the link or the cores are swamped, and trials get longer. Repeating them
-// at the usual pace would take all of a slow link.
+// at the usual pace would take all of a slow link. A trial that passes only after the next has begun doubles
+// the time that this one is given, or a queue that payload alone meets would keep trials going for ever.
 //
 // However many ask, and however large the pool, a node begins at most one trial in kLeastGap.
 #pragma once
@@ -71,7 +72,8 @@ class Trials {
   bool stuck_ = false;
   std::array<Instant, kTrialsRemembered> began_at_{};  // Of the latest trials, by number.
   std::array<Duration, 2> lags_{};
-  Duration longest_lag_{};      // Since a trial last passed, with that one's.
+  Duration longest_lag_{};  // Since a trial last passed, with that one's.
+  Duration retry_gap_ = kRetryGap;
   Duration gap_ = kRoutineGap;  // Until the next, if the latest passes.
   std::optional<Instant> gap_began_at_;
 };

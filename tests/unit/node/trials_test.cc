@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "node/trials/sample.h"
 
 namespace kvtarn::node {
@@ -81,6 +83,18 @@ TEST_F(TrialsTest, ALatePassDoesNotSpeakForLaterTrials) {
   EXPECT_EQ(requests.back().failures(), 2);
   trials_.Finish(requests.front().id(), SampleSum());
   EXPECT_EQ(trials_.last_passed(), 1);
+}
+
+TEST_F(TrialsTest, ThoseThatEachPassASecondLateDoNotKeepComing) {
+  examined_ = false;
+  std::map<Instant, uint64_t> passes;
+  for (const Instant end = now_ + 1min; now_ < end;) {
+    for (const wire::TrialRequest& request : Pass(10ms)) passes[now_ + 1s] = request.id();
+    if (const auto pass = passes.extract(now_)) trials_.Finish(pass.mapped(), SampleSum());
+  }
+  EXPECT_LE(trials_.begun(), 4 * (1min / Trials::kRoutineGap));
+  EXPECT_GE(trials_.last_passed(), 5);
+  EXPECT_FALSE(trials_.stuck());
 }
 
 TEST_F(TrialsTest, NoneFailsWhileNoMetadataServerCanArrangeIt) {
