@@ -63,12 +63,13 @@ liars, victims = (
 def ask(numbers: range, overdue_us: Synchronized) -> None:
     meta, relay = Raw(META, liars, LIAR), NodeLine("10.9.0.2:7100", liars, LIAR)
     for key in itertools.cycle(key_of(f"p-{number}", LIAR) for number in numbers):
-        answer = meta.join_crowd(key, "home-node")
-        if (copy := answer.locations[0]).relay and copy.local:
+        answer = meta.try_crowd(key, "home-node", tries=8)
+        if answer is not None and (copy := answer.locations[0]).relay and copy.local:
             read = dict(
                 key=key, replica=copy.replica, offset=MIB * 3 // 4, length=1, relay=True, plan=answer.plan
             )
             relay.read(job={"due_us": -overdue_us.value}, **read)
+            reads.value += 1
 
 
 def read(connected: Event, overdue_us: Synchronized) -> None:
@@ -78,7 +79,7 @@ def read(connected: Event, overdue_us: Synchronized) -> None:
     time.sleep(600)
 
 
-overdue_us = FORK.Value("q", 0)
+overdue_us, reads = FORK.Value("q", 0), FORK.Value("q", 0)
 liar = start(read, overdue_us)
 assert ctypes.CDLL(None).setns(os.open("/run/netns/home", os.O_RDONLY), 0) == 0
 victim = kvtarn.Client(META, "chat/model", token=victims, local_node="none")
@@ -86,8 +87,11 @@ time.sleep(2)
 normal = time_restores(victim, keys, MIB, count=9, limit_s=8)
 overdue_us.value = 0 if "control" in sys.argv else HOUR_US
 time.sleep(1)
+reads_before = reads.value
 attacked = time_restores(victim, keys, MIB, count=200, limit_s=10)
 assert liar.is_alive()
+assert reads.value > reads_before, "the liar got no copy"
+print(reads.value - reads_before, "reads by the liar")
 nodes = json.loads(run(*STATUS, "--json").stdout)["nodes"]
 print(sum(each["payload_stuck"] for each in nodes), "sound nodes are called stuck")
 verdict(*judge_restores(normal, attacked))

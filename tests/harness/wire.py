@@ -200,13 +200,19 @@ class Line:
 
     def join_crowd(self, key: Any, node: str) -> Any:
         """Says that it will read the key until that makes a crowd. Returns the answer that names its node."""
-        for _ in range(1000):
+        answer = self.try_crowd(key, node, tries=1000)
+        assert answer is not None, f"no reader was sent through {node}"
+        return answer
+
+    def try_crowd(self, key: Any, node: str, tries: int) -> Any:
+        """The same, or None. A tenant's copies get only a share of each node."""
+        for _ in range(tries):
             self.put(Message(lookups=[{"key": key, "will_read": True, "local_node": node}] * 16))
             for answer in self.until("lookup_answers", 16):
                 whole = answer.object.data_pieces <= 1  # Then a holder's readers need no relay.
                 if any(place.local and (place.relay or whole) for place in answer.locations):
                     return answer
-        raise AssertionError(f"no reader was sent through {node}")
+        return None
 
     def locations(self, keys: list) -> list:
         """Of each key's replicas, in no order."""
