@@ -166,3 +166,6 @@ If you read only three, read the first of each of the first three tables.
 - [A conversation stays in its group](conversation-in-its-group.md)
 - [Erasing what was removed](erasure.md)
 - [A protocol of the clients' own](clients-protocol.md)
+- [An outside check of the bytes that packing and near copies deliver](outside-check-of-packing-and-near-copies.md)
+- [An outside check of near copies' memory, drains and wiping](checking-a-nodes-memory-and-drives.md)
+- [An outside check of quick rounds, and of admission by waits](check-of-quick-rounds-and-admission.md)

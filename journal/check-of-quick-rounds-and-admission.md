@@ -1,5 +1,7 @@
 # An outside check of quick rounds, and of admission by waits
 
+Quick rounds were [set aside](quick-rounds.md) afterwards, for their speed. The admission shipped in 0.6.0.
+
 Somebody who wrote neither held [quick rounds](quick-rounds.md) and [admission by waits](shared-uplinks.md) to the promises, on real processes.
 Each metadata server had two desks and four lanes. Each pool had only one or two cores, so the threads were preempted often, but seldom ran at the same moment.
 

@@ -1,8 +1,10 @@
 # Lookups that wait for no turn
 
+**Quick rounds have not shipped.** At the target's load they made lookups four times as slow ([below](#at-the-full-load)). The branch `quick-rounds` has them, with their model and tests. The lanes, the prefetch and the audit shipped in 0.6.0.
+
 **Problem.** At the target's load a lookup took 4 ms at the median and 8 to 11 ms at p99, on 32 cores. That misses vLLM's step of 3 ms, and a restore pays it twice.
 Timers in the servers showed why: a lookup waited out about seven turns of their loops, and the turns were full of Puts, evictions and heartbeats. Its own work was a few percent of that.
-The aim was 0.4 ms and 1 ms, with 2.5 cores on each of two servers. **It was not measured at that load for this entry,** since only four cores were to be had.
+The aim was 0.4 ms and 1 ms, with 2.5 cores on each of two servers.
 
 ## Options
 
@@ -16,11 +18,11 @@ These figures are from a prototype that left out safety, at half the target's lo
 | Shorter slices; a half-turn for lookups; backups that acknowledge first | 3.6 / 6.8; 4.8 / 8.2; 3.3 / 8.3 | No gain. |
 | No round, as with a lease for the leader | 1.6 / 4.1 | Clocks would decide who leads, and an heir would wait out the lease. |
 | That, on the socket threads | 0.43 / 2.0 | |
-| On the socket threads, with a round between those | 0.14 / 0.4 more than with none | **Shipped,** as [quick rounds](../docs/metadata.md#quick-rounds). |
+| On the socket threads, with a round between those | 0.14 / 0.4 more than with none | Built, as *quick rounds*. |
 
 ## What safety took
 
-[`quick.pml`](../spec/quick.pml) has ten safeguards, and fails without each. The prototype had none of these four:
+`spec/quick.pml` has ten safeguards, and fails without each. The prototype had none of these four:
 
 - **A key whose entry is still on its way has no shortcut.** Otherwise an heir may lack the record that the lease is on. Keys are tracked one by one: a shard has some
   entry in flight for much of the time, so a flag for the whole shard would have sent many lookups the slow way.
@@ -79,3 +81,24 @@ The profile is flat. A quarter is the kernel, a quarter protobuf and the allocat
 **One audit is unexplained.** Under ThreadSanitizer, beside another such pool on the same four cores, with most lookups timing out and a kill, a pause and Removes, it reported 7 objects lost: the audit missed them though their Puts had been told "stored".
 Five were among the run's last 200 objects, and all had their five pieces in the stand-ins' ledger. The servers' logs were not kept. Six more such runs, of which four kept debug logs, lost nothing. Nor did one without the sanitizer at twenty times the rates on one core. The stand-ins' tags had two bits for the attempt, so a very late answer
 could have been taken for a later object's. They now have five, but a counter in two more runs saw no such answer. The sanitizer reported no race in any run.
+
+## At the full load
+
+The runs above could not show this. These are of `kvtarn bench meta --nodes 1800 --seconds 20 --drivers 7 --objects 30000000 --meta 2`, in turn, on 32 idle cores of an AMD EPYC. No run lost an object.
+
+| | Lookup p50, ms | p99, ms | Put p99, ms | Cores | Left by a quick round | `load_s` |
+|---|---|---|---|---|---|---|
+| 6028a78c | 4.2, 4.8, 5.4 | 12.9, 72, 14.3 | 31, 534, 38 | 4.1, 4.1, 4.0 | | 93, 93, 89 |
+| 5e9c0f75, with quick rounds | 19, 21, 22 | 41, 42, 44 | 107, 114, 119 | 2.9, 2.9, 3.0 | 21%, 18%, 14% | 105, 101, 108 |
+
+To find the cause, single runs with 2 million objects followed, on 18 cores of a Xeon:
+
+| Lookup p50 / p99, ms | The full load | Half of it |
+|---|---|---|
+| 6028a78c | 4.9 / 9.6; 4.6 / 12.9 | 1.15 / 3.0 |
+| Lanes that sleep, and the prefetch | 6.6 / 11.0; 2.4 / 6.3 | |
+| And quick rounds | 13.2 / 27.9 | 0.40 / 2.4 |
+| Quick rounds, with lanes that spin | 13.7 / 30.3 | |
+
+So it is not the lanes. At half the load quick rounds do what they should. At the full load the server's own thread falls 25 ms behind, and the desk closes and opens again.
+The likely cause, which was not profiled: that thread is nearly full without them, and each desk keeps it out while deciding. A desk that needs only its lane's lock would be the next thing to try.

@@ -477,3 +477,5 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A Clear erased its own witnesses](empty-node-drops-notebook.md)
 - [One refused save made the rest of an SGLang conversation useless](sglang_hole_never_filled.md)
 - [A wrong guess at the pool costs more than misses](wrong-guess-outlives-remove.md)
+- [Near copies evicted from a pool with room](near-copies-evict-beside-room.md)
+- [Trials that passed late never ended](late-trials-never-end.md)
