@@ -169,3 +169,4 @@ If you read only three, read the first of each of the first three tables.
 - [An outside check of the bytes that packing and near copies deliver](outside-check-of-packing-and-near-copies.md)
 - [An outside check of near copies' memory, drains and wiping](checking-a-nodes-memory-and-drives.md)
 - [An outside check of quick rounds, and of admission by waits](check-of-quick-rounds-and-admission.md)
+- [What packing and near copies gain for agents](fewer-bytes.md)

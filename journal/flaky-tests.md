@@ -146,3 +146,4 @@ A second reader confirmed that the refusals were right. Two of those histories a
 - **`cluster.holds`** failed at 6028a78c with "the pool is down", just after `up` had returned. The system: a metadata server that outlives etcd's members says that it is ready until its next call, up to 0.9 s later, and exits then if their disks went back.
   Eighteen plain repeats passed. The test now stops those servers' threads for etcd, and so failed every time. `up` now waits until each has gone through etcd's log.
 - **`pod_has_no_node write`** failed in the same run: the writer's own node took a piece of 19 Puts of 20. The cause was not found. That rule of placement [has since gone](conversation-in-its-group.md), and the test with it.
+- **`cluster.bench`** failed at 9b462e01: four restores waited less than their links allow. The test was wrong. One of them was the writer's own, which now comes from near copies, and busy cores had hidden that in an earlier run. It now turns them off, and its limits are the same.

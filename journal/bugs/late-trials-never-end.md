@@ -14,3 +14,5 @@ Behind a queue that payload meets and the first small packets do not, each passe
 **Not known.** Whether this fed [the collapse of 1,808 nodes](../sixteen-racks-again.md), whose links were slow beside a sample of 64 KiB.
 
 **Test.** `TrialsTest.ThoseThatEachPassASecondLateDoNotKeepComing`: 143 trials in a minute without the fix, and at most 24 with it.
+
+**Left open.** A second reader saw that the gate's request does not shorten the longer wait, so it can say a needless no for up to 4 s. A hastened trial should be repeated after the usual 350 ms.

@@ -44,6 +44,7 @@ def test_a_fleets_bytes_cross_its_links_and_no_faster_than_they_allow(tmp_path, 
     requests += [{"timestamp": 8000, "client": 0, "hash_ids": [99]}]
     trace, table = write_trace(tmp_path / "trace", requests), tmp_path / "requests.csv"
     flags = [trace, "--store", store, "--replicas=1", "--load=8%", "--memory=64MB", "--requests", table]
+    flags += ["--near-copies=false"]  # Or the writer's own restore would cross no link.
     report = json.loads(run(*FLEET, *flags).stdout)
     assert report["wrong_chunks"] == report["restores"]["errors"] == 0
     rows = [row for row in csv.DictReader(table.open()) if int(row["restored"]) > 0]

@@ -42,4 +42,5 @@ def test_the_check_sees_a_change_to_a_lookup_and_allows_a_new_field() -> None:
 
 
 if __name__ == "__main__":
+    test_every_released_field_keeps_its_name_number_and_type()  # Recording must not hide a break.
     RELEASED.write_text(json.dumps({"protocol": CLIENT_PROTOCOL, "members": present()}, indent=1) + "\n")
