@@ -144,9 +144,10 @@ def test_a_storm_on_a_full_pool_reads_right_and_leaves_the_replicas_sound(make_p
 
 
 def test_a_prompt_larger_than_the_room_for_copies_passes_through_it(make_pool):
-    pool = make_pool(meta=1, nodes=10, memory="16MiB", node_flag=["--max-rate=30MB", "--threads=1"])
+    # The prompt lies on eight nodes. Among only ten, those may be too evenly loaded for any copy to be made.
+    pool = make_pool(meta=1, nodes=16, memory="16MiB", node_flag=["--max-rate=30MB", "--threads=1"])
     hot = save(pool.client(), "hot", 6, 3 * MIB)
-    readers = [pool.client(local_node=name, threads=1) for name in pool.names("node") * 2]
+    readers = [pool.client(local_node=name, threads=1) for name in pool.names("node")[:10] * 2]
 
     def restore(reader) -> bool:
         buffers = [bytearray(3 * MIB) for _ in hot]
