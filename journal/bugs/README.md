@@ -479,4 +479,4 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A wrong guess at the pool costs more than misses](wrong-guess-outlives-remove.md)
 - [Near copies evicted from a pool with room](near-copies-evict-beside-room.md)
 - [Trials that passed late never ended](late-trials-never-end.md)
-- [A server of another pool can open a session on a node](stranger-opens-a-session.md)
+- [A server of another pool could open a session on a node](stranger-opens-a-session.md)

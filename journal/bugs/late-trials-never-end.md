@@ -15,4 +15,4 @@ Behind a queue that payload meets and the first small packets do not, each passe
 
 **Test.** `TrialsTest.ThoseThatEachPassASecondLateDoNotKeepComing`: 143 trials in a minute without the fix, and at most 24 with it.
 
-**Left open.** A second reader saw that the gate's request does not shorten the longer wait, so it can say a needless no for up to 4 s. A hastened trial should be repeated after the usual 350 ms.
+A second reader saw that the gate's request did not shorten the longer wait, so it could say a needless no for up to 4 s. A trial that someone has asked for is now repeated after the usual 350 ms.

@@ -9,7 +9,8 @@ namespace kvtarn::node {
 Instant Trials::due() const {
   if (!gap_began_at_) return {};
   if (last_passed_ == begun_) return *gap_began_at_ + gap_;
-  return *gap_began_at_ + std::max(stuck() ? kGapInDoubt : retry_gap_, TimeForATrial());
+  const Duration retry_gap = gap_ == kLeastGap ? kRetryGap : retry_gap_;  // Someone waits for a hastened one.
+  return *gap_began_at_ + std::max(stuck() ? kGapInDoubt : retry_gap, TimeForATrial());
 }
 
 void Trials::Poll(Instant now, absl::FunctionRef<std::vector<Address>()> servers, Outbox& outbox) {

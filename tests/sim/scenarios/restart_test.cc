@@ -72,6 +72,25 @@ TEST_F(Restarts, AServerAnswersARequestForTheMapThatCameBeforeItJoined) {
   StopHolding();
 }
 
+TEST_F(Restarts, NoSessionIsOfferedToANodeThatMayYetJoinAnotherPool) {
+  Boot({});
+  NodeHost& node = world().nodes[0];
+  Restart({&node});
+  size_t heartbeats = 0;
+  size_t offers = 0;
+  world().network.filter = [&](Packet& packet) {
+    if (&packet.from == &node) heartbeats += packet.message->has_heartbeat();
+    if (&packet.to != &node || heartbeats == 0) return true;
+    offers += packet.message->inventory_requests_size();
+    packet.message->clear_map();
+    return true;
+  };
+  RunFor(2s);
+  EXPECT_GT(heartbeats, 3);
+  EXPECT_EQ(offers, 0);
+  StopHolding();
+}
+
 TEST_F(Restarts, ServersThatHaveAllRestartedMissANodeForAnHour) {
   Boot({});
   NodeHost& node = world().nodes[0];

@@ -97,6 +97,15 @@ TEST_F(TrialsTest, ThoseThatEachPassASecondLateDoNotKeepComing) {
   EXPECT_FALSE(trials_.stuck());
 }
 
+TEST_F(TrialsTest, OneThatIsAskedForDoesNotWaitOutTheGapAfterALatePass) {
+  examined_ = false;
+  const auto requests = Pass(Trials::kRoutineGap + 1s);
+  trials_.Finish(requests.front().id(), SampleSum());
+  ASSERT_GT(trials_.due(), now_ + Trials::kRetryGap);
+  trials_.Hasten();
+  EXPECT_LE(trials_.due(), now_ + Trials::kRetryGap);
+}
+
 TEST_F(TrialsTest, NoneFailsWhileNoMetadataServerCanArrangeIt) {
   examined_ = false;
   servers_.clear();
