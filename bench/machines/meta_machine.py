@@ -77,7 +77,7 @@ class MetaMachine:
             "etcd": ",".join(f"http://{host}:{ETCD_PORT}" for host in args.metas),
             "log-level": "debug" if "losses" in args.steps else "info",
         }
-        if {"main", "losses"} & set(args.steps):  # Their chunks are scaled down.
+        if {"main", "shrink", "losses"} & set(args.steps):  # Their chunks are scaled down.
             meta["least-piece"] = str(max(4096, int(args.scale * 256 * 1024)))
         return [
             start(["etcd", *flags(etcd)], args.out / "etcd.log"),

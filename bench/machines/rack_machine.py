@@ -9,7 +9,7 @@ from pathlib import Path
 import switch
 from history import FaultLog, rack_of
 from programs import Program, flags, kill, sleep_until, start
-from schedule import CHUNK_BYTES, METAS, PROMPTS_PER_S, RACK_OUTAGE, STORM_CHUNKS, Step, node_name
+from schedule import CHUNK_BYTES, METAS, PROMPTS_PER_S, RACK_OUTAGE, SHRINK_AT, STORM_CHUNKS, Step, node_name
 
 _REDUNDANCY = 1.25
 _LARGEST_RECORDED_BYTES_PER_GBIT = 40 << 20
@@ -51,6 +51,8 @@ class RackMachine:
                 return [
                     self._replay(step, {"store": "sockets", "address": ",".join(everyone), "memory": memory})
                 ]
+            case "shrink":
+                return self._shrink(step)
             case "losses":
                 return self._get_lost(step) if self._host == args.racks[-1] else self._record(step)
         return []
@@ -107,6 +109,16 @@ class RackMachine:
         return self._bench(
             step, [], ["replay", str(self._trace), "--client-threads=1", *servers], shape | changes
         )
+
+    def _shrink(self, step: Step) -> list[Program]:
+        """Every third node is stopped, with no drain. Its server's requests go on."""
+        replay = self._replay(step, {})
+        sleep_until(step.start + SHRINK_AT * self._args.seconds)
+        leaving = self.servers[self._rack % 3 :: 3]
+        self.servers = [node for node in self.servers if node not in leaving]
+        for node in leaving:
+            node.terminate()
+        return [replay, *leaving]
 
     def _get_lost(self, step: Step) -> list[Program]:
         replay = self._replay(step, {})

@@ -15,10 +15,11 @@ STORM_CHUNKS = 16
 POOL_START_S = 30
 STATUS_S = 4  # The end of each step is left free for asking the pool's status.
 # Beyond a timeout: for the last Puts, the backlog of plain sockets, which never give up, and the audit.
-AFTERWARDS_S = {"main": 20, "sockets": 90, "losses": 70}
+AFTERWARDS_S = {"main": 20, "shrink": 20, "sockets": 90, "losses": 70}
 PROMPTS_PER_S = 4  # Of the recording clients.
 # When each is lost and when it returns, as shares of the load's time.
 META_OUTAGE, RACK_OUTAGE = (0.35, 0.75), (0.55, 0.85)
+SHRINK_AT = 0.4
 
 
 @dataclass(frozen=True)
@@ -34,8 +35,8 @@ class Step:
 
 
 def _step(text: str) -> str:
-    if not re.fullmatch(r"crowd:[1-9]\d{0,2}|storm|main|sockets|losses", text):
-        raise argparse.ArgumentTypeError(f"'{text}' is not crowd:CHUNKS, storm, main, sockets or losses")
+    if not re.fullmatch(r"crowd:[1-9]\d{0,2}|storm|main|sockets|shrink|losses", text):
+        raise argparse.ArgumentTypeError(f"'{text}' is not crowd:CHUNKS, storm, main, sockets, shrink or losses")
     return text
 
 
@@ -46,7 +47,7 @@ def _hosts(text: str) -> list[str]:
 def parse(description: str) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=description)
     add = parser.add_argument
-    add("steps", nargs="+", type=_step, help="crowd:CHUNKS, storm, main, sockets, and last of all losses")
+    add("steps", nargs="+", type=_step, help="crowd:CHUNKS, storm, main, sockets, and last shrink or losses")
     add("--machines", required=True, type=_hosts, help="three hosts for metadata, and one for each rack")
     add("--index", required=True, type=int, help="which of them this is, from 0")
     add("--start", required=True, type=int, help="the Unix time at which the pool is started")
@@ -71,8 +72,8 @@ def parse(description: str) -> argparse.Namespace:
         parser.error(f"it takes 2 to {MOST_RACKS} racks, and --index must be one of --machines")
     if not (args.nodes <= MOST_NODES and 2 <= args.crowd <= args.nodes * len(args.racks)):
         parser.error(f"a rack has at most {MOST_NODES} nodes, and --crowd is from 2 to the number of nodes")
-    if "losses" in args.steps[:-1]:
-        parser.error("losses must be the last step")
+    if {"shrink", "losses"} & set(args.steps[:-1]):
+        parser.error("shrink or losses must be the last step")
     return args
 
 

@@ -330,7 +330,7 @@ void ChunkRead::Verify(Chunk& chunk) {
   if (ChecksumOf(std::span(chunk.sums).first(pieces_.size()), FormOf(chunk).binding) != chunk.checksum &&
       !unchecked) {
     KVTARN_REACHED("client_checksum_failed");
-    ++context_.counters.checksum_failures;
+    ++(chunk.slot.empty() ? context_.counters.checksum_failures : context_.counters.bad_near_copies);
     chunk.spoiled = true;
     return;
   }
