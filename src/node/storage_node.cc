@@ -432,6 +432,7 @@ void StorageNode::SendHeartbeats(Instant now) {
   heartbeat.set_stamp(tickets_.Stamp(now));
   for (const ShardId shard : sessions_.Unattached()) heartbeat.add_unattached_shards(Raw(shard));
   for (const Address& server : leaders_.servers()) *outbox().To(server).mutable_heartbeat() = heartbeat;
+  verdict_poller_.ShareHeartbeat(now);
   ReportErased();
   ReportFreed();
   unlisted_.ReportAll();

@@ -64,13 +64,16 @@ Instant Leaders::Poll(Instant now, Outbox& outbox) {
   if (!in_doubt_) return kNever;
   if (now < next_ask_) return next_ask_;
   if (now - next_ask_ > 10 * timing_.resend) asks_without_news_ = 0;
+  if (asks_without_news_ == 0 || now - next_ask_ > 2 * timing_.resend) asking_since_ = now;
 
   // Skipped and not erased, which would shift the rest, so that two dead servers could take turns for ever.
   if (!known_.empty() && known_[next_server_ % known_.size()] == doubted_) ++next_server_;
   if (!known_.empty()) Ask(known_[next_server_++ % known_.size()], outbox);
 
   in_doubt_ = false;
-  next_ask_ = now + random_.Jitter(timing_.resend * std::min(++asks_without_news_, 8) / 10);
+  // A doubt that outlasts any failover is more likely due to swamped servers, which every caller is asking.
+  const Duration eased = std::min((now - asking_since_) / 8, 5 * timing_.resend);
+  next_ask_ = now + random_.Jitter(std::max(timing_.resend * std::min(++asks_without_news_, 8) / 10, eased));
   return kNever;
 }
 

@@ -53,6 +53,7 @@ class Leaders {
   Address doubted_;
   size_t next_server_;
   int asks_without_news_ = 0;
+  Instant asking_since_;  // Without news or a break.
   Instant next_ask_{};
 };
 

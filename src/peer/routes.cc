@@ -10,6 +10,7 @@ Address Routes::Receive(const Address& from, const wire::Message& message) {
   auto [address, relay] = SplitVia(from);
   if (const auto found = servers_.find(address); found != servers_.end()) {
     Server& server = found->second;
+    if (relay.empty() && server.relay.empty() && Late(server.pinged_since)) late_answer_at_ = awake_;
     if (relay != server.relay && message.has_pong() && (relay.empty() || Silent(server))) {
       server.relay = relay;
       if (relay.empty()) {
@@ -18,6 +19,7 @@ Address Routes::Receive(const Address& from, const wire::Message& message) {
       } else {
         KVTARN_REACHED("detour_taken");
         new_detour_ = true;
+        server.tried_at.reset();
         KVTARN_LOG(kWarn,
                    "a metadata server answers only through another; check the network between here and it",
                    {"server", address}, {"through", relay});
@@ -27,7 +29,7 @@ Address Routes::Receive(const Address& from, const wire::Message& message) {
   }
   for (const Address& heard : message.pong().hears()) {
     const auto found = servers_.find(heard);
-    if (relay.empty() && found != servers_.end() && Silent(found->second))
+    if (relay.empty() && found != servers_.end() && WantsDetour(found->second))
       found->second.relay_to_try = address;
   }
   return address;
@@ -59,11 +61,20 @@ Instant Routes::Poll(Instant now, const std::vector<Address>& known, Outbox& out
       if (wire::Message* batch = outbox.Readdress(address, way)) batch->set_detoured(true);
       if (review && Late(server.unanswered_since)) outbox.To(way).set_ping(true);
     }
-    if (!server.relay_to_try.empty() && !KVTARN_MUTANT("no_detours"))
+    if (!server.relay_to_try.empty() && !KVTARN_MUTANT("no_detours")) {
       outbox.To(Via(std::exchange(server.relay_to_try, {}), address)).set_ping(true);
+      NoteTry(server);
+    }
   }
   for (const Address& address : pinged) outbox.To(address).set_ping(true);
   return waiting ? now + (reviewed_at_ + latest - awake_) : kNever;
+}
+
+// The rest grows by half while tries follow one another, and is forgotten after four times its length.
+void Routes::NoteTry(Server& server) const {
+  const Duration longer = server.tried_at ? 2 * server.rest - Silence(server.tried_at) / 2 : 0s;
+  server.rest = std::clamp(longer, period() * 3 / 4, 16 * period());
+  server.tried_at = awake_;
 }
 
 void Routes::NoteSent(const Outbox& outbox) {
@@ -88,7 +99,7 @@ std::vector<Address> Routes::Review(const std::vector<Address>& known) {
     }
     if (Late(server.unanswered_since) || !server.relay.empty()) pinged.push_back(address);
     if (Late(server.unanswered_since) && !server.pinged_since) server.pinged_since = awake_;
-    help_wanted |= Silent(server);
+    help_wanted |= WantsDetour(server);
   }
   if (Silent(unanswered_since_)) return known;
 

@@ -13,6 +13,10 @@
 //      meant for it goes that way.
 //   4. The direct way is still pinged, and is taken again as soon as a pong comes back on it.
 //
+// A network that drops packets silences ways too, and detours would add to its load just then. So for a while
+// after a direct way has answered a ping late, step 2 waits two periods more. And detours that fail are tried ever
+// less often, since each try costs two servers a connection.
+//
 // The rest of the logic knows nothing of this. It addresses servers, and is told which server spoke.
 #pragma once
 
@@ -57,6 +61,8 @@ class Routes {
     Since unanswered_since;  // On the way that is in use.
     Since pinged_since;      // Likewise. Much that is sent has no answer, so only a ping proves a silence.
     Duration used_at{};      // When the logic last had something for it.
+    Since tried_at;          // A detour, unless one has worked since.
+    Duration rest{};         // From then until the next try.
   };
 
   void NoteSent(const Outbox& outbox);
@@ -66,14 +72,20 @@ class Routes {
   bool Late(Since since) const { return Silence(since) > period() / 2; }
   bool Silent(Since since) const { return Silence(since) > period() * 3 / 2; }
   bool Silent(const Server& server) const {
-    return Silent(server.unanswered_since) && Late(server.pinged_since);
+    const bool lossy = late_answer_at_ && Silence(late_answer_at_) < 20 * period();
+    return Silent(server.unanswered_since) && Silence(server.pinged_since) > period() * (lossy ? 5 : 1) / 2;
   }
+  bool WantsDetour(const Server& server) const {
+    return Silent(server) && (!server.tried_at || Silence(server.tried_at) >= server.rest);
+  }
+  void NoteTry(Server& server) const;
   Duration period() const { return timing_.node_heartbeat; }
 
   const Timing timing_;
   Random& random_;
   absl::btree_map<Address, Server> servers_;
   Since unanswered_since_;  // By any server.
+  Since late_answer_at_;
   // A clock that leaves out long gaps between turns, so that a process which was paused blames nobody.
   Duration awake_{};
   Instant last_turn_ = kNever;

@@ -4,14 +4,14 @@
 
 namespace kvtarn::node {
 
-void VerdictPoller::Tick(Instant now) {
-  while (!due_.empty() && due_.front().first <= now) {
-    const Replica* replica = table_.Find(due_.front().second);
-    due_.pop_front();
+void VerdictPoller::Ask(Instant now, Line& line, Instant due_by) {
+  while (!line.empty() && line.front().first <= due_by) {
+    const Replica* replica = table_.Find(line.front().second);
+    line.pop_front();
     if (replica == nullptr) continue;
     const bool listed = replica->state == ReplicaState::kPublished;
     if (listed && !replica->damaged) continue;
-    Add(now, replica->id);
+    repeats_.emplace_back(now + wait_, replica->id);
 
     const Key& key = replica->object.key;
     if (!sessions_.IsOpen(key)) continue;
@@ -26,7 +26,9 @@ void VerdictPoller::Tick(Instant now) {
 
 std::vector<ReplicaId> VerdictPoller::Recent() const {
   std::vector<ReplicaId> ids;
-  for (const auto& [due, id] : due_) ids.push_back(id);
+  for (const Line* line : {&first_, &repeats_}) {
+    for (const auto& [due, id] : *line) ids.push_back(id);
+  }
   return ids;
 }
 

@@ -12,20 +12,32 @@ namespace kvtarn::node {
 class VerdictPoller {
  public:
   VerdictPoller(ReplicaTable& table, Sessions& sessions, const Timing& timing)
-      : table_(table), sessions_(sessions), wait_(std::min(timing.verdict_wait, timing.claim_term / 2)) {}
+      : table_(table),
+        sessions_(sessions),
+        wait_(std::min(timing.verdict_wait, timing.claim_term / 2)),
+        heartbeat_(timing.node_heartbeat) {}
 
   // Asks after each Timing::verdict_wait, until the replica is gone or is listed and sound. It asks sooner if
   // that is what it takes to free a dead ticket's space for the next writer, who waits for only a claim term.
-  void Add(Instant now, ReplicaId id) { due_.emplace_back(now + wait_, id); }
-  void Tick(Instant now);
+  void Add(Instant now, ReplicaId id) { first_.emplace_back(now + wait_, id); }
+  void Tick(Instant now) { Ask(now, first_, now); }
+  // A repeat goes with the nearest heartbeat. On slow links, frames of their own were a quarter of all packets
+  // at the metadata servers.
+  void ShareHeartbeat(Instant now) { Ask(now, repeats_, now + std::min(heartbeat_, wait_) / 2); }
   // Every replica whose fate is open, and some whose fate has been settled lately.
   std::vector<ReplicaId> Recent() const;
 
  private:
+  using Line = std::deque<std::pair<Instant, ReplicaId>>;  // By when each is due.
+
+  void Ask(Instant now, Line& line, Instant due_by);
+
   ReplicaTable& table_;
   Sessions& sessions_;
   Duration wait_;
-  std::deque<std::pair<Instant, ReplicaId>> due_;
+  Duration heartbeat_;
+  Line first_;
+  Line repeats_;
 };
 
 }  // namespace kvtarn::node
