@@ -55,6 +55,25 @@ enum class StopReason {
 std::string_view ToString(PutResult result);
 std::string_view ToString(StopReason reason);
 
+// Where a restore's time went, and where its bytes came from. Each moment counts once, for what the first
+// unfinished buffer was waiting for. So the first seven times add up to the whole call.
+struct RestoreReport {
+  std::chrono::nanoseconds lookup = {};   // For the metadata servers.
+  std::chrono::nanoseconds writers = {};  // For Puts that were under way, with CallOptions::wait.
+  std::chrono::nanoseconds queue = {};    // In line for this server's link, or for another rank's read.
+  std::chrono::nanoseconds near = {};     // Asking for near copies, and taking them.
+  std::chrono::nanoseconds memory = {};   // Reading from the nodes' memory,
+  std::chrono::nanoseconds ssd = {};      // and from their SSDs.
+  std::chrono::nanoseconds copying = {};  // Unpacking or copying what had been read.
+  // As stored, so packed. A byte that was read twice counts twice.
+  uint64_t near_bytes = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t ssd_bytes = 0;
+  // The address of the node that has the largest part of `memory` and `ssd`, if any was read, and that part.
+  std::string slowest_node = {};
+  std::chrono::nanoseconds slowest_node_time = {};
+};
+
 struct ReadResult {
   // How many leading keys are cached (Lookup), or how many leading buffers are filled and verified (Restore).
   size_t count = 0;
@@ -67,6 +86,7 @@ struct ReadResult {
   std::vector<bool> being_written = {};
   // Lookup and Probe only: how many of the first `count` keys need no disk.
   size_t in_memory = 0;
+  RestoreReport report = {};  // Restore only.
 };
 
 // The pool refused this client's credential, or could not prove itself. Trying again will not help until
@@ -145,6 +165,9 @@ struct CallOptions {
   // nothing if the restore follows at once. Turn it on where requests queue between the two, so that the
   // restore needs no disk. See journal/retention.md.
   bool read_ahead = false;
+  // Probe and Prefetch only: they are about this server's near copies, and not about the pool's memory. See
+  // docs/routers.md and journal/routers.md.
+  bool near = false;
   // Publish only: if not zero, the call ends with a Keep of its keys for this long.
   std::chrono::nanoseconds keep_for = {};
   // Publish only: replaces the client's layout.
@@ -176,10 +199,12 @@ class Client {
   // Which keys are cached. They are leased for 2 s, so a Restore in that time, from any process, finds them.
   ReadResult Lookup(std::span<const std::string> keys, const CallOptions& options = {});
 
-  // Which keys are cached, for a router. It takes no lease, and does not count as a use.
+  // Which keys are cached, for a router. It takes no lease, and does not count as a use. With `near` it asks
+  // no server, and says which keys have a near copy here, whether or not the pool still has them.
   ReadResult Probe(std::span<const std::string> keys, const CallOptions& options = {});
 
   // Begins to bring the cached prefix of `keys` from SSD into the nodes' memory, and returns at once.
+  // With `near` it brings them into this server's near copies instead, as far as those have room.
   void Prefetch(std::span<const std::string> keys, const CallOptions& options = {});
 
   // Asks that those of `keys` that are cached be kept for at least `term`, up to kLongestKeep. Zero takes

@@ -219,8 +219,11 @@ void RangeReads::Finish(Instant now, Requests::iterator position, const std::vec
   requests_.erase(position);
   KnownNode& node = request.node();
   const bool on_purpose = request.transfer.cancelled && !request.relay_stalled;
+  Instant pulled_at = request.transfer.history.progress.awaited_since;  // It may have got no connection.
   for (size_t i = 0; i < results.size(); ++i) {
     const Part& part = request.parts[i];
+    pulled_at = std::min(pulled_at, results[i].first_awaited_at);
+    stopwatch_.CountRead(results[i].bytes, part.range.on_ssd);
     if (results[i].by_own_link) {
       KVTARN_REACHED("restore_turned_away_by_its_own_link");
       chunks_[part.chunk].Fail(StopReason::kOverloaded);
@@ -231,6 +234,7 @@ void RangeReads::Finish(Instant now, Requests::iterator position, const std::vec
     had_bytes_ |= results[i].bytes > 0;
     changed_(part.chunk);
   }
+  stopwatch_.TransferEnded(now, node, request.from_ssd, pulled_at);
 
   const bool broke = !on_purpose && std::ranges::count(results, wire::BROKEN, &PartResult::status) > 0;
   if (request.relayed()) {

@@ -7,6 +7,7 @@
 #include "client/agenda.h"
 #include "client/backlog.h"
 #include "client/chunk_read.h"
+#include "client/stopwatch.h"
 
 namespace kvtarn::client {
 
@@ -14,9 +15,9 @@ namespace kvtarn::client {
 class RangeReads {
  public:
   // It calls `changed` for each chunk that it has changed other than by asking for it.
-  RangeReads(Context& context, std::vector<ChunkRead>& chunks, const Job& job,
+  RangeReads(Context& context, std::vector<ChunkRead>& chunks, const Job& job, Stopwatch& stopwatch,
              std::function<void(size_t chunk)> changed)
-      : context_(context), chunks_(chunks), job_(job), changed_(std::move(changed)) {}
+      : context_(context), chunks_(chunks), job_(job), stopwatch_(stopwatch), changed_(std::move(changed)) {}
 
   // Call this for each chunk that has changed or has rested, before the next Ask.
   void Review(size_t chunk);
@@ -81,6 +82,7 @@ class RangeReads {
   Context& context_;
   std::vector<ChunkRead>& chunks_;
   Job job_;
+  Stopwatch& stopwatch_;
   const std::function<void(size_t chunk)> changed_;
 
   absl::btree_set<size_t> offering_;       // The chunks that may have a range to ask for.

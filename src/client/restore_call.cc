@@ -34,7 +34,7 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
       done_(std::move(done)),
       on_ready_(std::move(request.on_ready)),
       lookups_(request.keys.size()),
-      reads_(context, chunk_reads_, job_,
+      reads_(context, chunk_reads_, job_, stopwatch_,
              [this](size_t chunk) {
                agenda_.Add(chunk);
                Wake();
@@ -86,6 +86,7 @@ Instant RestoreCall::Advance(Instant now) {
     Report(now);
     return kNever;
   }
+  stopwatch_.WaitsFor(now, Holdup());
   if (next_lookup_ < failed_from_) return now;
   return std::min({agenda_.next_at(), renew_at_, reads_.watch_at(), slots_at});
 }
@@ -141,6 +142,7 @@ void RestoreCall::OnDelivered(size_t chunk, Delivered result) {
     if (lookups_[chunk].route == Route::kSlotWanted) {
       KVTARN_REACHED("restore_hit_a_near_copy");
       context_.counters.bytes_from_near_copies += SizeOf(each.buffer);
+      stopwatch_.CountNear(each.slot.size());
     }
     if (in_step_ && !each.slot.empty()) context_.counters.bytes_from_shared_buffers += SizeOf(each.buffer);
   } else if (chunk >= failed_from_) {
@@ -255,12 +257,26 @@ void RestoreCall::ReleaseSlotIfDone(size_t chunk) {
   if (each.outcome ? !written : !wanted && each.slot.empty()) slots_->Release(chunk);
 }
 
+// What the first chunk that is not settled waits for.
+Stopwatch::Cause RestoreCall::Holdup() const {
+  if (settled_ == chunks_.size()) return Stopwatch::kTransfers;
+  const Chunk& chunk = chunks_[settled_];
+  const Lookup& lookup = lookups_[settled_];
+  if (!chunk.found) return lookup.awaited ? &RestoreReport::writers : &RestoreReport::lookup;
+  if (lookup.route == Route::kSlotWanted)
+    return !chunk.undelivered && slots_->awaited_bytes() > 0 ? &RestoreReport::queue : &RestoreReport::near;
+  if (!reads_.idle()) return Stopwatch::kTransfers;
+  if (chunk.undelivered) return &RestoreReport::copying;
+  return lookup.unanswered != Tag{} ? &RestoreReport::lookup : Stopwatch::kTransfers;
+}
+
 void RestoreCall::Report(Instant now) {
   KVTARN_INVARIANT(std::ranges::count(lookups_, Tag{}, &Lookup::unanswered) == std::ssize(lookups_));
   std::vector<StopReason> outcomes;
   outcomes.reserve(chunks_.size());
   for (const Chunk& chunk : chunks_) outcomes.push_back(*chunk.outcome);
   ReadResult result = Summarise(outcomes);
+  result.report = stopwatch_.Stop(now);
   ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
   context_.counters.restore_microseconds += ToMicros(now - started_at_);
   slots_.reset();

@@ -79,9 +79,11 @@ class RestoreCall final : public Call {
   void LookUp(Instant now, size_t chunk, Duration term);
   bool WaitsForWriter(Instant now, size_t chunk, const Answer& answer, bool own_put);
   void JudgeMisses();
+  Stopwatch::Cause Holdup() const;
   void Report(Instant now);
 
   const Job job_;
+  Stopwatch stopwatch_{job_.began_at};
   const bool in_step_;  // As in NearSlots::Terms.
   const Instant started_at_;
   const Instant wait_until_;

@@ -69,6 +69,7 @@ void Part::Heard(Instant now, const wire::Reminder* reminder, const Hub& hub) {
 }
 
 void Part::NoteAwaited(Instant since) const {
+  result().first_awaited_at = std::min(result().first_awaited_at, since);
   const bool first_or_last = since == kNever ? --errand_.awaited_flows == 0 : errand_.awaited_flows++ == 0;
   if (first_or_last) errand_.progress.awaited_since = since;
 }
