@@ -10,6 +10,7 @@ std::map<std::string, uint64_t> Counters::ByName() const {
       {"bytes_restored", bytes_restored},
       {"bytes_from_shared_buffers", bytes_from_shared_buffers},
       {"bytes_from_near_copies", bytes_from_near_copies},
+      {"bytes_prefetched", bytes_prefetched},
       {"bad_near_copies", bad_near_copies},
       {"bytes_packed", bytes_packed},
       {"bytes_overflowed", bytes_overflowed},

@@ -23,6 +23,7 @@ struct Counters {
   Counter bytes_restored = 0;
   Counter bytes_from_shared_buffers = 0;
   Counter bytes_from_near_copies = 0;
+  Counter bytes_prefetched = 0;
   Counter bad_near_copies = 0;
   Counter bytes_packed = 0;
   Counter bytes_overflowed = 0;

@@ -31,6 +31,7 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
       wait_until_(now + std::min(request.wait, (deadline - now) / 2)),
       buffer_bytes_(request.buffer_bytes),
       past_gaps_(request.past_gaps),
+      only_to_near_(request.only_to_near),
       done_(std::move(done)),
       on_ready_(std::move(request.on_ready)),
       lookups_(request.keys.size()),
@@ -105,7 +106,7 @@ void RestoreCall::ReviewOne(Instant now, size_t chunk) {
   ReleaseSlotIfDone(chunk);
   if (const std::optional<StopReason> outcome = chunks_[chunk].outcome) {
     context_.pending_requests.Withdraw(lookup.unanswered);
-    if (chunks_[chunk].undelivered) return Deliver(chunk);
+    if (chunks_[chunk].undelivered) return only_to_near_ ? LeaveInSlot(chunk) : Deliver(chunk);
     if (outcome != StopReason::kNone && !past_gaps_) FailFrom(chunk, *outcome);
   } else if (lookup.route == Route::kToRead || lookup.route == Route::kCounting) {
     Read(now, chunk);
@@ -126,6 +127,16 @@ void RestoreCall::Deliver(size_t chunk) {
                                  .landed_privately = each.slot.empty(),
                                  .due = job_.began_at + FromMicros(buffer_bytes_ / kDeliveredBytesPerUs)},
                                 [this, chunk](Instant, Delivered result) { OnDelivered(chunk, result); });
+}
+
+// The restore that takes it from there verifies it, under its own lookup.
+void RestoreCall::LeaveInSlot(size_t chunk) {
+  Chunk& each = chunks_[chunk];
+  if (lookups_[chunk].route != Route::kSlotWanted) context_.counters.bytes_prefetched += each.slot.size();
+  if (!each.slot.empty()) slots_->Filled(chunk);
+  each.staging.reset();
+  each.undelivered = false;
+  ReleaseSlotIfDone(chunk);
 }
 
 void RestoreCall::OnDelivered(size_t chunk, Delivered result) {
@@ -232,6 +243,12 @@ void RestoreCall::OnSlot(size_t chunk, NearSlots::Answer answer, std::span<std::
 // A leader that has not counted this reader has named no relay either. It is asked again first.
 void RestoreCall::Read(Instant now, size_t chunk) {
   Lookup& lookup = lookups_[chunk];
+  if (only_to_near_ && chunks_[chunk].slot.empty()) {
+    const bool never_near = ReadOf(chunk).object().member_bytes() < context_.settings.least_near_bytes;
+    ReadOf(chunk).Fail(chunks_[chunk], never_near ? StopReason::kNone : StopReason::kOverloaded);
+    agenda_.Add(lookup.read);
+    return Wake();
+  }
   if (lookup.route == Route::kToRead && !lookup.counted && !KVTARN_MUTANT("filler_is_not_counted")) {
     KVTARN_REACHED("reader_is_counted_late");
     lookup.route = Route::kCounting;
@@ -277,8 +294,10 @@ void RestoreCall::Report(Instant now) {
   for (const Chunk& chunk : chunks_) outcomes.push_back(*chunk.outcome);
   ReadResult result = Summarise(outcomes);
   result.report = stopwatch_.Stop(now);
-  ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
-  context_.counters.restore_microseconds += ToMicros(now - started_at_);
+  if (!only_to_near_) {
+    ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
+    context_.counters.restore_microseconds += ToMicros(now - started_at_);
+  }
   slots_.reset();
   End();
   done_(std::move(result));

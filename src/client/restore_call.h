@@ -20,6 +20,8 @@ struct RestoreRequest {
   std::function<void(size_t count)> on_ready;  // May be null.
   Duration wait = {};                          // For chunks that are being written.
   bool shared = false;  // Other ranks restore the same keys, if the client has `share_with`.
+  // A prefetch. It ends with the stored bytes in slots, delivers nothing, and stops where there is no slot.
+  bool only_to_near = false;
 
   void ReadInto(std::span<const Buffer> memory) {
     for (const Buffer& buffer : memory) {
@@ -65,6 +67,7 @@ class RestoreCall final : public Call {
   ChunkRead& ReadOf(size_t chunk) { return chunk_reads_[lookups_[chunk].read]; }
   void Found(size_t chunk, const wire::LookupAnswer& hit, Instant asked_at, Duration term);
   void Deliver(size_t chunk);
+  void LeaveInSlot(size_t chunk);
   void OnDelivered(size_t chunk, Delivered result);
   void FailFrom(size_t first, StopReason why);
   void EndIfTurnedAway(Instant now);
@@ -89,6 +92,7 @@ class RestoreCall final : public Call {
   const Instant wait_until_;
   const uint64_t buffer_bytes_;
   const bool past_gaps_;
+  const bool only_to_near_;
   std::function<void(ReadResult)> done_;
   std::function<void(size_t count)> on_ready_;
 
