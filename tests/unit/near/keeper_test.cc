@@ -66,6 +66,15 @@ TEST_F(KeeperTest, TheLeastRecentlyUsedPromptGoesFirstFromItsTail) {
   EXPECT_FALSE(region_.board.Shows(ItemOf(4).key));
 }
 
+TEST(BoardTest, KeysThatFallOnOnePlaceKeepTheirMarks) {
+  std::array<uint32_t, 101> words{};
+  Board board(words);
+  const auto key = [](uint64_t n) { return ItemOf(100 * n + 99).key; };
+  for (uint64_t n = 0; n < 40; ++n) board.Post(key(n % 20));
+  for (uint64_t n = 0; n < 20; n += 2) board.TakeDown(key(n));
+  for (uint64_t n = 0; n < 20; ++n) EXPECT_EQ(board.Shows(key(n)), n % 2 == 1) << n;
+}
+
 TEST_F(KeeperTest, ASlotServesOnlyItsVeryObject) {
   Restore(ItemOf(1));
   std::array others = {ItemOf(1), ItemOf(1), ItemOf(1)};
