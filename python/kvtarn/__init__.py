@@ -18,7 +18,7 @@ from kvtarn._layout import Layout
 from kvtarn._native import MAX_KEYS_PER_CALL, MAX_OBJECT_BYTES, Rejected
 from kvtarn._native import VERSION as __version__
 from kvtarn._pool import LocalPool, local_pool
-from kvtarn._types import Buffer, Key, PutResult, ReadResult, StopReason
+from kvtarn._types import Buffer, Key, PutResult, ReadResult, RestoreReport, StopReason
 
 __all__ = [
     "MAX_KEYS_PER_CALL",
@@ -34,6 +34,7 @@ __all__ = [
     "PutResult",
     "ReadResult",
     "Rejected",
+    "RestoreReport",
     "StopReason",
     "__version__",
     "chunk_keys",

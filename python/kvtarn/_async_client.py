@@ -36,13 +36,15 @@ class AsyncClient:
         """See Client.lookup."""
         return (await self._run(self.blocking._lookup(keys, timeout))).count
 
-    async def probe(self, keys: Iterable[Key], *, timeout: float | None = None) -> ReadResult:
+    async def probe(
+        self, keys: Iterable[Key], *, near: bool = False, timeout: float | None = None
+    ) -> ReadResult:
         """See Client.probe."""
-        return await self._run(self.blocking._probe(keys, timeout))
+        return await self._run(self.blocking._probe(keys, timeout, near=near))
 
-    def prefetch(self, keys: Iterable[Key]) -> None:
+    def prefetch(self, keys: Iterable[Key], *, near: bool = False) -> None:
         """See Client.prefetch. It never waits, so it is no coroutine."""
-        self.blocking.prefetch(keys)
+        self.blocking.prefetch(keys, near=near)
 
     async def keep(self, keys: Iterable[Key], seconds: float, *, timeout: float | None = None) -> int:
         """See Client.keep."""

@@ -7,7 +7,7 @@ from typing import Self
 from kvtarn import _native
 from kvtarn._call import Call, Completions, Request, run, start
 from kvtarn._layout import Layout, dimensions_of
-from kvtarn._types import Buffer, Key, PutResult, ReadResult
+from kvtarn._types import Buffer, Key, PutResult, ReadResult, RestoreReport
 
 
 class Client:
@@ -100,16 +100,20 @@ class Client:
         """How many leading keys are cached. They are leased for 2 s, for any process to restore."""
         return run(self._lookup(keys, timeout)).count
 
-    def probe(self, keys: Iterable[Key], *, timeout: float | None = None) -> ReadResult:
+    def probe(self, keys: Iterable[Key], *, near: bool = False, timeout: float | None = None) -> ReadResult:
         """For routers: `count` leading keys are cached, and `in_memory` of those need no disk.
 
-        It takes no lease, and does not count as a use.
+        It takes no lease, and does not count as a use. With `near` it asks no server, and says which keys
+        have a near copy on this one, whether or not the pool still has them.
         """
-        return run(self._probe(keys, timeout))
+        return run(self._probe(keys, timeout, near=near))
 
-    def prefetch(self, keys: Iterable[Key]) -> None:
-        """Begins to bring the cached prefix of `keys` from SSD into memory, and returns at once."""
-        self._connection.prefetch(keys)
+    def prefetch(self, keys: Iterable[Key], *, near: bool = False) -> None:
+        """Begins to bring the cached prefix of `keys` from SSD into memory, and returns at once.
+
+        With `near` it brings them into this server's near copies instead, as far as those have room.
+        """
+        self._connection.prefetch(keys, near)
 
     def keep(self, keys: Iterable[Key], seconds: float, *, timeout: float | None = None) -> int:
         """Asks that those of `keys` that are cached be kept at least so long, up to a day. 0 takes it back.
@@ -199,10 +203,15 @@ class Client:
         return start(self._lookup(keys, timeout, read_ahead=read_ahead), completions)
 
     def start_probe(
-        self, keys: Iterable[Key], *, timeout: float | None = None, completions: Completions | None = None
+        self,
+        keys: Iterable[Key],
+        *,
+        near: bool = False,
+        timeout: float | None = None,
+        completions: Completions | None = None,
     ) -> Call[ReadResult]:
         """probe(), without waiting."""
-        return start(self._probe(keys, timeout), completions)
+        return start(self._probe(keys, timeout, near=near), completions)
 
     def start_keep(
         self,
@@ -283,8 +292,8 @@ class Client:
     ) -> Request[ReadResult]:
         return Request(lambda call: self._connection.lookup(call, keys, read_ahead, timeout), _read_result)
 
-    def _probe(self, keys: Iterable[Key], timeout: float | None) -> Request[ReadResult]:
-        return Request(lambda call: self._connection.probe(call, keys, timeout), _read_result)
+    def _probe(self, keys: Iterable[Key], timeout: float | None, *, near: bool) -> Request[ReadResult]:
+        return Request(lambda call: self._connection.probe(call, keys, near, timeout), _read_result)
 
     def _keep(self, keys: Iterable[Key], seconds: float, timeout: float | None) -> Request[ReadResult]:
         return Request(lambda call: self._connection.keep(call, keys, seconds, timeout), _read_result)
@@ -305,7 +314,7 @@ class Client:
             lambda call: self._connection.restore(
                 call, keys, buffers, past_gaps, wait or None, shared, timeout
             ),
-            _read_result,
+            _restore_result,
         )
 
     def _publish(
@@ -332,6 +341,10 @@ class Client:
 
 def _read_result(call: _native.Call) -> ReadResult:
     return ReadResult(*call.wait_for_read())
+
+
+def _restore_result(call: _native.Call) -> ReadResult:
+    return ReadResult(*call.wait_for_read(), RestoreReport(*call.wait_for_report()))
 
 
 def _put_results(call: _native.Call) -> list[PutResult]:

@@ -53,15 +53,17 @@ void StartLookup(Connection& connection, Call& call, PyObject* keys, bool read_a
   call.Started(client, client->LookupAsync(names, OnRead(call), options));
 }
 
-void StartProbe(Connection& connection, Call& call, PyObject* keys, Seconds timeout) {
+void StartProbe(Connection& connection, Call& call, PyObject* keys, bool near, Seconds timeout) {
   const auto names = ToKeys(keys);
   const auto client = connection.client();
-  call.Started(client, client->ProbeAsync(names, OnRead(call), ToOptions(timeout)));
+  CallOptions options = ToOptions(timeout);
+  options.near = near;
+  call.Started(client, client->ProbeAsync(names, OnRead(call), options));
 }
 
-void Prefetch(Connection& connection, PyObject* keys) {
+void Prefetch(Connection& connection, PyObject* keys, bool near) {
   const auto names = ToKeys(keys);
-  connection.client()->Prefetch(names);
+  connection.client()->Prefetch(names, {.near = near});
 }
 
 void StartKeep(Connection& connection, Call& call, PyObject* keys, double seconds, Seconds timeout) {
@@ -131,6 +133,18 @@ Object WaitForRead(Call& call) {
   const bool stopped = read.stopped_by != StopReason::kNone;
   return MakeTuple(read.count, stopped ? ToPython(ToString(read.stopped_by)) : None(), read.found,
                    read.being_written, read.in_memory);
+}
+
+Object WaitForReport(Call& call) {
+  const RestoreReport& report = call.Wait().read.report;
+  const auto seconds = [](std::chrono::duration<double> time) {
+    return Own(PyFloat_FromDouble(time.count()));
+  };
+  return MakeTuple(seconds(report.lookup), seconds(report.writers), seconds(report.queue),
+                   seconds(report.near), seconds(report.memory), seconds(report.ssd), seconds(report.copying),
+                   report.near_bytes, report.memory_bytes, report.ssd_bytes,
+                   report.slowest_node.empty() ? None() : ToPython(report.slowest_node),
+                   seconds(report.slowest_node_time));
 }
 
 std::vector<std::string_view> WaitForPuts(Call& call) {
@@ -214,6 +228,7 @@ Object MakeModule() {
       Method<Cancel>("cancel"),
       Method<WaitReady>("wait_ready"),
       Method<WaitForRead>("wait_for_read"),
+      Method<WaitForReport>("wait_for_report"),
       Method<WaitForPuts>("wait_for_puts"),
       Method<WaitForObject>("wait_for_object"),
       Method<WaitForConfirmation>("wait_for_confirmation"),

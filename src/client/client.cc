@@ -123,6 +123,19 @@ std::function<void(Result)> Done(std::function<void(Result)> done) {
   return Callback(std::move(done));
 }
 
+// For a read that has no caller's buffer. Its pages are touched only if its slot has to be given up.
+client::Chunk::BufferFor SpareBuffer() {
+  return [memory = std::shared_ptr<std::byte[]>()](size_t size) mutable {
+    try {
+      const OnNoMemory policy(OnNoMemory::kThrow);
+      memory = std::make_unique_for_overwrite<std::byte[]>(size);
+      return Pieces{std::span(memory.get(), size)};
+    } catch (const std::bad_alloc&) {
+      return Pieces{};
+    }
+  };
+}
+
 }  // namespace
 
 class Client::Impl {
@@ -239,10 +252,21 @@ CallId Client::LookupAsync(std::span<const std::string> keys, std::function<void
 
 CallId Client::ProbeAsync(std::span<const std::string> keys, std::function<void(ReadResult)> done,
                           const CallOptions& options) {
-  return impl_->Lookup(keys, {.intent = wire::Lookup::PROBE}, std::move(done), options);
+  if (!options.near) return impl_->Lookup(keys, {.intent = wire::Lookup::PROBE}, std::move(done), options);
+  return impl_->Start(options,
+                      [hashed = impl_->Hash(keys, keys.size()), done = Done(std::move(done))](
+                          ClientActor& logic, CallStart start) { logic.ProbeNear(start, hashed, done); });
 }
 
 void Client::Prefetch(std::span<const std::string> keys, const CallOptions& options) {
+  if (options.near) {
+    client::RestoreRequest request{
+        .keys = impl_->Hash(keys, keys.size()), .optional = true, .only_to_near = true};
+    request.buffers.assign(keys.size(), SpareBuffer());
+    impl_->Restore(
+        std::move(request), [](const ReadResult&) {}, options);
+    return;
+  }
   impl_->Lookup(
       keys, {.intent = wire::Lookup::PROBE, .advice = wire::Lookup::PREFETCH}, [](const ReadResult&) {},
       options);

@@ -61,6 +61,19 @@ void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
                                    std::move(done)));
 }
 
+void ClientActor::ProbeNear(CallStart start, const std::vector<HashedKey>& keys,
+                            std::function<void(ReadResult)> done) {
+  std::vector<StopReason> outcomes;
+  outcomes.reserve(keys.size());
+  for (const HashedKey& key : keys) {
+    const bool is_near = context_.rank.by_node() && context_.rank.MayHave(key.key);
+    outcomes.push_back(is_near ? StopReason::kNone : StopReason::kMiss);
+  }
+  ReadResult result = Summarise(outcomes);
+  result.in_memory = result.count;
+  TurnAway(start.id, std::bind_front(std::move(done), std::move(result)));
+}
+
 void ClientActor::Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done) {
   const size_t keys = request.keys.size();
   if (!own_.HasRoomFor(keys)) {

@@ -23,6 +23,7 @@ class ClientActor final : public Actor {
 
   void Lookup(CallStart start, const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done,
               LookupTerms terms = {});
+  void ProbeNear(CallStart start, const std::vector<HashedKey>& keys, std::function<void(ReadResult)> done);
   void Restore(CallStart start, RestoreRequest request, std::function<void(ReadResult)> done);
   void Publish(CallStart start, PublishRequest request, std::function<void(std::vector<PutResult>)> done);
   void Remove(CallStart start, const Key& key, std::function<void(bool)> done);

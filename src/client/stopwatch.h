@@ -20,7 +20,9 @@ class Stopwatch {
   void WaitsFor(Instant now, Cause cause);
   // Until `pulled_at`, which may be kNever, the transfer was in line for this server's link.
   void TransferEnded(Instant now, const KnownNode& node, bool from_ssd, Instant pulled_at);
-  void CountRead(uint64_t bytes, bool from_ssd) { (from_ssd ? report_.ssd_bytes : report_.memory_bytes) += bytes; }
+  void CountRead(uint64_t bytes, bool from_ssd) {
+    (from_ssd ? report_.ssd_bytes : report_.memory_bytes) += bytes;
+  }
   void CountNear(uint64_t bytes) { report_.near_bytes += bytes; }
   RestoreReport Stop(Instant now);
 
