@@ -1,6 +1,7 @@
 // plan: what pools of several sizes would do with a trace.
 #include <absl/strings/str_format.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -20,6 +21,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr uint32_t kMostNodes = 10'000;
 constexpr uint64_t kLargestTier = uint64_t{1} << 48;
+constexpr double kLeastGain = 0.01;
 
 struct PlanFlags {
   std::string trace;
@@ -59,10 +61,32 @@ double RestoredTokensPerSecond(const PlanFlags& flags, const bench::Trace& trace
   return spare_bytes_per_s * tokens / (share * static_cast<double>(bench::OfferedBytes(trace)));
 }
 
+// Tries more of each by itself. The limit is the one that gains most, unless none gains a point of hits.
+Json LimitsOf(const bench::PoolSize& pool, const bench::Trace& trace, double hit_rate) {
+  Json limits = {{"limit", "none"}};
+  double best = hit_rate + kLeastGain;
+  const auto try_with = [&](const char* name, auto bench::PoolSize::*field, auto value) {
+    bench::PoolSize larger = pool;
+    larger.*field = value;
+    const double hits = bench::EstimatePool(trace, larger).hit_rate;
+    limits["hit_rate_with_more"][name] = hits;
+    if (hits > best) best = hits, limits["limit"] = name;
+  };
+  if (pool.ssd_bytes > 0 && pool.drive_writes_per_day > 0)
+    try_with("write_budget", &bench::PoolSize::drive_writes_per_day, 0.0);
+  if (pool.ssd_bytes > 0) try_with("ssd", &bench::PoolSize::ssd_bytes, 2 * pool.ssd_bytes);
+  try_with("memory", &bench::PoolSize::memory_bytes, 2 * pool.memory_bytes);
+  bench::PoolSize endless = pool;
+  endless.memory_bytes = kLargestTier;
+  limits["best_hit_rate"] = bench::EstimatePool(trace, endless).hit_rate;
+  return limits;
+}
+
 Json MakeReport(const PlanFlags& flags, const bench::Trace& trace) {
   const uint32_t asked = flags.pool.nodes;
   const Json own = PlanFor(flags, trace, asked);
   Json report = own;
+  report.update(LimitsOf(flags.pool, trace, own["hit_rate"]));
   const double restored = RestoredTokensPerSecond(flags, trace, own["link_load"]);
   report["restored_tokens_per_s"] = restored;
   if (flags.prefill_tokens_per_s > 0) report["restoring_is_faster"] = restored > flags.prefill_tokens_per_s;
@@ -71,6 +95,24 @@ Json MakeReport(const PlanFlags& flags, const bench::Trace& trace) {
       report["sizes"].push_back(nodes == asked ? own : PlanFor(flags, trace, nodes));
   }
   return report;
+}
+
+void PrintLimit(const Json& report) {
+  struct Words {
+    const char* name;
+    const char* more;
+  };
+  const std::map<std::string, Words> words = {{"write_budget", {"the write budget", "no write budget"}},
+                                              {"ssd", {"SSD", "twice the SSD"}},
+                                              {"memory", {"memory", "twice the memory"}}};
+  if (report["limit"] == "none") {
+    absl::PrintF("None of these would gain a point of hits by itself:\n");
+  } else {
+    absl::PrintF("The limit is %s:\n", words.at(report["limit"]).name);
+  }
+  for (const auto& [name, hits] : report["hit_rate_with_more"].items())
+    absl::PrintF("  %5.1f%% with %s\n", 100 * hits.get<double>(), words.at(name).more);
+  absl::PrintF("  %5.1f%% if nothing were ever evicted\n", 100 * report["best_hit_rate"].get<double>());
 }
 
 void PrintReport(const PlanFlags& flags, const Json& report) {
@@ -91,6 +133,7 @@ void PrintReport(const PlanFlags& flags, const Json& report) {
   } else {
     absl::PrintF("Give --prefill to compare that with computing them.\n");
   }
+  PrintLimit(report);
 }
 
 absl::Status Plan(const PlanFlags& flags) {

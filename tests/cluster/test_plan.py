@@ -47,6 +47,24 @@ def test_the_write_budget_limits_what_an_ssd_adds(tmp_path: Path) -> None:
     assert plan(trace, *pool)["hit_rate"] < 0.1
 
 
+@pytest.mark.parametrize(
+    ("limit", "words", "flags"),
+    [
+        ("memory", "The limit is memory", ["--memory=40MiB"]),
+        ("ssd", "The limit is SSD", ["--memory=8MiB", "--ssd=40MiB", "--ssd-writes-per-day=0"]),
+        ("write_budget", "The limit is the write budget", ["--memory=8MiB", "--ssd=80MiB"]),
+        ("none", "None of these", ["--memory=1GiB", "--ssd=1GiB"]),
+        ("none", "None of these", ["--memory=1MiB"]),
+    ],
+)
+def test_it_says_what_limits_the_hits(tmp_path: Path, limit: str, words: str, flags: list[str]) -> None:
+    trace = write_trace(tmp_path / "trace", prompts=100)
+    report = plan(trace, "--nodes=8", *flags)
+    assert (report["limit"], report["best_hit_rate"]) == (limit, pytest.approx(1))
+    assert limit == "none" or report["hit_rate_with_more"][limit] == pytest.approx(1)
+    assert words in run("plan", trace, "--nodes=8", *flags).stdout
+
+
 def test_restoring_beats_computing_only_behind_a_link_that_is_fast_enough(tmp_path: Path) -> None:
     trace, pool = (
         write_trace(tmp_path / "trace", prompts=10),
