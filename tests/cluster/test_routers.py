@@ -1,0 +1,156 @@
+"""What a router can ask (docs/routers.md): probes and prefetches of near copies, also over HTTP."""
+
+import contextlib
+import dataclasses
+import http.client
+import json
+import os
+import shutil
+import subprocess
+import sys
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import kvtarn
+import numpy
+import pytest
+from harness import KIB, MIB, PATIENCE_S, Pool, wait_until
+from kvtarn.engines.keys import VllmKeys
+
+TOKEN = "a-pool-token-for-the-tests-of-routers"
+KEYS = [f"chunk-{n}".encode() for n in range(6)]
+LAYOUTS = {"raw": None, "packed": kvtarn.Layout("bfloat16", planes=2, block_tokens=16, row=128)}
+STATE = numpy.random.default_rng(1).integers(1 << 16, size=(6, 640 * KIB), dtype="u2") & 0x81FF | 0x3C00
+MakePool = Callable[..., Pool]
+
+
+def near_pool(make_pool: MakePool, **settings: object) -> Pool:
+    return make_pool(**{"meta": 1, "nodes": 3, "memory": "128MiB", "near_copies": True} | settings)
+
+
+def publish_far(pool: Pool, keys: list[bytes], state: Any, **options: Any) -> None:
+    assert all(put.cached for put in pool.client(near_copies=False, **options).publish(keys, state))
+
+
+def restored(client: kvtarn.Client, expected: Any = STATE) -> kvtarn.RestoreReport:
+    result = client.restore(KEYS, buffers := numpy.zeros_like(expected))
+    assert result.count == len(KEYS) and numpy.array_equal(buffers, expected)
+    return result.report
+
+
+def bring_near(pool: Pool, prefetch: Callable[[], object], count: int = len(KEYS), **options: Any) -> None:
+    """A client does without a node that it has yet to meet, or that is slow to answer."""
+    watcher = pool.client(local_node="store-a", **options)
+    wait_until(lambda: (prefetch(), watcher.probe(KEYS, near=True).count)[1] == count, "near copies")
+
+
+@contextlib.contextmanager
+def serving(pool: Pool, token: str = "") -> Iterator[Callable[..., tuple[int, Any]]]:
+    command = [sys.executable, "-m", "kvtarn.serve", "--address", pool.address, "--listen=127.0.0.1:0"]
+    command += ["--local-node=store-a", f"--timeout={min(60, PATIENCE_S)}"]
+    variables = os.environ | {"KVTARN_TOKEN": token}
+    with subprocess.Popen(command, env=variables, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            address = server.stdout.readline().split()[-1]
+
+            def post(path: str, body: Any, bearer: str | None = None) -> tuple[int, Any]:
+                with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+                    headers = {"Authorization": f"Bearer {bearer}"} if bearer else {}
+                    text = body if isinstance(body, bytes) else json.dumps(body)
+                    connection.request("POST", path, text, headers)
+                    reply = connection.getresponse()
+                    return reply.status, json.load(reply)
+
+            yield post
+        finally:
+            server.kill()
+
+
+def about(keys: list[bytes], namespace: str = "default") -> dict[str, Any]:
+    return {"namespace": namespace, "keys": [key.hex() for key in keys]}
+
+
+@pytest.mark.parametrize("form", LAYOUTS)
+def test_a_prefetch_leaves_near_copies_on_its_own_server_alone(make_pool: MakePool, form: str) -> None:
+    pool = near_pool(make_pool)
+    publish_far(pool, KEYS, STATE, layout=LAYOUTS[form])
+    warmer, engine = pool.client(local_node="store-a"), pool.client(local_node="store-a")
+    assert engine.probe(KEYS, near=True).found == [False] * len(KEYS)
+
+    bring_near(pool, lambda: warmer.prefetch([*KEYS, b"missing"], near=True))
+    wait_until(lambda: warmer.counters()["bytes_prefetched"] >= 0.7 * STATE.nbytes, "the last bytes")
+    assert warmer.counters()["bytes_restored"] == 0
+    assert [node["name"] for node in pool.status()["nodes"] if node["near_bytes"]] == ["store-a"]
+    assert wait_until(lambda: (report := restored(engine)).near_bytes and not report.memory_bytes, "a hit")
+    assert engine.counters()["bad_near_copies"] == 0
+
+    pool.kill("store-a")
+    wait_until(lambda: not any(engine.probe(KEYS, near=True).found), "the copies to go with their node")
+
+
+def test_what_was_prefetched_is_not_served_after_a_remove(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool)
+    publish_far(pool, KEYS, STATE)
+    engine = pool.client(local_node="store-a")
+    bring_near(pool, lambda: engine.prefetch(KEYS, near=True))
+    assert engine.clear()
+    assert engine.restore(KEYS, numpy.zeros_like(STATE)).count == 0
+    publish_far(pool, KEYS, STATE ^ 1)
+    restored(engine, STATE ^ 1)
+
+
+def test_a_caller_over_http_sees_what_its_token_would(make_pool: MakePool, tmp_path: Path) -> None:
+    pool = near_pool(make_pool, token=TOKEN)
+    publish_far(pool, KEYS[:4], STATE[:4], namespace="chat/a")
+    engines, routers = pool.token("--write=chat/*"), pool.token("--read=chat/*")
+    with serving(pool, engines) as post:
+        found = {"count": 4, "in_memory": 4, "stopped_by": "miss"}
+        assert post("/probe", about(KEYS, "chat/a"), routers) == (200, found)
+        assert post("/probe", about(KEYS, "chat/b"), routers)[1]["count"] == 0
+        for path in ("/probe", "/prefetch"):
+            assert post(path, about(KEYS, "chat/a"))[0] == 401
+            for token in (pool.token("--read=mail/*"), pool.token("--monitor"), "not-the-token-of-this-pool"):
+                assert post(path, about(KEYS, "chat/a"), token)[0] == 403
+        assert pool.total("near_misses") == 0
+
+        def prefetch() -> None:
+            assert post("/prefetch", about(KEYS, "chat/a"), routers) == (200, found)
+
+        bring_near(pool, prefetch, 4, namespace="chat/a", token=engines)
+
+        publish_far(pool, KEYS, STATE, namespace="mail/a")
+        assert post("/prefetch", about(KEYS, "mail/a"), TOKEN)[0] == 502
+
+        (tmp_path / "token").write_text("another-pool-token-for-the-tests-of-routers\n")
+        shutil.move(tmp_path / "token", pool.dir / "token")
+        wait_until(
+            lambda: post("/probe", about(KEYS, "chat/a"), routers)[0] == 403, "the token to be refused"
+        )
+
+
+def test_http_takes_a_prompts_tokens_and_names_what_it_cannot_read(make_pool: MakePool) -> None:
+    pool = make_pool(meta=1, nodes=2)
+    keys = VllmKeys("default", 32, 16, "sha256", "00" * 32, ["00", "01"])
+    stored = [key for chunk in keys.of_prompt(range(100), "salt")[:2] for key in chunk]
+    publish_far(pool, stored, [bytes(MIB)] * len(stored))
+    prompt = {"vllm": dataclasses.asdict(keys), "tokens": list(range(100))}
+    with serving(pool) as post:
+        assert post("/probe", prompt | {"cache_salt": "salt"})[1]["count"] == 2
+        assert post("/probe", prompt)[1]["count"] == 0
+        for body, words in [
+            (b"{", "cannot read"),
+            (b"[" * 100_000, "cannot read"),
+            ([], "give"),
+            ({"namespace": "default", "keys": ["xyz"]}, "hexadecimal"),
+            ({"namespace": "default", "keys": "00"}, "list"),
+            ({"namespace": "default", "keys": [""]}, "1 to 512"),
+            ({"namespace": ["default"], "keys": ["00"]}, "namespace"),
+            (about(KEYS, "chat/*"), "pattern"),
+            (about([b"a"] * (kvtarn.MAX_KEYS_PER_CALL + 1)), "at most"),
+            (prompt | {"tokens": [1.5]}, "whole numbers"),
+            (prompt | {"vllm": {}}, "chunk_tokens"),
+        ]:
+            status, answer = post("/probe", body)
+            assert status == 400 and words in answer["error"], answer
+        assert post("/restore", about(KEYS))[0] == 404
