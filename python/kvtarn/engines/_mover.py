@@ -89,6 +89,7 @@ class Load:
     advanced: float = 0  # When it last asked for a chunk, or placed one.
     served_s: float = 0  # How long it has been first in line.
     outcome: str | None = None  # "whole", or why not.
+    transfers: list[Transfer] = field(default_factory=list)
 
 
 @dataclass
@@ -96,6 +97,7 @@ class LoadResult:
     load: Load
     # For all loads since the last result, how long the loader was busy for each byte that arrived.
     seconds_per_byte: float | None
+    ended: float = field(default_factory=time.monotonic)
 
 
 @dataclass(eq=False)
@@ -186,6 +188,7 @@ class Loader(_Thread[Load, LoadResult]):
                     waiting.append((slot, len(keys)))
                 transfer = self._cache.load(keys, buffers, wait=self._wait_s(load), shared=shared)
                 self._reads.append(_Read(load, transfer, waiting))
+                load.transfers.append(transfer)
                 load.asked += len(chunks)
                 load.advanced = self._clock
             if load.asked < len(load.chunks) and self._clock - load.advanced < self.STALL_S:
