@@ -100,6 +100,7 @@ class Transfer:
     _judge: Callable[["Transfer"], list[str]]
     cancelled: bool = False
     _outcomes: list[str] | None = None
+    began: float = dataclasses.field(default_factory=time.monotonic)
 
     def done(self) -> bool:
         return self.call.done()
@@ -199,6 +200,13 @@ class Cache:
             prefix=prefix[-MAX_KEYS_PER_CALL:],
             layout=layout if self._packs else None,
         )
+
+    def probe(self, keys: Sequence[Key], *, near: bool = False) -> ReadResult | None:
+        """Waits. No request does, so the breaker has no say. None if the token is refused."""
+        try:
+            return self._client.probe(keys, near=near, timeout=self._lookup_timeout)
+        except Rejected:
+            return None
 
     def refuse(self, size: int, reason: Exception) -> Transfer:
         """Stands for a call with so many keys, which must not reach the pool."""

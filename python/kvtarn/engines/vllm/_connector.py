@@ -38,6 +38,7 @@ from kvtarn.engines.vllm._resets import watch_resets
 from kvtarn.engines.vllm._reuse import check_model, check_recurrent_blocks, watch_preemptions
 from kvtarn.engines.vllm._saves import Saves
 from kvtarn.engines.vllm._settings import VllmSettings, check_supported, namespace
+from kvtarn.engines.vllm._witness import Witness
 from kvtarn.engines.vllm._worker import Worker
 
 _combined.register(__name__)
@@ -61,6 +62,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         self._tally = Tally()
         self._cache: Cache | None = None
         self._planner: Planner | None = None
+        self._witness: Witness | None = None
         self._worker: Worker | None = None
 
     @property
@@ -68,7 +70,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         return False  # A save that is lost is only a later miss.
 
     def shutdown(self) -> None:
-        for half in (self._cache, self._worker):
+        for half in (self._witness, self._cache, self._worker):
             if half is not None:
                 half.close()
 
@@ -99,6 +101,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         watch_first_steps(core.scheduler, self._namer.ledger, self._hear_of_weights)
         # Once, at the first request. Until its start has ended, vLLM cannot hash a prompt.
         self._log_keys = functools.cache(functools.partial(self._namer.log_keys, core, self._cache.namespace))
+        self._witness = Witness(self._settings, core.scheduler, self._cache, layout, shares)
         self._saves = Saves(layout, self._kv_cache_manager, len(shares))
         self._planner = Planner(
             self._settings,
@@ -113,7 +116,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
 
     def on_new_request(self, request: Request) -> None:
         self._log_keys()
-        self._planner.visit(request)
+        self._witness.arrive(request, self._planner.visit(request))
 
     def may_load_async(self, request: Request) -> bool:
         """With --max-num-inflight-kv-loads, vLLM then begins the load while its batch is full."""
@@ -129,6 +132,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         self, request: Request, blocks: KVCacheBlocks, num_external_tokens: int
     ) -> None:
         self._planner.admit(request, blocks.get_block_ids(), num_external_tokens)
+        self._witness.admit(self._planner.visit(request))
 
     def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Plan:
         return self._planner.plan_step(scheduler_output)
@@ -142,6 +146,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
     def update_connector_output(self, connector_output: KVConnectorOutput) -> None:
         report = connector_output.kv_connector_worker_meta or Report()
         self._saves.hear(report)
+        self._witness.hear(report)
         stages = self._vllm_config.parallel_config.pipeline_parallel_size
         self._planner.hear(report, connector_output.finished_recving or set(), stages)
         finished = self._saves.take_finished_step()
@@ -177,6 +182,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
 
     def request_finished(self, request: Request, block_ids: Any) -> tuple[bool, None]:
         self._planner.forget(request)
+        self._witness.finish(request)
         return False, None
 
     request_finished_all_groups = request_finished

@@ -9,6 +9,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
     KVConnectorWorkerMetadata,
 )
 
+from kvtarn.engines._accounts import Account
 from kvtarn.engines._paged import Chunk
 
 
@@ -80,6 +81,7 @@ class Report(KVConnectorWorkerMetadata):
     changed_weights: frozenset[tuple[int, int]] = frozenset()
     has_new_adapters: bool = False
     has_failed: bool = False
+    accounts: list[tuple[str, Account]] = field(default_factory=list)  # Of loads, by their requests.
 
     def aggregate(self, other: "Report") -> "Report":
         return Report(
@@ -90,4 +92,5 @@ class Report(KVConnectorWorkerMetadata):
             self.changed_weights | other.changed_weights,
             self.has_new_adapters or other.has_new_adapters,
             self.has_failed or other.has_failed,
+            self.accounts + other.accounts,
         )

@@ -153,7 +153,8 @@ class Planner:
         if may_wait and visit.search.awaits_saves(visit.local_tokens, self._worth_waiting_s):
             return False
         if visit.chunks > 0 and not visit.is_answered:
-            self._tally.add("wait_seconds", "lookup", time.monotonic() - visit.waited_from)
+            visit.lookup_s = time.monotonic() - visit.waited_from
+            self._tally.add("wait_seconds", "lookup", visit.lookup_s)
         visit.is_answered = True
         return True
 

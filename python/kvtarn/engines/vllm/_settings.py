@@ -40,6 +40,10 @@ class VllmSettings(Settings):
     # itself for saves that have begun. Turn it on for servers that only prefill, if hand-offs are still
     # partial. It gained nothing in 20 hand-offs on a CPU: see journal/engines-late-and-warm.md.
     wait_for_saves: bool = False
+    # Appends each prompt's hashes to this file, so that `kvtarn plan` can size a pool for real traffic. Off,
+    # since the file grows by 20 bytes for each chunk of each prompt. Turn it on for a day before you size a
+    # pool. See journal/explaining-a-request.md.
+    trace_file: str | None = None
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -49,6 +53,8 @@ class VllmSettings(Settings):
         for name in ("save_answers", "always_load", "wait_for_saves"):
             if type(getattr(self, name)) is not bool:
                 raise ValueError(f"kvtarn: {name} must be true or false")
+        if self.trace_file is not None and not isinstance(self.trace_file, str):
+            raise ValueError("kvtarn: trace_file must be the path of a file")
 
 
 def check_supported(config: VllmConfig, groups: list[Group]) -> None:

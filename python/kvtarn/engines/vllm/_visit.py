@@ -23,6 +23,7 @@ class Visit:
     saves_answer: bool
     waited_from: float | None = None  # When the scheduler first wanted the search's answer.
     is_answered: bool = False
+    lookup_s: float = 0  # How long it then waited.
     outcome: str = "miss"  # What ended the hit.
     local_tokens: int = 0
     hit_tokens: int = 0  # Where the pool's hit ends, whether or not it is loaded.

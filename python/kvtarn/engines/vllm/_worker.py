@@ -17,6 +17,7 @@ from vllm.v1.worker.worker_base import WorkerBase
 from kvtarn import MAX_OBJECT_BYTES, Layout
 from kvtarn._keys import GROUP_HEAD_BYTES
 from kvtarn.engines import _identity, _weights
+from kvtarn.engines._accounts import account_of
 from kvtarn.engines._cache import Cache
 from kvtarn.engines._callers import held_by_callers
 from kvtarn.engines._metrics import Tally
@@ -251,6 +252,8 @@ class Worker:
                 self._report.load_speeds.append((result.seconds_per_byte, load.outcome != "whole"))
             if load.request is None:
                 continue
+            account = account_of(load.transfers, load.outcome, load.began, result.ended)
+            self._report.accounts.append((load.request, account))
             self._loading.discard(load.request)
             self._ended.add(load.request)
             # A head without the rest is of use only if every layer keeps every token.
