@@ -130,9 +130,32 @@ CallId ClientHost::Restore(Items items, Duration timeout, std::function<void(Rea
     };
     client_->Restore(start, std::move(request), [=, this, &call](ReadResult result) {
       CheckRead(items, call, result);
+      const RestoreReport& parts = result.report;
+      if (parts.lookup + parts.writers + parts.queue + parts.near + parts.memory + parts.ssd +
+              parts.copying !=
+          Now() - start.now)
+        scheduler_.Fail("result", name(), " reports times that do not add up to its restore's");
       for (size_t i = 0; i < std::min(items.size(), result.found.size()); ++i) {
         if (result.found[i]) CheckBytes(items[i], call, call.buffers[i]);
       }
+      End(start.id, [done, result] { done(result); });
+    });
+  });
+}
+
+CallId ClientHost::PrefetchNear(Items items, Duration timeout, std::function<void(ReadResult)> done) {
+  return Begin(timeout, [=, this](client::CallStart start, Call& call) {
+    client::RestoreRequest request{.keys = KeysOf(items), .optional = true, .only_to_near = true};
+    for (size_t i = 0; i < items.size(); ++i) {
+      request.buffers.push_back([this, &spare = call.buffers.emplace_back()](size_t size) {
+        if (mover_.Uses(spare))
+          scheduler_.Fail("buffer", name(), " replaced a buffer whose transfer goes on");
+        spare.resize(size);
+        return Pieces{spare};
+      });
+    }
+    client_->Restore(start, std::move(request), [=, this, &call](ReadResult result) {
+      CheckRead(items, call, result);
       End(start.id, [done, result] { done(result); });
     });
   });

@@ -24,6 +24,7 @@ class ClientHost final : public Process {
                 client::LookupTerms terms = {});
   // A size of zero stands for whatever size the object has.
   CallId Restore(Items items, Duration timeout, std::function<void(ReadResult)> done, bool past_gaps = false);
+  CallId PrefetchNear(Items items, Duration timeout, std::function<void(ReadResult)> done);
   CallId Publish(Items items, Duration timeout, std::function<void(std::vector<PutResult>)> done);
   CallId Remove(const Key& key, Duration timeout, std::function<void(bool)> done);
   CallId Clear(NamespaceId name_space, Duration timeout, std::function<void(bool)> done);

@@ -139,6 +139,8 @@ void Workload::Lookup(ClientHost& client) {
 }
 
 void Workload::Prefetch(ClientHost& client) {
+  if (world_.settings.near == Settings::Near::kByNode && dice_.Chance(0.5))
+    return MaybeCancel(client, client.PrefetchNear(Prompt(), Timeout(), [](auto) {}));
   const auto terms = dice_.Chance(0.5) ? client::LookupTerms{wire::Lookup::PROBE, wire::Lookup::PREFETCH}
                                        : client::LookupTerms{wire::Lookup::LEASE, wire::Lookup::READ_AHEAD};
   MaybeCancel(client, client.Lookup(

@@ -45,6 +45,13 @@ class Near : public Scenario {
     return call;
   }
 
+  const Restoring& BeginPrefetch(size_t by, const ClientHost::Items& items) {
+    Restoring& call = calls_.emplace_back();
+    call.id =
+        client(by).PrefetchNear(items, 5s, [&call](ReadResult result) { call.result = std::move(result); });
+    return call;
+  }
+
   bool EndsWhole(const Restoring& call) {
     return RunUntil([&] { return call.result.has_value(); }) && call.result->stopped_by == StopReason::kNone;
   }
@@ -99,6 +106,41 @@ TEST_F(Near, WhatWasRestoredOrStoredIsFoundByAnotherClientThatIsNoReaderOfPieces
   ASSERT_TRUE(EndsWhole(Begin(2, items)));
   EXPECT_EQ(readers, 2);
   EXPECT_EQ(Hits(2), 3);
+}
+
+TEST_F(Near, ARestoreTakesWhatAPrefetchHasLeftAndVerifiesIt) {
+  Boot(kByNode);
+  const ClientHost::Items items = SavedFar(3);
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(EndsWhole(BeginPrefetch(1, items)));
+  EXPECT_EQ(client(1).counters().bytes_prefetched, 3 * world().settings.object_bytes);
+  EXPECT_EQ(client(1).counters().bytes_restored, 0);
+  keeper().Damage(500, 1);
+  ASSERT_TRUE(EndsWhole(Begin(2, items)));
+  EXPECT_EQ(Hits(2), 2);
+  EXPECT_EQ(client(2).counters().bad_near_copies, 1);
+}
+
+TEST_F(Near, ARestoreThatComesDuringAPrefetchWaitsForItAndSaysSo) {
+  Boot(kByNode);
+  const ClientHost::Items items = SavedFar(1);
+  SlowNodesTo(30ms);
+  BeginPrefetch(1, items);
+  AwaitAnswer(Kind::kFill);
+  const Restoring& call = Begin(2, items);
+  ASSERT_TRUE(EndsWhole(call));
+  EXPECT_EQ(call.result->report.near_bytes, world().settings.object_bytes);
+  EXPECT_EQ(call.result->report.memory_bytes, 0);
+  EXPECT_GT(call.result->report.queue, call.took / 2);
+}
+
+TEST_F(Near, APrefetchReadsNothingThatHasNoSlot) {
+  Boot(kByNode);
+  const ClientHost::Items items = SavedFar(2);
+  keeper().Kill();
+  const Restoring& call = BeginPrefetch(1, items);
+  ASSERT_FALSE(EndsWhole(call));
+  EXPECT_EQ(call.result->stopped_by, StopReason::kOverloaded);
+  EXPECT_EQ(call.result->report.memory_bytes, 0);
 }
 
 TEST_F(Near, APutThatIsToldExistsLeavesNoCopy) {
