@@ -1,6 +1,7 @@
 """SGLang's calls. They come from its prefetch and backup threads, and may wait."""
 
 import dataclasses
+import logging
 import os
 import threading
 import time
@@ -24,6 +25,7 @@ from sglang.srt.runtime_context import get_context, get_model, get_serving, proc
 
 from kvtarn import MAX_KEYS_PER_CALL, Buffer
 from kvtarn.engines import _files, _identity, _weights
+from kvtarn.engines._accounts import account_of
 from kvtarn.engines._cache import Cache, Settings, Transfer, leading
 from kvtarn.engines._metrics import Exported
 from kvtarn.engines.sglang._holes import watch_saves
@@ -31,6 +33,8 @@ from kvtarn.engines.sglang._names import PageNames
 from kvtarn.engines.sglang._pages import Pages, refuse
 from kvtarn.engines.sglang._prefetches import watch_prefetches
 from kvtarn.engines.sglang._reuse import check_server
+
+_requests_log = logging.getLogger("kvtarn.requests")
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -123,7 +127,9 @@ class KvtarnStorage(HiCacheStorage):
             outcomes - {"found", "miss"}, default="no_checkpoint" if hit < hits[PoolName.KV] else "miss"
         )
         self._tally.add("lookups", "whole" if hit == len(keys) else reason)
-        self._tally.add("wait_seconds", "lookup", time.monotonic() - began)
+        self._tally.add("wait_seconds", "lookup", seconds := time.monotonic() - began)
+        ending = "" if hit == len(keys) else f", stopped by {reason}"
+        _explain(extra_info, f"{hit} of {len(keys)} pages in the pool{ending}; lookup {1e3 * seconds:.1f} ms")
         return PoolTransferResult(hit, hits, list(restorable))
 
     # Loads and saves. The first version of the interface is for the main pool, and the second for the others.
@@ -142,7 +148,7 @@ class KvtarnStorage(HiCacheStorage):
             keys = pages.keys(self._names.to_load(hashes, _prefix_in(extra_info)))
             return self._cache.load(keys, objects, shared=pages.is_shared)
 
-        return self._move(transfers, load, "load")
+        return self._move(transfers, load, "load", extra_info)
 
     def batch_set_v2(self, transfers: list[PoolTransfer], extra_info: Any = None) -> dict[str, list[bool]]:
         prefix = _prefix_in(extra_info)
@@ -154,7 +160,7 @@ class KvtarnStorage(HiCacheStorage):
         return self._move(transfers, save, "save")
 
     def _move(
-        self, transfers: list[PoolTransfer], start: Callable[..., Transfer], call: str
+        self, transfers: list[PoolTransfer], start: Callable[..., Transfer], call: str, extra_info: Any = None
     ) -> dict[str, list[bool]]:
         results: dict[str, list[bool]] = {transfer.name: [] for transfer in transfers}
         began, started = time.monotonic(), []
@@ -176,6 +182,10 @@ class KvtarnStorage(HiCacheStorage):
             moved_bytes += sum(moving.result()) * pages.object_bytes
         seconds = time.monotonic() - began
         self._tally.add("wait_seconds", call, seconds)
+        if call == "load":
+            loads = [moving for _, _, moving in started]
+            outcome = next(filter(None, map(Transfer.stopped_by, loads)), "whole")
+            _explain(extra_info, f"{moved_pages} pages; {account_of(loads, outcome, began, began + seconds)}")
         if self._config.enable_storage_metrics and moved_pages:
             kind = "prefetch" if call == "load" else "backup"
             with self._stats_lock:
@@ -248,6 +258,11 @@ def _model_files(server: dict[str, Any]) -> dict[str, dict[str, str]]:
 
 def _prefix_in(extra_info: Any) -> list[str]:
     return getattr(extra_info, "prefix_keys", None) or []
+
+
+def _explain(extra_info: Any, what: str) -> None:
+    if request := (getattr(extra_info, "extra_info", None) or {}).get("request_id"):
+        _requests_log.info("kvtarn: request %s: %s", request, what)
 
 
 def _passes_prefixes() -> bool:
