@@ -52,6 +52,7 @@ def serving(pool: Pool, token: str = "") -> Iterator[Callable[..., tuple[int, An
     variables = os.environ | {"KVTARN_TOKEN": token}
     with subprocess.Popen(command, env=variables, stdout=subprocess.PIPE, text=True) as server:
         try:
+            assert server.stdout
             address = server.stdout.readline().split()[-1]
 
             def post(path: str, body: Any, bearer: str | None = None) -> tuple[int, Any]:

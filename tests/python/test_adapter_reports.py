@@ -73,7 +73,7 @@ class Router:
     def _probe(self, keys: Sequence[bytes], near: bool = False) -> ReadResult:
         self.pool_keys += 0 if near else len(keys)
         found = [key in self.near if near else not self.trouble and key not in self.lost for key in keys]
-        why = None if all(found) else "unavailable" if self.trouble and not near else "miss"
+        why: Any = None if all(found) else "unavailable" if self.trouble and not near else "miss"
         return ReadResult([*found, False].index(False), why, found)
 
     def _store(self, key: bytes) -> bytes:

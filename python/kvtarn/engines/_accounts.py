@@ -1,9 +1,9 @@
 """Where the time of one load went, which may have taken several calls to the pool."""
 
 import contextlib
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from kvtarn import Rejected, RestoreReport
 from kvtarn.engines._cache import Transfer
@@ -32,8 +32,8 @@ def account_of(transfers: Iterable[Transfer], outcome: str, began: float, ended:
 
 def joined(calls: Iterable[tuple[float, RestoreReport]]) -> RestoreReport:
     """One report for calls that began at those times. A moment counts for the earliest that was under way."""
-    totals: dict[str, float] = Counter()
-    by_node: dict[str, float] = Counter()
+    totals: dict[str, Any] = defaultdict(int)
+    by_node: dict[str, float] = defaultdict(float)
     counted_until = float("-inf")
     for began, report in calls:
         times = report.times()

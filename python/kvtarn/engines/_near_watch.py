@@ -41,17 +41,24 @@ class NearWatch(Generic[Label]):
         self, probe: Callable[..., ReadResult | None], withdraw: Callable[[list[Label]], None]
     ) -> None:
         self._probe, self._withdraw = probe, withdraw
-        self._prompts: list[Prompt[Label]] = []
+        self._prompts: list[tuple[Prompt[Label], int]] = []  # Each with its first chunk that was not near.
         self._announced: dict[bytes, _Chunk[Label]] = {}
         # What the present rounds of the two checks have yet to reach.
         self._rounds: dict[bool, collections.deque[bytes]] = collections.defaultdict(collections.deque)
 
     def add(self, prompt: Prompt[Label]) -> None:
-        self._prompts.append(prompt)
+        if prompt.keys:
+            self._prompts.append((prompt, 0))
 
     def announce(self, now: float) -> None:
-        """Looks at the prompts that have chunks which may yet come near."""
-        self._prompts = [one for one in self._prompts if not self._announce(one) and now < one.until]
+        """Looks at the prompts that have chunks which may yet come near. Most cost one key of one probe."""
+        prompts, self._prompts = self._prompts[-MAX_KEYS_PER_CALL:], []
+        if not prompts or not (found := self._probe([one.keys[chunk] for one, chunk in prompts], near=True)):
+            return
+        for (prompt, chunk), has_come in zip(prompts, found.found, strict=True):
+            end = self._announce(prompt) if has_come else chunk
+            if end < len(prompt.keys) and now < prompt.until:
+                self._prompts.append((prompt, end))
 
     def sweep(self) -> None:
         """Checks the next announced chunks."""
@@ -68,8 +75,8 @@ class NearWatch(Generic[Label]):
     def withdraw_all(self) -> None:
         self._drop(list(self._announced))
 
-    def _announce(self, prompt: Prompt[Label]) -> bool:
-        """Whether all of it has been announced."""
+    def _announce(self, prompt: Prompt[Label]) -> int:
+        """Gives how many of its leading chunks have now been announced."""
         keys = prompt.keys
         first = sum(1 for _ in itertools.takewhile(self._announced.__contains__, keys))
         wanted = keys[first : first + MAX_KEYS_PER_CALL]
@@ -80,7 +87,7 @@ class NearWatch(Generic[Label]):
             self._announced[keys[chunk]] = _Chunk(label, parent)
             if parent is not None:
                 self._announced[parent].children.add(keys[chunk])
-        return chunks.stop == len(keys)
+        return chunks.stop
 
     def _next_keys(self, count: int, *, near: bool) -> list[bytes]:
         waiting = self._rounds[near]

@@ -73,8 +73,9 @@ class Witness:
             self._events.watch(request, self._keys(visit, visit.names.chunks_in(request.num_tokens - 1)))
 
     def close(self) -> None:
-        for each in filter(None, (self._trace, self._events)):
-            each.close()
+        for each in (self._trace, self._events):
+            if each is not None:
+                each.close()
 
     def _keys(self, visit: Visit, chunks: int) -> list[bytes]:
         """Of each chunk, an object of the first rank, which is on the scheduler's host."""
@@ -88,7 +89,8 @@ def _explain(case: _Case) -> str:
         return "ended before it ran"
     if not visit.is_answered:
         return "not looked up"
-    hit = f"{visit.local_tokens} in vLLM's cache, {max(0, visit.hit_tokens - visit.local_tokens)} more in the pool"
+    more = max(0, visit.hit_tokens - visit.local_tokens)
+    hit = f"{visit.local_tokens} in vLLM's cache, {more} more in the pool"
     ending = "" if visit.outcome == "whole" else f", stopped by {visit.outcome}"
     parts = [hit + ending, f"lookup {1e3 * visit.lookup_s:.1f} ms"]
     if case.accounts:
@@ -96,7 +98,7 @@ def _explain(case: _Case) -> str:
         parts.append(str(max(case.accounts, key=lambda one: (one.outcome != "whole", one.seconds))))
     elif visit.declined:
         parts.append("not loaded, since recomputing looked faster")
-    elif visit.hit_tokens > visit.local_tokens:
+    elif more > 0:
         parts.append("ended during its load" if visit.loaded else "not loaded by this connector")
     return "; ".join(parts)
 
