@@ -70,7 +70,7 @@ class Witness:
                 _explain(case),
             )
         if self._events and visit and visit.names.are_current():
-            self._events.watch(request, self._keys(visit, visit.names.chunks_in(request.num_tokens - 1)))
+            self._events.watch(request, self._keys(visit, max(visit.chunks, visit.next_save)))
 
     def close(self) -> None:
         for each in (self._trace, self._events):
