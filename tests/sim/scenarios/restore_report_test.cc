@@ -56,6 +56,26 @@ TEST_F(Reports, ALateNodeIsNamedAmongOthers) {
   EXPECT_EQ(report.ssd, 0s);
 }
 
+TEST_F(Reports, AWaitBehindAnotherRestoreIsTheQueueAndNotItsOwnNodes) {
+  Boot({.replicas = 1});
+  const Item first = Saved();
+  Process& late = *HoldersOf(first).front();
+  Item second = Saved();
+  while (HoldersOf(second).front() == &late) second = Saved();
+  client().endpoint_settings.most_connections = 1;
+  Restart({&client()});
+  ASSERT_EQ(Get(first), StopReason::kNone);
+  late.Pause();
+  const auto& ahead = Begin({first});
+  RunFor(kDelay / 6);
+  const auto& behind = Begin({second});
+  RunFor(kDelay);
+  late.Resume();
+  EXPECT_GT(End(ahead).memory, kDelay / 2);
+  EXPECT_GT(End(behind).queue, kDelay / 2);
+  EXPECT_LT(End(behind).slowest_node_time, kDelay / 2);
+}
+
 TEST_F(Reports, AReadFromADriveIsTheSsds) {
   Boot({.nodes = 2, .ssd_bytes = 1'000'000});
   const Item item = Saved();
