@@ -102,6 +102,6 @@ To find the cause, single runs with 2 million objects followed, on 18 cores of a
 
 With lanes that sleep, a server took 2.9 and 2.5 cores in those runs, against 3.9.
 So it is not the lanes. At half the load quick rounds do what they should. At the full load the server's own thread falls 25 ms behind, and the desk closes and opens again.
-The likely cause, which was not profiled: that thread is nearly full without them, and each desk keeps it out while deciding. A desk that needs only its lane's lock would be the next thing to try.
+That thread is full without them, and each desk keeps it out while deciding. [Timers have since shown both](full-turns.md).
 
-The audit's mutant went with the quick rounds, so nothing in the tree shows just now that `answers_without_round` can be above zero.
+The audit's mutant went with the quick rounds, so `answer_before_round` now shows that `answers_without_round` can be above zero.
