@@ -128,6 +128,18 @@ choose_tests() {
   export TEST_SEED
 }
 
+# alone COMMAND...
+# Gives the command a network and a /dev/shm of its own. Tests side by side otherwise use up each other's ports, and
+# find the memory that an earlier run's nodes kept. Without the privilege for that, it shares the machine's.
+alone() {
+  need_packages iproute2
+  if unshare --net --mount true 2>/dev/null; then
+    unshare --net --mount sh -c 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && exec "$@"' sh "$@"
+  else
+    "$@"
+  fi
+}
+
 # run_pool_tests PRESET FOLDER [PYTEST_ARGUMENT...]
 # Runs tests that start pools through tests/harness. A pool is ten processes, so each gets four cores if it can.
 # A sanitizer's report ends its process. It also fails the run, even if a test was about to kill that process.
@@ -139,7 +151,7 @@ run_pool_tests() {
   export ASAN_OPTIONS=$options:${ASAN_OPTIONS:-} UBSAN_OPTIONS=$options:print_stacktrace=1
   export TSAN_OPTIONS=$options:${TSAN_OPTIONS:-}
   choose_tests "$2" $((($(nproc) + 7) / 4)) "${@:3}"
-  KVTARN_TEST_BINARY=$PWD/build/$1/kvtarn "$PYTHON" -m pytest --timeout 600 "${chosen[@]}" || status=$?
+  KVTARN_TEST_BINARY=$PWD/build/$1/kvtarn alone "$PYTHON" -m pytest --timeout 600 "${chosen[@]}" || status=$?
   if [[ -n $(ls "$reports") ]]; then
     head -n 60 "$reports"/*
     fail "the sanitizer's reports are in $reports"
