@@ -129,12 +129,15 @@ choose_tests() {
 }
 
 # alone COMMAND...
-# Gives the command a network and a /dev/shm of its own. Tests side by side otherwise use up each other's ports, and
-# find the memory that an earlier run's nodes kept. Without the privilege for that, it shares the machine's.
+# Gives the command a network, mounts, process ids and a /dev/shm of its own. Tests side by side otherwise take the
+# ports and ids of each other's dead servers, and find memory that an earlier run's nodes have kept. Without the
+# privilege for that, it shares the machine's.
 alone() {
   need_packages iproute2
-  if unshare --net --mount true 2>/dev/null; then
-    unshare --net --mount sh -c 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && exec "$@"' sh "$@"
+  local own=(unshare --net --mount --pid --fork --mount-proc --kill-child)
+  if "${own[@]}" true 2>/dev/null; then
+    # The `exit` keeps bash as process 1, which reaps the servers.
+    "${own[@]}" bash -c 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"; exit' - "$@"
   else
     "$@"
   fi

@@ -5,11 +5,13 @@ import fcntl
 import itertools
 import os
 import resource
+import select
 import signal
 import socket
 import subprocess
 import threading
 import time
+import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -22,6 +24,7 @@ SANITIZED = BINARY.parent.name in ("asan", "tsan")
 # A flag outranks this, as in Pool(near_copies=True).
 _NO_NEAR_COPIES = {"KVTARN_NEAR_COPIES": "false"}
 _PORTS = range(3000, 10000)
+_started: weakref.WeakSet[subprocess.Popen] = weakref.WeakSet()
 
 
 def _environment(args: tuple[object, ...], extra: dict[str, str] | None) -> dict[str, str]:
@@ -33,7 +36,23 @@ def _environment(args: tuple[object, ...], extra: dict[str, str] | None) -> dict
 def start(*args: object, env: dict[str, str] | None = None, **options) -> subprocess.Popen:
     """Starts `kvtarn ARGS`, with its output piped as text unless `options` say otherwise."""
     options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True} | options
-    return subprocess.Popen([BINARY, *map(str, args)], env=_environment(args, env), **options)
+    _started.add(
+        process := subprocess.Popen([BINARY, *map(str, args)], env=_environment(args, env), **options)
+    )
+    return process
+
+
+def _exits() -> str:
+    """How the programs that `start` began have ended, and what they left unread in their standard error."""
+    lines = []
+    for process in list(_started):
+        if process.poll() is not None:
+            lines.append(f"\n{process.args!r} has exited {process.returncode}")
+            if process.stderr and not process.stderr.closed and select.select([process.stderr], [], [], 0)[0]:
+                lines.append(
+                    ": " + os.read(process.stderr.fileno(), 1 << 16).decode(errors="replace")[-2000:]
+                )
+    return "".join(lines)
 
 
 def run(
@@ -51,7 +70,7 @@ def wait_until(condition: Callable[[], object], what: str, timeout: float = 60):
     """Returns the first true value of `condition`."""
     deadline = time.monotonic() + timeout
     while not (value := condition()):
-        assert time.monotonic() < deadline, f"waited {timeout} s in vain for {what}"
+        assert time.monotonic() < deadline, f"waited {timeout} s in vain for {what}{_exits()}"
         time.sleep(0.05)
     return value
 
