@@ -13,6 +13,7 @@ import kvtarn
 import numpy
 import pytest
 from harness import KIB, MIB, Pool, wait_until
+from harness.program import open_files
 
 COUNT, SIZE = 6, 1280 * KIB
 KEYS = [f"chunk-{n}" for n in range(COUNT)]
@@ -35,8 +36,8 @@ def near_bytes_of_a_restore(client: kvtarn.Client, meanwhile: Callable[[], None]
 
 
 def map_region(pool: Pool) -> mmap.mmap:
-    files = Path(f"/proc/{pool['store-a'].pid}/fd").iterdir()
-    (region,) = (file for file in files if "memfd:kvtarn-shared-buffers" in str(file.resolve()))
+    files = open_files(pool["store-a"].pid)
+    (region,) = (file for file, target in files.items() if "memfd:kvtarn-shared-buffers" in target)
     with region.open("r+b") as file:
         return mmap.mmap(file.fileno(), 0)
 

@@ -1,6 +1,6 @@
 """Near copies in the nodes of real pools. Some clients have store-a as their node, and others have none."""
 
-import os
+import contextlib
 import shutil
 import signal
 import time
@@ -9,6 +9,7 @@ from pathlib import Path
 
 import kvtarn
 from harness import KIB, MIB, SANITIZED, Pool, missing, payload, peak_memory, save, scrape, wait_until
+from harness.program import open_files
 
 NODE = "store-a"
 TOKEN = "the-pool-token-of-the-near-tests"
@@ -49,8 +50,12 @@ def stat(pool: Pool, name: str) -> int:
 
 def regions_of(pool: Pool) -> list[int]:
     """The bytes of memory that each has."""
-    files = Path(f"/proc/{pool[NODE].pid}/fd").iterdir()
-    return [file.stat().st_blocks * 512 for file in files if "memfd:" in os.path.realpath(file)]
+    sizes = []
+    for file, target in open_files(pool[NODE].pid).items():
+        if "memfd:" in target:
+            with contextlib.suppress(FileNotFoundError):  # It has just been closed.
+                sizes.append(file.stat().st_blocks * 512)
+    return sizes
 
 
 def test_copies_outlive_their_engine_and_show_in_status_and_metrics(make_pool: MakePool) -> None:

@@ -135,6 +135,15 @@ def peak_memory(pid: int) -> int:
     return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) << 10
 
 
+def open_files(pid: int) -> dict[Path, str]:
+    """What each of the process's descriptors leads to. One that closes meanwhile is left out."""
+    targets = {}
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            targets[descriptor] = os.readlink(descriptor)
+    return targets
+
+
 def raise_file_limit() -> int:
     """Lets this process open as many files as it may, and returns that number."""
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
