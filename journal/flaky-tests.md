@@ -149,3 +149,39 @@ A second reader confirmed that the refusals were right. Two of those histories a
 - **`cluster.bench`** failed at 9b462e01: four restores waited less than their links allow. The test was wrong. One of them was the writer's own, which now comes from near copies, and busy cores had hidden that in an earlier run. It now turns them off, and its limits are the same.
 - **`cluster.fan_out`** had no read through a copy in one of four runs on busy cores. Its two readers on each node used to get a relay for their server. Since that has gone they need a crowd, and so a holder with 1.5 times the mean load.
   Eight holders among ten nodes can all be under that, by the luck of placement. That cause is an inference: 30 more runs passed, with 268 to 420 such reads. The test now has 16 nodes and the same readers, and 60 runs had 358 to 444.
+
+## What tests side by side shared
+
+`test_a_flag_beats_a_variable_which_beats_the_file` waited 60 s in vain for its node, once. The node's exit code and standard error were lost, and **the cause was not found**.
+An earlier run's node had left an image under the same name in `/dev/shm`. A node deletes that as it starts, and it was untouched. So this node ended, or stood, before it had its memory.
+What can stop it so early is its `bind` to port 0, a lack of memory or threads, or a signal.
+
+| Guess | Trial | Result |
+|---|---|---|
+| The old image stopped it | The test, on that very image, with the clock set back | It passed |
+| A race as a node joins a new pool | 1,260 starts in 63 pools, on overloaded cores | All joined |
+| No port was free | 1.1 million binds, with up to 24,700 of the 28,232 ports in use | None failed. The greediest test that was sampled uses 15,000, and the next 7,600 |
+| It crashed, or was killed for memory | The kernel's log | Nothing |
+| Another test signalled a stale process id | Not tried. In the whole run, the 32,768 ids went round in about 45 s | Possible, but the window is a few milliseconds |
+
+A failed `wait_until` now prints the exit code and standard error of each program that the test started and that has ended. And `alone`, in `tools/common.sh`, gives each run of pytest
+and of the unit tests what the bugs' scripts already had: a network, mounts, process ids and a `/dev/shm`. Without the privilege it runs them as before. Putting this in the runner was set aside, since the suites' scripts
+install packages first. These hazards were found by reading, and none is known to have failed a run:
+
+| Hazard | Rate | What changed |
+|---|---|---|
+| `test_a_fleet_that_is_killed_leaves_nothing` waits until no process has its namespaces' numbers, and the kernel gives those to the next test that asks | Three new namespaces in a row got the same number | It sees only its own processes |
+| The harness signals the ids in `pool.json`, and asks whether they still run, after another test may have got them | Not measured | Its own ids |
+| A drive that one test had mounted was copied into each namespace that another made meanwhile, and so outlived its `umount` | Not measured | Its own mounts |
+| The tests of near copies resolved a node's descriptors, and failed if one closed meanwhile | 1 listing of 8,797, beside a loop of `kvtarn status` | `open_files` leaves such a one out |
+
+The search for more found none. One pass cannot show that a whole run passes nine times in ten.
+
+| Tests | Load | Runs | Failed |
+|---|---|--:|--:|
+| The bugs' cases on shared cores, but `old_etcd_splits_pool` | 1.5 to 2.8 times what the runner allows | 468 | 0 |
+| `cluster`, `formats`, `deploy`, `monitoring` and `python`, but the two that take most memory | 2.5 to 2.8 times | 231 | 0 |
+| Cases and files of `cluster` that changed since 0.5.0, four times each | 2.5 to 3.2 times | 304 | 0 |
+| Cases that must show their bug every time | 0.7 to 3.2 times | 86 | 0 |
+| Cases and files of `cluster` with cores of their own | Four cores | 81 | 0 |
+| Fault pools, on fresh seeds | Four cores | 9 | 0 |
