@@ -128,6 +128,21 @@ choose_tests() {
   export TEST_SEED
 }
 
+# alone COMMAND...
+# Gives the command a network, mounts, process ids and a /dev/shm of its own. Tests side by side otherwise take the
+# ports and ids of each other's dead servers, and find memory that an earlier run's nodes have kept. Without the
+# privilege for that, it shares the machine's.
+alone() {
+  need_packages iproute2
+  local own=(unshare --net --mount --pid --fork --mount-proc --kill-child)
+  if "${own[@]}" true 2>/dev/null; then
+    # The `exit` keeps bash as process 1, which reaps the servers.
+    "${own[@]}" bash -c 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"; exit' - "$@"
+  else
+    "$@"
+  fi
+}
+
 # run_pool_tests PRESET FOLDER [PYTEST_ARGUMENT...]
 # Runs tests that start pools through tests/harness. A pool is ten processes, so each gets four cores if it can.
 # A sanitizer's report ends its process. It also fails the run, even if a test was about to kill that process.
@@ -139,7 +154,7 @@ run_pool_tests() {
   export ASAN_OPTIONS=$options:${ASAN_OPTIONS:-} UBSAN_OPTIONS=$options:print_stacktrace=1
   export TSAN_OPTIONS=$options:${TSAN_OPTIONS:-}
   choose_tests "$2" $((($(nproc) + 7) / 4)) "${@:3}"
-  KVTARN_TEST_BINARY=$PWD/build/$1/kvtarn "$PYTHON" -m pytest --timeout 600 "${chosen[@]}" || status=$?
+  KVTARN_TEST_BINARY=$PWD/build/$1/kvtarn alone "$PYTHON" -m pytest --timeout 600 "${chosen[@]}" || status=$?
   if [[ -n $(ls "$reports") ]]; then
     head -n 60 "$reports"/*
     fail "the sanitizer's reports are in $reports"
