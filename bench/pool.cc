@@ -201,14 +201,18 @@ uint64_t Total(const launch::Survey& survey, uint64_t (wire::NodeStats::*counter
 }
 
 double RedundancyOf(const launch::Survey& survey, uint32_t replicas, uint32_t size_bytes) {
+  Shape shape;
   for (const launch::Survey::Meta& server : survey.meta) {
     if (replicas == 0) replicas = server.status.default_replicas();
+    if (server.up) shape = {server.status.default_parities(), server.status.most_data_pieces()};
   }
   if (replicas > 0) return replicas;
   std::set<std::string> racks;
   for (const wire::NodeStatus& node : survey.nodes)
     racks.insert(node.rack().empty() ? node.name() : node.rack());
-  return 1 + 1.0 / DataPiecesFor(size_bytes / kLeastPieceBytes, survey.nodes.size(), racks.size());
+  return 1 + 1.0 * shape.parities /
+                 DataPiecesFor(size_bytes / kLeastPieceBytes, survey.nodes.size(),
+                               racks.size() * shape.parities, shape);
 }
 
 std::set<std::string> MarkedSlow(const launch::Survey& survey) {

@@ -77,7 +77,7 @@ absl::Status CompleteFleet(const Command& command, FanoutFlags& flags) {
       std::max({kMemoryBytesPerGbit * gbit_per_s, kPromptsPerMemory * prompt_bytes, 4e6}));
   SetNodeThreads(spec, bench::kWideThreads);
   if (options.from_ssd) set("--ssd", spec.ssd_bytes, spec.memory_bytes);
-  if (options.load.share > 0 || options.chunk_bytes < kMaxDataPieces * kLeastPieceBytes)
+  if (options.load.share > 0 || options.chunk_bytes < kDataPiecesPerParity * kLeastPieceBytes)
     ScalePieces(spec, bench::WideScale(gbit_per_s));
   return absl::OkStatus();
 }

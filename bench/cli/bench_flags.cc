@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "base/status.h"
 #include "bench/tape.h"
+#include "cli/shape_flags.h"
 
 namespace kvtarn::cli {
 namespace {
@@ -25,6 +26,7 @@ void AddBenchPoolFlags(Command& command, BenchPoolFlags& flags) {
   launch::PoolSpec& spec = flags.spec;
   command.Add("--replicas", spec.replicas, "Whole copies of each chunk; 0 for the pool's default", 0,
               kMaxReplicas);
+  AddShapeFlags(command, spec.shape);
   command.Add("--nodes", spec.nodes, "If no pool is named, one is started: its storage nodes", 1, 1000);
   command.Add("--meta", spec.meta, "Its metadata servers", 1, 64);
   command.AddSize("--memory", spec.memory_bytes, "The memory of each of its nodes", 1 << 20);
@@ -68,6 +70,7 @@ absl::Status Check(const PartFlags& flags, const BenchPoolFlags& pool) {
   if (!pool.named.names_a_pool() && (pool.spec.replicas == 0 ? 2 : pool.spec.replicas) > pool.spec.nodes) {
     return absl::InvalidArgumentError("--replicas cannot be more than --nodes, and its default needs two");
   }
+  KVTARN_TRY(CheckShape(pool.spec.shape, pool.spec.replicas, pool.spec.nodes));
   if (flags.part >= flags.parts) return absl::InvalidArgumentError("--part must be less than --parts");
   if (flags.parts > 1 && (flags.start_at == 0 || !pool.named.names_a_pool())) {
     return absl::InvalidArgumentError(

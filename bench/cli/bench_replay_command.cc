@@ -195,8 +195,8 @@ double Redundancy(const ReplayFlags& flags) {
   const launch::PoolSpec& spec = flags.pool.spec;
   // Plain sockets are charged for it too in the wide shape, so that they have the same hits to carry.
   if (spec.replicas > 0 && !(flags.wide && flags.store == "sockets")) return spec.replicas;
-  const size_t racks = flags.nodes.racks > 0 ? flags.nodes.racks : spec.nodes;
-  return 1 + 1.0 / DataPiecesFor(kMaxDataPieces, spec.nodes, racks);
+  const size_t places = flags.nodes.racks > 0 ? flags.nodes.racks * spec.shape.parities : spec.nodes;
+  return 1 + 1.0 * spec.shape.parities / DataPiecesFor(kMaxDataPieces, spec.nodes, places, spec.shape);
 }
 
 double BytesToOffer(const ReplayFlags& flags, uint64_t capacity_bytes) {

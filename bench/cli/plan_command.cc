@@ -8,6 +8,7 @@
 #include "bench/sizing/estimate.h"
 #include "bench/stats.h"
 #include "cli/commands.h"
+#include "cli/shape_flags.h"
 #include "cli/table.h"
 #include "kvtarn/limits.h"
 #include "node/ssd/write_budget.h"
@@ -31,7 +32,9 @@ struct PlanFlags {
   bool json = false;
 };
 
-uint32_t FewestNodes(const PlanFlags& flags) { return flags.pool.replicas > 0 ? flags.pool.replicas : 2; }
+uint32_t FewestNodes(const PlanFlags& flags) {
+  return flags.pool.replicas > 0 ? flags.pool.replicas : 1 + flags.pool.shape.parities;
+}
 
 Json PlanFor(const PlanFlags& flags, const bench::Trace& trace, uint32_t nodes) {
   bench::PoolSize pool = flags.pool;
@@ -94,6 +97,7 @@ void PrintReport(const PlanFlags& flags, const Json& report) {
 }
 
 absl::Status Plan(const PlanFlags& flags) {
+  KVTARN_TRY(CheckShape(flags.pool.shape, flags.pool.replicas, flags.pool.nodes));
   if (flags.pool.nodes < FewestNodes(flags)) {
     return absl::InvalidArgumentError(
         absl::StrFormat("such a pool would refuse every Put: give at least --nodes %d, or --replicas %d",
@@ -129,6 +133,7 @@ void AddPlanCommand(Command& kvtarn) {
   plan.Add("--ssd-writes-per-day", flags.pool.drive_writes_per_day, "The write budget; 0 is no limit");
   plan.Add("--replicas", flags.pool.replicas, "Whole copies of each chunk; 0 is pieces with parity", 0,
            kMaxReplicas);
+  AddShapeFlags(plan, flags.pool.shape);
   plan.Add("--packed", flags.pool.packed,
            "The chunks are bfloat16, which clients pack; give their raw sizes");
   plan.AddSize("--chunk-bytes", flags.chunk_bytes, "For trace lines that give no size", 1, kMaxObjectBytes);

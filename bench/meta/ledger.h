@@ -43,7 +43,7 @@ class Mailbox {
 class Ledger {
  public:
   // Of one object.
-  static constexpr uint32_t kMostHolders = kMaxDataPieces + 1;
+  static constexpr uint32_t kMostHolders = kDataPiecesPerParity + 1;
   // A node's rack is its number's remainder by this.
   static constexpr uint32_t kRacks = 40;
   // Numbered after the others. They are empty, and one joins for each loss of a node.

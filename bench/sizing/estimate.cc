@@ -24,8 +24,9 @@ uint32_t ObjectBytes(const PoolSize& pool, const Request& request) {
 
 uint32_t StoredBytes(const PoolSize& pool, uint32_t chunk_bytes) {
   const uint32_t pieces =
-      pool.replicas > 0 ? 1 : DataPiecesFor(chunk_bytes / kLeastPieceBytes, pool.nodes, pool.nodes);
-  return PieceBytes(chunk_bytes, pieces) * (pool.replicas > 0 ? pool.replicas : pieces + 1);
+      pool.replicas > 0 ? 1
+                        : DataPiecesFor(chunk_bytes / kLeastPieceBytes, pool.nodes, pool.nodes, pool.shape);
+  return PieceBytes(chunk_bytes, pieces) * (pool.replicas > 0 ? pool.replicas : pieces + pool.shape.parities);
 }
 
 uint64_t UsableMemory(const PoolSize& pool) {

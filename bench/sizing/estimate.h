@@ -1,6 +1,7 @@
 // What a pool of some size would do with a trace. docs/operations.md says how near a real pool that is.
 #pragma once
 
+#include "base/parity.h"
 #include "bench/replay/trace.h"
 
 namespace kvtarn::bench {
@@ -12,6 +13,7 @@ struct PoolSize {
   double drive_writes_per_day = 0;  // Zero means no limit.
   uint32_t replicas = 0;            // Whole copies. Zero means pieces.
   bool packed = false;              // The trace's chunks are state that packs.
+  Shape shape = {};
 };
 
 // Of the trace's time after the warm-up (bench/replay/plan.h). Rates are the whole pool's.

@@ -117,6 +117,11 @@ struct ClientOptions {
   std::optional<Layout> layout = {};
   // Whether to keep near copies in the node of this server, if it has one, and to restore from them.
   bool near_copies = true;
+  // Cuts each object that this client publishes into pieces with so many parities, 1 or 2, so that it
+  // outlives as many nodes at once. Zero leaves it to the pool. Not with `replicas`. Two cost a writer more
+  // CPU, and a small pool more space. Set it for state that is dear to compute again. See
+  // journal/two-parities.md.
+  int parities = 0;
 };
 
 struct CallOptions {

@@ -9,5 +9,6 @@ inline constexpr size_t kMaxKeyBytes = 512;
 inline constexpr size_t kMaxObjectBytes = size_t{256} << 20;
 inline constexpr size_t kMaxKeysPerCall = 16384;
 inline constexpr int kMaxReplicas = 3;
+inline constexpr int kMaxParities = 2;
 
 }  // namespace kvtarn

@@ -41,6 +41,8 @@ class Client:
         # It saves 28% of the bytes on links and in the pool. Off, since only the caller knows how its state
         # lies. Give it for bfloat16. See journal/codec.md.
         layout: Layout | None = None,
+        # ClientOptions says what two gain and cost, from journal/two-parities.md.
+        parities: int | None = None,
     ) -> None:
         """Returns at once: connections are made, and remade, as they are needed.
 
@@ -62,9 +64,13 @@ class Client:
             shared_bytes: The size of their buffers, if this client is the one that keeps them.
             near_copies: Whether to keep and use copies in the memory of this server's node, if it has one.
             layout: How the state that this client publishes lies, so that it is packed. Reading needs none.
+            parities: 1 or 2: how many nodes what this client publishes outlives at once, in pieces. By
+                default the pool decides.
         """
         if replicas is not None and replicas < 1:
             raise ValueError("replicas must be at least 1, or None for the pool's default")
+        if parities is not None and parities < 1:
+            raise ValueError("parities must be 1 or 2, or None for the pool's default")
         if max_connections is not None and max_connections < 1:
             raise ValueError("max_connections must be positive, or None for the default")
         if shared_bytes < 1:
@@ -86,6 +92,7 @@ class Client:
             shared_bytes,
             near_copies,
             dimensions_of(layout),
+            parities or 0,
         )
 
     def put(self, key: Key, data: Buffer, *, timeout: float | None = None) -> PutResult:

@@ -42,6 +42,7 @@ class Connection:
         shared_bytes: int,
         near_copies: bool,
         layout: tuple[int, int, int] | None,
+        parities: int,
         /,
     ) -> None: ...
     def lookup(self, call: Call, keys: Iterable[Key], read_ahead: bool, timeout: float | None) -> None: ...

@@ -103,6 +103,7 @@ def local_pool(
     ssd: int | str = 0,
     replicas: int | None = None,
     token: str | None = None,
+    parities: int | None = None,
 ) -> LocalPool:
     """Starts a pool for a notebook or a test, and returns once it is ready.
 
@@ -113,8 +114,9 @@ def local_pool(
         ssd: Likewise.
         replicas: Whole copies of each object. By default an object outlives any one of several nodes.
         token: If given, clients must present it.
+        parities: With 2, an object outlives any two nodes at once. That takes at least three.
     """
-    flags = {"meta": meta, "nodes": nodes, "memory": memory, "ssd": ssd, "replicas": replicas}
+    flags = {"meta": meta, "nodes": nodes, "memory": memory, "ssd": ssd, "replicas": replicas, "parities": parities}
     return LocalPool([f"--{name}={value}" for name, value in flags.items() if value is not None], token)
 
 

@@ -160,7 +160,7 @@ void Close(Connection& connection) { connection.Close(); }
 auto Connect(std::string address, std::string name_space, int replicas, double timeout, std::string token,
              std::string token_file, std::string tls_dir, std::string local_node, int threads,
              int max_connections, std::string share_with, uint64_t shared_bytes, bool near_copies,
-             PyObject* layout) {
+             PyObject* layout, int parities) {
   ClientOptions options{.address = std::move(address),
                         .name_space = std::move(name_space),
                         .replicas = replicas,
@@ -174,6 +174,7 @@ auto Connect(std::string address, std::string name_space, int replicas, double t
                         .share_with = std::move(share_with),
                         .shared_bytes = shared_bytes};
   options.near_copies = near_copies;
+  options.parities = parities;
   options.layout = ToLayout(layout);
   return std::make_unique<Connection>(std::move(options));
 }

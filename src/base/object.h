@@ -11,8 +11,10 @@ namespace kvtarn {
 // What a server accepts. The client itself asks for kMaxReplicas at most.
 inline constexpr uint32_t kMaxWantedReplicas = 16;
 
-// The most pieces that an object is cut into, not counting its parity (base/parity.h).
-inline constexpr uint32_t kMaxDataPieces = 4;
+// The most pieces that an object is cut into, not counting its parities (base/parity.h).
+inline constexpr uint32_t kDataPiecesPerParity = 4;
+inline constexpr uint32_t kMaxDataPieces = kDataPiecesPerParity * kMaxParities;
+inline constexpr uint32_t kMaxPieces = kMaxDataPieces + kMaxParities;
 
 // Names the few nodes on which the chunks of one prompt are placed (meta/leader/writes/placement.h). Zero is
 // none.
@@ -51,8 +53,8 @@ struct Birth {
 
 // An object is stored as `wanted_replicas` replicas, on as many nodes, and any `data_pieces` different ones
 // of them give its bytes. If that is one, each replica is a whole copy. Otherwise each is one piece of the
-// object, and the one piece more is their parity. To a node these are all the same thing: piece_bytes() bytes
-// with a sum.
+// object, and the one or two pieces more are their parities. To a node these are all the same thing:
+// piece_bytes() bytes with a sum.
 struct Object {
   Key key;
   Generation generation{};
@@ -73,8 +75,11 @@ struct Object {
   Birth birth() const { return {epoch, id}; }
 
   bool has_parity() const { return data_pieces > 1; }
+  uint32_t parities() const { return has_parity() ? 1 + (wanted_replicas == data_pieces + 2) : 0; }
   // How many different pieces there are. Whole copies are all piece 0.
-  uint32_t piece_count() const { return data_pieces + has_parity(); }
+  uint32_t piece_count() const { return data_pieces + parities(); }
+  // How many of its replicas one rack may hold. Whole copies are kept as far apart as they can be.
+  uint32_t most_in_a_rack() const { return has_parity() ? parities() : 1; }
   bool is_run() const { return member_count > 0; }
   uint32_t key_count() const { return is_run() ? member_count : 1; }
   // Whether it names all its keys, as KeyAt needs. A plain object always does.
@@ -94,9 +99,9 @@ struct Object {
 
   // A replica's id says which piece it holds. So no message, log entry or catalogue can mislabel one.
   uint32_t PieceOf(ReplicaId replica) const { return static_cast<uint32_t>(Raw(replica) % piece_count()); }
-  bool IsParity(ReplicaId replica) const { return PieceOf(replica) == data_pieces; }
+  bool IsParity(ReplicaId replica) const { return PieceOf(replica) >= data_pieces; }
   ReplicaId NewReplicaId(uint32_t piece, uint64_t random) const {
-    return ReplicaId{(random / 8 + 1) * piece_count() + piece};
+    return ReplicaId{(random / 16 + 1) * piece_count() + piece};
   }
 
   bool HasValidSize() const {

@@ -1,5 +1,7 @@
 #include "base/parity.h"
 
+#include <isa-l/erasure_code.h>
+
 #include <cstring>
 
 #include "base/check.h"
@@ -73,6 +75,23 @@ void AppendPiece(const ConstPieces& object, uint32_t data_pieces, uint32_t piece
   if (end > size) bytes.push_back(std::span(kZeros).first(std::min(end - size, length)));
 }
 
+Factors FactorsFor(uint32_t piece, std::span<const uint32_t> known) {
+  const size_t k = known.size();
+  KVTARN_CHECK(k <= kMaxDataPieces && piece < k + kMaxParities);
+  // Each row makes one piece out of the data pieces.
+  std::array<uint8_t, size_t{kMaxPieces} * kMaxDataPieces> code{}, of_known{}, inverse{};
+  gf_gen_rs_matrix(code.data(), static_cast<int>(k + kMaxParities), static_cast<int>(k));
+  for (size_t i = 0; i < k; ++i) std::copy_n(&code.at(known[i] * k), k, &of_known[i * k]);
+  const bool independent = gf_invert_matrix(of_known.data(), inverse.data(), static_cast<int>(k)) == 0;
+  KVTARN_CHECK(independent);
+  Factors factors(k);
+  for (size_t i = 0; i < k; ++i) {
+    for (size_t data = 0; data < k; ++data)
+      factors[i] ^= gf_mul(code[piece * k + data], inverse[data * k + i]);
+  }
+  return factors;
+}
+
 Checksum ChecksumOf(std::span<const Checksum> piece_sums, const Checksum& binding) {
   KVTARN_CHECK(!piece_sums.empty());
   if (piece_sums.size() == 1) return piece_sums.front() + binding;
@@ -84,11 +103,16 @@ bool MatchesPieces(const Checksum& checksum, std::span<const Checksum> piece_sum
   return checksum.high == SumOfSums(piece_sums).high;
 }
 
-XorFilter::XorFilter(std::vector<ConstPieces> others, uint64_t offset, bool sum_inputs, BlockGrid grid)
+XorFilter::XorFilter(std::vector<ConstPieces> others, uint64_t offset, bool sum_inputs, BlockGrid grid,
+                     const Factors& factors)
     : others_(std::move(others)),
       rest_(others_.begin(), others_.end()),
       summer_(offset, SizeOf(others_.at(0)), grid) {
-  KVTARN_CHECK(others_.size() <= kMaxDataPieces);
+  KVTARN_CHECK(others_.size() < kMaxDataPieces && (factors.empty() || factors.size() == 1 + others_.size()));
+  for (size_t input = 0; input < factors.size(); ++input) {
+    uint8_t rest = factors[input] ^ 1;
+    if (rest != 0) ec_init_tables(1, 1, &rest, multiples_.emplace_back(Multiple{input, {}}).table.data());
+  }
   for (size_t i = 0; sum_inputs && i <= others_.size(); ++i)
     input_summers_.emplace_back(offset, SizeOf(others_[0]), grid);
 }
@@ -98,9 +122,9 @@ std::span<const std::byte> XorFilter::Apply(const ConstPieces& bytes) {
   if (result_.size() < size) result_.resize(size);
   const auto result = std::span(result_).first(size);
 
-  std::array<const std::byte*, kMaxDataPieces + 1> all_inputs{};
+  std::array<const std::byte*, kMaxDataPieces> all_inputs{};
   const auto inputs = std::span(all_inputs).first(1 + rest_.size());
-  alignas(64) std::array<Tile, kMaxDataPieces + 1> seen;
+  alignas(64) std::array<Tile, kMaxDataPieces> seen;
   std::span<std::byte> unmade = result;
   for (auto part : bytes) {
     while (!part.empty()) {
@@ -112,6 +136,11 @@ std::span<const std::byte> XorFilter::Apply(const ConstPieces& bytes) {
         inputs[i + 1] = rest_[i].front().data();
       }
       Xor(inputs, seen, unmade.first(tile));
+      for (Multiple& multiple : multiples_) {
+        auto* into = reinterpret_cast<uint8_t*>(unmade.data());
+        ec_encode_data_update(static_cast<int>(tile), 1, 1, 0, multiple.table.data(),
+                              reinterpret_cast<uint8_t*>(seen[multiple.input].data()), &into);
+      }
       for (size_t i = 0; i < input_summers_.size(); ++i) input_summers_[i].Add({seen[i].data(), tile});
       summer_.Add(unmade.first(tile));
       for (auto& rest : rest_) rest = Advance(rest, tile);

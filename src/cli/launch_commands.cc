@@ -9,6 +9,7 @@
 #include "cli/notebook_flag.h"
 #include "cli/pool_flags.h"
 #include "cli/server_flags.h"
+#include "cli/shape_flags.h"
 #include "kvtarn/client.h"
 #include "launch/local_pool.h"
 #include "node/shell/memory/memory_image.h"
@@ -79,6 +80,7 @@ absl::Status Watch(launch::PoolFile pool) {
 absl::Status Up(UpFlags& flags) {
   const bool exists = launch::LoadPoolFile(flags.dir).value_or(launch::PoolFile()).was_ever_ready;
   if (!exists && flags.spec.token.empty()) KVTARN_TRY(CheckNoTokenWasMeant());
+  if (!exists) KVTARN_TRY(CheckShape(flags.spec.shape, flags.spec.replicas, flags.spec.nodes));
   if (exists) {
     if (std::ranges::any_of(flags.shape, &Option::given)) {
       Say("This folder holds a pool already, which keeps the settings that it was made with.");
@@ -89,7 +91,7 @@ absl::Status Up(UpFlags& flags) {
       return absl::InvalidArgumentError(
           "--replicas must not exceed --nodes: each replica needs a node of its own");
     }
-    if (flags.spec.nodes > 0) flags.spec.replicas = flags.spec.nodes;
+    if (flags.spec.nodes > 0) flags.spec.replicas = flags.spec.nodes, flags.spec.shape = {};
   }
   launch::LaunchOptions options = Interruptible();
   options.bound = !flags.detach;
@@ -132,6 +134,7 @@ void AddUp(Command& kvtarn) {
            .Shown("FLAG"),
       &up.Add("--node-flag", spec.node_flags, "Passed to each node; both may be repeated").Shown("FLAG"),
   };
+  for (const Option* option : AddShapeFlags(up, spec.shape)) flags.shape.push_back(option);
   AddTokenFlags(up, spec.token);
   // Sets --tls-dir on every server. AddTlsFlag in pool_flags.cc has the gain and the cost. Off, since a local
   // pool's traffic stays on loopback. Turn it on to try out or measure TLS. See journal/credentials.md.

@@ -3,6 +3,7 @@
 #include "cli/commands.h"
 #include "cli/pool_flags.h"
 #include "cli/server_flags.h"
+#include "cli/shape_flags.h"
 #include "kvtarn/limits.h"
 #include "meta/control/record.h"
 #include "meta/run.h"
@@ -18,6 +19,7 @@ struct MetaFlags {
 };
 
 absl::Status Serve(MetaFlags& flags) {
+  KVTARN_TRY(CheckShape(flags.options.config.shape, flags.options.config.replicas));
   KVTARN_TRY(CheckEtcd(flags.options.etcd));
   absl::StatusOr<net::Fd> listener = PrepareServer(flags.server);
   if (!listener.ok()) return listener.status();
@@ -46,6 +48,7 @@ void AddMetaCommand(Command& kvtarn) {
               meta::kMaxShards);
   command.Add("--replicas", config.replicas,
               "For a new pool: whole copies of each object; 0 for pieces with parity", 0, kMaxReplicas);
+  AddShapeFlags(command, config.shape);
   // Fan-out copies a prompt that many want at once to more nodes. Going without can spare other traffic:
   // beside 100 readers of one 40 MB chunk, its p99 was 94 ms, against 745-903 ms. Off, since 98 of those
   // readers then failed (15 after a later fix), where with fan-out the slowest took 2.6 times as long as a

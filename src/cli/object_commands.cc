@@ -103,6 +103,8 @@ void AddObjectCommands(Command& kvtarn) {
   put.Add("FILE", put_flags.file, "1 byte to 256 MiB; - is standard input").Required();
   put.Add("--replicas", put_flags.client.replicas, "Whole copies of it; 0 is the pool's default", 0,
           kMaxReplicas);
+  put.Add("--parities", put_flags.client.parities, "Pieces with so many parities; 0 is the pool's default", 0,
+          kMaxParities);
 
   Command& get = kvtarn.Subcommand("get", "Write a key's bytes to standard output");
   get.Footer(

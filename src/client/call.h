@@ -16,6 +16,7 @@ struct Settings {
   std::vector<Address> seeds;
   Whereabouts pool;  // If it is known already.
   int replicas = 0;
+  int parities = 0;
   std::string local_node;
   uint64_t machine = 0;  // As in wire::Lookup.
   Timing timing;

@@ -1,5 +1,7 @@
 #include "client/chunk_read.h"
 
+#include <bitset>
+
 #include "base/check.h"
 #include "base/probe.h"
 #include "wire/convert.h"
@@ -91,7 +93,7 @@ void ChunkRead::FoundIn(Chunk& chunk, std::span<std::byte> slot) {
 void ChunkRead::ReadAgain(Chunk& chunk) {
   KVTARN_INVARIANT(chunk.undelivered);
   if (open_chunks_++ == 0) {
-    for (Source& source : sources_) source.bytes_given = 0, source.sum_given = {};
+    for (Source& source : sources_) source.ForgetGiven();
   }
   chunk.outcome.reset();
   chunk.undelivered = false;
@@ -140,7 +142,7 @@ void ChunkRead::Redirected(const wire::LookupAnswer* answer) {
   if (ended() || answer == nullptr) return;
   KVTARN_REACHED("client_redirected_from_a_relay");
   const auto parity = std::ranges::find_if(sources_, [&](const Source& source) {
-    return source.piece == pieces_.size() && source.location.relay() && source.usable();
+    return source.piece >= pieces_.size() && source.location.relay() && source.usable();
   });
   if (parity != sources_.end()) std::rotate(sources_.begin(), parity, parity + 1);
 }
@@ -192,7 +194,7 @@ uint64_t ChunkRead::BytesOf(const Range& range) const {
 }
 
 void ChunkRead::Set(Block& block, uint64_t bytes, Block state) {
-  const auto unasked = [](Block each) { return each == Block::kDeferred || each == Block::kWanted; };
+  const auto unasked = [](Block each) { return IsLacking(each) && each != Block::kAsked; };
   if (unasked(std::exchange(block, state))) wanted_bytes_ -= bytes;
   if (unasked(state)) wanted_bytes_ += bytes;
 }
@@ -203,6 +205,13 @@ void ChunkRead::Mark(const Range& range, uint32_t from_block, Block state) {
     Block& block = pieces_[range.piece].blocks[index];
     if (block != Block::kUnneeded) Set(block, BytesOf({.first_block = index, .blocks = 1}), state);
   }
+}
+
+void ChunkRead::MarkParked(const Range& range, Block state) {
+  if (range.way != Way::kRebuiltBesideParked) return;
+  Range beside = range;
+  beside.piece = range.parked_piece;
+  Mark(beside, range.first_block, state);
 }
 
 void ChunkRead::Mark(const Chunk& chunk, Block state) {
@@ -244,24 +253,18 @@ ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
   const uint64_t shares =
       range.relay ? 1 : std::max<uint64_t>(1, (BytesOf(range) + target_bytes / 2) / target_bytes);
   range.blocks = static_cast<uint32_t>((range.blocks + shares - 1) / shares);
-  KVTARN_INVARIANT(AllAre(std::span(pieces_[range.piece].blocks).subspan(range.first_block, range.blocks),
-                          Block::kWanted));
+  KVTARN_INVARIANT(std::ranges::all_of(
+      std::span(pieces_[range.piece].blocks).subspan(range.first_block, range.blocks), IsWanted));
   Mark(range, range.first_block, Block::kAsked);
+  MarkParked(range, Block::kPinned);
   ++ranges_out_;
 
   const Source& source = *FindSource(range.replica);
   const uint64_t offset = grid_.OffsetOf(range.first_block);
   const uint64_t length = BytesOf(range);
   ReadPart part{.into = MemoryOf(range.piece, offset, length), .grid = grid_};
-  if (source.piece != range.piece) {
-    KVTARN_REACHED("client_rebuilt_a_range_from_parity");
-    KVTARN_INVARIANT(OthersLanded(range.piece, range.first_block) &&
-                     OthersLanded(range.piece, range.first_block + range.blocks - 1));
-    context_.counters.bytes_rebuilt += length;
-    for (uint32_t other = 0; other < pieces_.size(); ++other) {
-      if (other != range.piece) part.xor_with.push_back(AsConst(MemoryOf(other, offset, length)));
-    }
-  }
+  if (range.way == Way::kRebuilt || range.way == Way::kRebuiltBesideParked)
+    PrepareToRebuild(range, source, part);
   ToWire(object_->key, part.request.mutable_key());
   part.request.set_replica(Raw(range.replica));
   part.request.set_offset(offset);
@@ -272,6 +275,26 @@ ReadPart ChunkRead::Take(Range& range, uint64_t target_bytes) {
   part.request.set_local(source.location.local());
   AddPasses(part.request);
   return part;
+}
+
+void ChunkRead::PrepareToRebuild(const Range& range, const Source& source, ReadPart& part) {
+  KVTARN_REACHED("client_rebuilt_a_range_from_parity");
+  std::optional<uint32_t> parked;
+  if (range.way == Way::kRebuiltBesideParked) {
+    KVTARN_REACHED("client_rebuilt_two_pieces");
+    parked = range.parked_piece;
+  }
+  KVTARN_INVARIANT(OthersLanded(range.piece, range.first_block, parked) &&
+                   OthersLanded(range.piece, range.first_block + range.blocks - 1, parked));
+  const uint64_t length = BytesOf(range);
+  context_.counters.bytes_rebuilt += length;
+  absl::InlinedVector<uint32_t, kMaxDataPieces> known = {source.piece};
+  for (uint32_t other = 0; other < pieces_.size(); ++other) {
+    if (other == range.piece) continue;
+    part.xor_with.push_back(AsConst(MemoryOf(other, grid_.OffsetOf(range.first_block), length)));
+    known.push_back(other == parked ? object_->data_pieces + 1 : other);
+  }
+  part.factors = FactorsFor(range.piece, known);
 }
 
 void ChunkRead::AddPasses(wire::Read& request) const {
@@ -296,16 +319,19 @@ void ChunkRead::Finish(Instant now, const Range& range, const PartResult& result
     source.bytes_given += result.bytes;
     source.sum_given += result.sum;
     source.stored_sum = result.stored_sum;
+    source.may_have_given_twice |= range.way == Way::kParked || range.way == Way::kRebuiltBesideParked;
     for (Source& each : sources_) each.had_last_try = false;
   }
-  Mark(range, range.first_block, Block::kLanded);
+  Mark(range, range.first_block, range.way == Way::kParked ? Block::kParked : Block::kLanded);
+  MarkParked(range, Block::kParked);
   if (result.status == wire::OK) source.was_left = false;
   if (result.bytes < BytesOf(range)) {
     if (result.bytes > 0) KVTARN_REACHED("client_resumed_a_broken_range");
     Mark(range, grid_.BlockAt(grid_.OffsetOf(range.first_block) + result.bytes), Block::kWanted);
     if (!cancelled || result.status != wire::BROKEN) Blame(now, source, result);
   }
-  AddSums(range, result.stride_sums);
+  if (range.way != Way::kParked || KVTARN_MUTANT("parked_parity_is_summed"))
+    AddSums(range, result.stride_sums);
   StartOverIfStuck(now);
   Reconsider();
 }
@@ -345,6 +371,12 @@ void ChunkRead::Verify(Chunk& chunk) {
 // ---- What went wrong ----
 
 bool ChunkRead::Source::usable() const { return listed && failures < kMaxFailures; }
+
+void ChunkRead::Source::ForgetGiven() {
+  bytes_given = 0;
+  sum_given = {};
+  may_have_given_twice = false;
+}
 
 void ChunkRead::Blame(Instant now, Source& source, const PartResult& result) {
   const wire::TransferStatus status = result.status;
@@ -411,7 +443,7 @@ void ChunkRead::NoteBusyRelay(Instant now) {
 
 void ChunkRead::StartOverIfStuck(Instant now) {
   const auto spoiled = [](const Chunk* chunk) { return chunk->spoiled && !chunk->outcome; };
-  const auto wants = [](const Piece& piece) { return std::ranges::count(piece.blocks, Block::kWanted) > 0; };
+  const auto wants = [](const Piece& piece) { return std::ranges::any_of(piece.blocks, IsWanted); };
   if (ranges_out_ > 0 || std::ranges::none_of(chunks_, spoiled) || std::ranges::any_of(pieces_, wants))
     return;
   // Another process may have written to a slot. So nobody is blamed before a try in private memory.
@@ -420,9 +452,11 @@ void ChunkRead::StartOverIfStuck(Instant now) {
     last_failure_ = StopReason::kCorrupt;
     NoteFailure(now);
     FindFault(now);
-    if (restarts_++ >= kMaxRestarts) return Fail(last_failure_);
+    // Enough to do without each data piece in turn.
+    if (restarts_++ >= std::max<int>(kMaxRestarts, static_cast<int>(pieces_.size())))
+      return Fail(last_failure_);
   }
-  for (Source& source : sources_) source.bytes_given = 0, source.sum_given = {};
+  for (Source& source : sources_) source.ForgetGiven();
   for (Chunk* chunk : chunks_) {
     if (chunk->outcome || !std::exchange(chunk->spoiled, false)) continue;
     if (!chunk->slot.empty()) Reset(*chunk);
@@ -435,12 +469,12 @@ void ChunkRead::StartOverIfStuck(Instant now) {
 // that sent only some may be at fault or not: its node rechecks it, and the next tries do without
 // each such replica in turn.
 void ChunkRead::FindFault(Instant now) {
-  Source* last_sound = nullptr;  // By piece, so the parity if that was used.
-  Source* first_in_doubt = nullptr;
+  Source* last_sound = nullptr;  // By piece, so a parity if any was used.
+  std::vector<ReplicaId> in_doubt;
   bool suspected = false;
   for (Source& source : sources_) {
     if (source.bytes_given == 0) continue;
-    const bool whole = source.bytes_given == object_->piece_bytes();
+    const bool whole = source.bytes_given == object_->piece_bytes() && !source.may_have_given_twice;
     if (source.location.relay()) {
       LeaveRelay(source);  // Its word for its sum is no better than its bytes.
     } else if (whole && source.sum_given == source.stored_sum) {
@@ -450,19 +484,30 @@ void ChunkRead::FindFault(Instant now) {
       // The leader's own addition rechecks every data piece, and also finds a member with a wrong checksum.
       Complain(now, source, !whole && object_->is_run() && source.piece < pieces_.size());
       if (whole) GiveUp(source);
-      if (!whole && first_in_doubt == nullptr) first_in_doubt = &source;
+      if (!whole) in_doubt.push_back(ReplicaId{source.location.replica()});
     }
     suspected = true;
   }
-  for (Source& source : sources_)
-    source.in_doubt = &source == first_in_doubt && !KVTARN_MUTANT("doubted_replica_asked_again");
-  if (first_in_doubt != nullptr && !KVTARN_MUTANT("doubted_replica_asked_again"))
-    std::rotate(first_in_doubt, first_in_doubt + 1, std::to_address(sources_.end()));
+  if (!KVTARN_MUTANT("doubted_replica_asked_again")) Doubt(in_doubt);
   if (suspected || last_sound == nullptr) return;
   // Each replica is what its node says, yet together they are not the object. Either its writer was at fault,
   // or something else is writing to this buffer, and so to the pieces from which a range was rebuilt.
   Complain(now, *last_sound, true);
   GiveUp(*last_sound);
+}
+
+// The next try does without the first of them, which then goes to the end of the line. With a second parity
+// to spare, it does without the next one too.
+void ChunkRead::Doubt(std::span<const ReplicaId> suspects) {
+  for (Source& source : sources_) source.in_doubt = false;
+  std::bitset<kMaxPieces> supplied;
+  for (const Source& source : sources_) supplied[source.piece] = supplied[source.piece] || source.usable();
+  const size_t spare = supplied.count() > pieces_.size() + 1 ? 2 : 1;
+  for (const ReplicaId suspect : suspects.first(std::min(spare, suspects.size()))) {
+    Source* source = FindSource(suspect);
+    source->in_doubt = true;
+    std::rotate(source, source + 1, std::to_address(sources_.end()));
+  }
 }
 
 void ChunkRead::Complain(Instant now, const Source& source, bool does_not_add_up) {
@@ -479,14 +524,14 @@ void ChunkRead::Complain(Instant now, const Source& source, bool does_not_add_up
 
 // Whether the sources that are left can supply every block that has not landed.
 bool ChunkRead::Readable() const {
-  std::array<bool, kMaxDataPieces + 1> supplied{};
+  std::array<bool, kMaxPieces> supplied{};
   for (const Source& source : sources_) supplied[source.piece] |= source.usable();
   const size_t k = pieces_.size();
   size_t unsupplied = 0;
   for (size_t piece = 0; piece < k; ++piece) {
     unsupplied += !supplied[piece] && std::ranges::any_of(pieces_[piece].blocks, IsLacking);
   }
-  return unsupplied <= (supplied[k] ? 1 : 0);
+  return std::cmp_less_equal(unsupplied, std::ranges::count(std::span(supplied).subspan(k), true));
 }
 
 void ChunkRead::Reconsider() {

@@ -7,6 +7,9 @@
 // row of blocks. A block can come from any replica of its piece. If there is parity, it can also come
 // from the same block of that, once the same block of every other data piece has landed.
 //
+// A block that two pieces lack takes three steps, and no memory but the buffer. The second parity is *parked*
+// in the place of one. With that, the first parity gives the other. Only one is lacking then.
+//
 // No block is ever asked of two sources at once, since a bad one could overwrite bytes that had already been
 // summed. A block that has landed stays as it is until its whole chunk starts over, with nothing on its way.
 //
@@ -60,6 +63,9 @@ struct Chunk {
 
 class ChunkRead {
  public:
+  // How a range's bytes are come by.
+  enum class Way : uint8_t { kAsTheyAre, kRebuilt, kParked, kRebuiltBesideParked };
+
   // Blocks of one data piece, and the replica that can supply them.
   struct Range {
     ReplicaId replica;
@@ -70,8 +76,10 @@ class ChunkRead {
     uint32_t piece;
     uint32_t first_block;
     uint32_t blocks;
+    Way way = Way::kAsTheyAre;
+    uint32_t parked_piece = 0;  // With kRebuiltBesideParked.
   };
-  using Ranges = absl::InlinedVector<Range, kMaxDataPieces>;
+  using Ranges = absl::InlinedVector<Range, kDataPiecesPerParity>;
 
   ChunkRead(Context& context, uint32_t depth) : context_(context), depth_(depth) {}
 
@@ -134,8 +142,9 @@ class ChunkRead {
   uint64_t wanted_bytes() const { return wanted_bytes_; }
 
  private:
-  // A block is unneeded if no chunk lacks it, and deferred until its chunk is admitted.
-  enum class Block : uint8_t { kUnneeded, kDeferred, kWanted, kAsked, kLanded };
+  // A block is unneeded if no chunk lacks it, and deferred until its chunk is admitted. A parked one is
+  // wanted too, and is pinned while a transfer reads the parity that lies in its place.
+  enum class Block : uint8_t { kUnneeded, kDeferred, kWanted, kParked, kPinned, kAsked, kLanded };
 
   struct Piece {
     absl::InlinedVector<Block, 16> blocks;
@@ -144,7 +153,7 @@ class ChunkRead {
   struct Source {
     wire::Location location;
     KnownNode* node;
-    uint32_t piece;  // The parity's number is k.
+    uint32_t piece;  // The parities' numbers begin at k.
     Instant lease_until = {};
     bool listed = true;     // By the latest lookup.
     bool was_left = false;  // For being late, and it has delivered no range since.
@@ -157,9 +166,11 @@ class ChunkRead {
     uint64_t bytes_given = 0;
     Checksum sum_given = {};
     Checksum stored_sum = {};
-    wire::SignedPlan plan = {};  // For a relay: the latest that names it.
+    bool may_have_given_twice = false;  // As a parity does for two pieces. Its sum then shows nothing.
+    wire::SignedPlan plan = {};         // For a relay: the latest that names it.
 
     bool usable() const;
+    void ForgetGiven();
   };
 
   // The lower, the better the source.
@@ -167,12 +178,18 @@ class ChunkRead {
   Standing StandingOf(Instant now, const Source* source) const;
   const Source* BestSource(Instant now, uint32_t piece, std::optional<ReplicaId> except = {}) const;
   const Source* WeakestForParity(Instant now, const Range& range) const;
-  bool OthersLanded(uint32_t piece, uint32_t block) const;
+  bool OthersLanded(uint32_t piece, uint32_t block, std::optional<uint32_t> except = {}) const;
+  // Nothing if the block has to wait. `fellow` is the other piece that is being rebuilt, if there are two.
+  std::optional<Way> WayToRebuild(uint32_t piece, uint32_t block, std::optional<uint32_t> fellow) const;
+  void Doubt(std::span<const ReplicaId> suspects);
   bool Readable() const;
   Source* FindSource(ReplicaId replica);
   void Mark(const Range& range, uint32_t from_block, Block state);
   void Mark(const Chunk& chunk, Block state);
+  void MarkParked(const Range& range, Block state);
+  void PrepareToRebuild(const Range& range, const Source& source, ReadPart& part);
   void Set(Block& block, uint64_t bytes, Block state);
+  static bool IsWanted(Block block) { return block == Block::kWanted || block == Block::kParked; }
   static bool IsLacking(Block block) { return block != Block::kUnneeded && block != Block::kLanded; }
   void ChooseMemory(Chunk& chunk, bool may_stage);
   Pieces MemoryOf(uint32_t piece, uint64_t offset, uint64_t length);

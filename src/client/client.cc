@@ -37,6 +37,9 @@ client::Settings Checked(const ClientOptions& options, client::Whereabouts pool)
   Require(!IsPrefixPattern(options.name_space), "a namespace cannot end in *, which makes it a pattern");
   Require(options.replicas >= 0 && options.replicas <= kMaxReplicas, "replicas must be from 1 to ",
           kMaxReplicas);
+  Require(options.parities >= 0 && options.parities <= kMaxParities, "parities must be 1 or ", kMaxParities);
+  Require(options.parities == 0 || options.replicas == 0,
+          "give replicas or parities, not both: whole copies have no parity");
   Require(options.timeout > 0s, "the timeout must be positive");
   Require(options.threads >= 0 && options.threads <= 256, "threads must be from 1 to 256");
   Require(options.max_connections >= 0, "max_connections must be positive, or zero for the default");
@@ -45,6 +48,7 @@ client::Settings Checked(const ClientOptions& options, client::Whereabouts pool)
   return {.seeds = *seeds,
           .pool = std::move(pool),
           .replicas = options.replicas,
+          .parities = options.parities,
           .local_node = options.local_node,
           .machine = net::MachineId(),
           .shares = !options.share_with.empty()};

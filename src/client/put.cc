@@ -1,5 +1,7 @@
 #include "client/put.h"
 
+#include <numeric>
+
 #include "base/check.h"
 #include "base/parity.h"
 #include "base/probe.h"
@@ -72,6 +74,7 @@ void Put::AskForClaim(Instant now, bool renewal) {
     claim.set_unpacked_bytes(unpacked_bytes());
     if (is_run()) claim.set_members(MembersToWire(Members()));
     claim.set_replicas(context_.settings.replicas);
+    claim.set_parities(context_.settings.parities);
     if (!renewal) ListFailedNodes(claim);
     claim.set_group(Raw(*group_));
     claim.set_renewal(renewal);
@@ -243,10 +246,16 @@ WritePart Put::Take(const Copy& copy) {
   targets_[copy.target].taken = true;
   const Object object = FromWire(object_);
   const uint32_t piece = copy.target % object.piece_count();
+  const uint32_t k = object.data_pieces;
+  // A second parity makes its own sums, which show whether it was made of the same bytes as the rest.
   WritePart part{
-      .from = BytesOf(piece % object.data_pieces, object.data_pieces), .stripe = stripe_, .piece = piece};
-  for (uint32_t other = 1; piece == object.data_pieces && other < piece; ++other)
-    part.xor_with.push_back(BytesOf(other, object.data_pieces));
+      .from = BytesOf(piece < k ? piece : 0, k), .stripe = piece <= k ? stripe_ : nullptr, .piece = piece};
+  if (piece >= k) {
+    absl::InlinedVector<uint32_t, kMaxDataPieces> data(k);
+    std::iota(data.begin(), data.end(), 0);
+    for (uint32_t other = 1; other < k; ++other) part.xor_with.push_back(BytesOf(other, k));
+    if (!KVTARN_MUTANT("second_parity_is_the_first")) part.factors = FactorsFor(piece, data);
+  }
   *part.request.mutable_object() = object_;
   *part.request.mutable_target() = targets_[copy.target].target;
   part.request.set_depth(keys_.front()->depth);
@@ -259,7 +268,7 @@ void Put::Finish(Instant now, const Copy& copy, const PartResult& result, bool m
     // The parity's own result may come much later, with the rest of its transfer.
     const wire::TransferStatus status =
         result.orphaned ? stripe_->failure.value_or(wire::BUSY) : result.status;
-    avoid_.push_back((result.orphaned ? targets_.back() : targets_[copy.target]).target.node());
+    avoid_.push_back(targets_[result.orphaned ? object_.data_pieces() : copy.target].target.node());
     turned_away_ |= status == wire::BEHIND;
     return status == wire::BEHIND && !may_retry ? GiveUp() : StartOver(now);
   }
@@ -280,7 +289,7 @@ void Put::Finish(Instant now, const Copy& copy, const PartResult& result, bool m
   }
   ToWire(ChecksumOf(sums, is_run() ? kRunBinding : keys_.front()->key.BindingFor(unpacked_bytes())),
          object_.mutable_checksum());
-  // The last target has the parity or a whole copy, so its write has summed every byte.
+  // The last target has a parity or a whole copy, so its write has summed every byte.
   if (is_run()) object_.set_members(MembersToWire(Members(targets_.back().seal->stride_sums)));
   if (!unhurried_ || pending_request_ != Tag{}) return AskToPublish(now);
   KVTARN_REACHED("publish_waits_for_its_call");

@@ -174,6 +174,9 @@ std::vector<std::string> ServerArguments(const PoolFile& pool, const Process& se
   if (server.role == Role::kMeta) {
     const meta::EtcdAccess etcd = etcd::Access(pool);
     add({"--etcd", absl::StrJoin(etcd.urls, ","), "--replicas", absl::StrCat(pool.spec.replicas)});
+    if (const Shape& shape = pool.spec.shape; shape != Shape{})
+      add({"--parities", absl::StrCat(shape.parities), "--data-pieces",
+           absl::StrCat(shape.most_data_pieces)});
     if (!etcd.tls_dir.empty()) add({"--etcd-tls-dir", etcd.tls_dir});
     add(pool.spec.meta_flags);
   } else {

@@ -28,6 +28,10 @@ void FromJson(const Json& json, PoolFile& pool) {
   pool.spec.memory_bytes = Natural(spec.at("memory"));
   pool.spec.ssd_bytes = Natural(spec.at("ssd"));
   pool.spec.replicas = static_cast<int>(Natural(spec.at("replicas")));
+  if (spec.contains("parities")) {
+    pool.spec.shape = {static_cast<uint32_t>(Natural(spec.at("parities"))),
+                       static_cast<uint32_t>(Natural(spec.at("data_pieces")))};
+  }
   spec.at("meta_flags").get_to(pool.spec.meta_flags);
   spec.at("node_flags").get_to(pool.spec.node_flags);
   pool.spec.tls = spec.value("tls", false);
@@ -70,6 +74,8 @@ Json ToJson(const PoolFile& pool) {
   json["settings"] = {{"memory", pool.spec.memory_bytes},
                       {"ssd", pool.spec.ssd_bytes},
                       {"replicas", pool.spec.replicas},
+                      {"parities", pool.spec.shape.parities},
+                      {"data_pieces", pool.spec.shape.most_data_pieces},
                       {"tls", pool.spec.tls},
                       {"meta_flags", pool.spec.meta_flags},
                       {"node_flags", pool.spec.node_flags},

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/parity.h"
 #include "launch/process.h"
 #include "net/identity.h"
 
@@ -26,6 +27,7 @@ struct PoolSpec {
   // Further arguments for every `kvtarn meta` and every `kvtarn node`, such as "--shards=16".
   std::vector<std::string> meta_flags;
   std::vector<std::string> node_flags;
+  Shape shape = {};
 };
 
 enum class Role { kEtcd, kMeta, kNode };

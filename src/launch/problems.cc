@@ -69,7 +69,9 @@ std::string Shortage(const Survey& survey) {
   uint32_t wanted = 0;
   for (const Survey::Meta& server : survey.meta) {
     const uint32_t usual = server.status.default_replicas();
-    if (server.up) wanted = std::max({wanted, usual == 0 ? 2 : usual, server.status.refused_replicas()});
+    if (server.up)
+      wanted = std::max({wanted, usual == 0 ? 1 + std::max(server.status.default_parities(), 1U) : usual,
+                         server.status.refused_replicas()});
   }
   uint64_t nodes = 0;
   std::set<std::string> racks;
@@ -113,7 +115,7 @@ bool DrainsIntoSharedRacks(const Survey& survey) {
     emptying |= node.up() && node.draining() && node.stats().replicas() > 0;
   }
   // With one rack more, there is always one that the rest of an object's pieces are not in.
-  return emptying && survey.has_labels() && racks.size() <= kMaxDataPieces;
+  return emptying && survey.has_labels() && racks.size() <= kDataPiecesPerParity;
 }
 
 std::vector<std::string> Problems(const Survey& survey) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/parity.h"
 #include "base/timing.h"
 #include "wire/actor.h"
 
@@ -22,6 +23,7 @@ struct MetaConfig {
   uint64_t machine = 0;                            // See net/machine.h.
   bool no_fan_out = false;
   bool keep_leaders = false;  // Never hand a shard over merely to even the load.
+  Shape shape = {};           // Counts only for the server that creates the pool.
 };
 
 }  // namespace kvtarn::meta

@@ -33,6 +33,7 @@ MetaServer::MetaServer(const MetaConfig& config, Random& random, Etcd& etcd, Arc
             if (config.bars_per_pack) shards_->SetBarsPerPack(*config.bars_per_pack);
             shards_->ApplyBackupsWith(backups);
             if (config.no_fan_out) shards_->DisableFanOut();
+            shards_->SetShape(record.shape);
             if (config.least_piece_bytes) shards_->SetLeastPieceBytes(*config.least_piece_bytes);
             for (const auto& [peer, name_space] : std::exchange(early_clients_, {}))
               Greeted(peer, name_space.first, name_space.second);

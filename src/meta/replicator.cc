@@ -65,8 +65,11 @@ void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {
   if (!copies_) {
     KVTARN_LOG(kInfo, "joined the pool", {"shards", record().shards.size()},
                {"replicas", record().default_replicas}, {"servers", record().servers.size()});
-    if (record().shards.size() != config_.shards || record().default_replicas != config_.replicas) {
-      KVTARN_LOG(kWarn, "the pool was created with other --shards or --replicas, and keeps them");
+    if (record().shards.size() != config_.shards || record().default_replicas != config_.replicas ||
+        record().shape != config_.shape) {
+      KVTARN_LOG(kWarn,
+                 "the pool was created with other --shards, --replicas, --parities or --data-pieces, and "
+                 "keeps them");
     }
     witnesses_.Listen(now);
     copies_.emplace(record(), peers_, config_.timing);

@@ -58,6 +58,8 @@ void Shards::DisableFanOut() { server_->fan_out = false; }
 
 void Shards::SetLeastPieceBytes(uint32_t bytes) { server_->placement.set_least_piece_bytes(bytes); }
 
+void Shards::SetShape(const Shape& shape) { server_->placement.set_shape(shape); }
+
 void Shards::Receive(Instant now, const Address& from, const wire::Message& message) {
   server_->now = now;
   Count(message, *counters_);
@@ -236,6 +238,8 @@ void Shards::FillStatus(Instant now, wire::MetaStatus& status) const {
   server_->quotas.List("*", *status.mutable_quotas());
   server_->namespaces.ListMaxAges("*", *status.mutable_max_ages());
   status.set_default_replicas(server_->default_replicas);
+  status.set_default_parities(server_->placement.shape().parities);
+  status.set_most_data_pieces(server_->placement.shape().most_data_pieces);
   auto& gauges = *status.mutable_counters();
   gauges["kept_bytes"] = server_->wished_space.total();
   for (Lane& lane : *lanes_) {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/parity.h"
 #include "base/random.h"
 #include "base/timing.h"
 #include "meta/index/executor.h"
@@ -46,6 +47,7 @@ class Shards : public Replicated {
   void DisableFanOut();
   // For tests, whose objects are tiny.
   void SetLeastPieceBytes(uint32_t bytes);
+  void SetShape(const Shape& shape);
   // For tests, whose Removes are few.
   void SetBarsPerPack(uint32_t count);
   void SetMostBars(uint64_t count);

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/checksum.h"
+#include "base/parity.h"
 #include "base/pieces.h"
 #include "base/time.h"
 #include "wire/actor.h"
@@ -42,9 +43,9 @@ struct Job {
   bool hearsay = false;  // Its times are the word of a narrow token on another machine.
 };
 
-// Shared by the writes of one object's pieces, so that the writer reads each byte once. The parity's write
-// makes all the sums, and the others wait for them. If it ends without them, so do they, as `orphaned`. Only
-// the mover changes this.
+// Shared by the writes of one object's pieces, so that the writer reads each byte once. The first parity's
+// write makes all the sums, and the others wait for them. If it ends without them, so do they, as `orphaned`.
+// Only the mover changes this.
 struct StripeSums {
   std::vector<Checksum> of_data_pieces;
   std::optional<wire::TransferStatus> failure;  // How the parity's write ended, if it made no sums.
@@ -67,6 +68,7 @@ struct ReadPart {
   std::vector<ConstPieces> xor_with = {};
   bool on_ssd = false;  // Its node is then told at once, so that the drive works ahead of the pulls.
   BlockGrid grid = {};
+  Factors factors = {};  // Of what arrives, and then of each of `xor_with`.
 };
 
 struct WritePart {
@@ -76,6 +78,7 @@ struct WritePart {
   std::vector<ConstPieces> xor_with = {};
   std::shared_ptr<StripeSums> stripe = {};  // Without one, the write makes its own sum.
   uint32_t piece = 0;                       // With `stripe`: which data piece this is.
+  Factors factors = {};                     // Of `from`, and then of each of `xor_with`.
 };
 
 // Reads or writes, never both, with one node. Earlier parts are needed first. With neither it is a probe: it

@@ -25,7 +25,7 @@ def garble(file: Path) -> None:
 DAMAGES: dict[str, tuple[str, Callable[[Path], object], str]] = {  # The file, its fate, and the log's words.
     "flipped label": ("pool", flip_first_bit, "is damaged or missing"),
     "lost label": ("pool", Path.unlink, "is damaged or missing"),
-    "later format": ("format", lambda file: file.write_text("4\n4\n"), "has format 4"),
+    "later format": ("format", lambda file: file.write_text("5\n5\n"), "has format 5"),
     "lost catalogue": ("catalogue.db", Path.unlink, "is missing or empty"),
     "garbled catalogue": ("catalogue.db", garble, "is too damaged to be read"),
 }

@@ -5,6 +5,7 @@ import contextlib
 import json
 import signal
 import subprocess
+from collections.abc import Sequence
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -19,10 +20,11 @@ NODES = ("store-a", "store-b", "store-c")
 class Fleet:
     """Starts etcd. A node keeps its SSD in FOLDER/NAME/ssd, and its memory in FOLDER/NAME/memory."""
 
-    def __init__(self, folder: Path, metas: list[str], token: str | None) -> None:
+    def __init__(self, folder: Path, metas: list[str], token: str | None, nodes: Sequence[str] = NODES) -> None:
         self.dir = folder
+        self.nodes = nodes
         self.metas = metas
-        self.addresses = {name: free_address() for name in (*metas, *NODES)}
+        self.addresses = {name: free_address() for name in (*metas, *nodes)}
         self._address = ",".join(self.addresses[name] for name in metas)
         self._token = token
         self._credential = [f"--token={token}"] if token else []
@@ -48,7 +50,7 @@ class Fleet:
         """Returns once the nodes among them listen."""
         for name in names:
             own: list[str] = ["meta", f"--etcd={self.etcd_url}"]
-            if name in NODES:
+            if name in self.nodes:
                 folders = [f"--dir={self.dir / name / 'ssd'}", f"--memory-dir={self.dir / name / 'memory'}"]
                 sizes = ["--memory=4MiB", "--ssd=24MiB", "--ssd-writes-per-day=0"]
                 own = ["node", f"--address={self._address}", *folders, *sizes]
@@ -56,7 +58,7 @@ class Fleet:
             with open(self.dir / f"{name}.log", "a") as log:
                 starts = self.log(name).count("node is serving")
                 self._processes[name] = start(*own, *common, *flags, stdout=log, stderr=log)
-            if name in NODES:
+            if name in self.nodes:
                 self._await_start(name, starts + 1)
 
     def _await_start(self, node: str, count: int) -> None:
@@ -88,14 +90,14 @@ class Fleet:
     def status(self) -> Any:
         return json.loads(self.run("status", "--json", code=None))
 
-    def wait_ready(self, nodes: int = len(NODES)) -> None:
-        """Until every shard has been rebuilt, and has the inventories of so many nodes."""
+    def wait_ready(self, nodes: int | None = None) -> None:
+        """Until every shard has been rebuilt, and has the inventories of so many nodes, or of all."""
 
         def ready() -> bool:
             with contextlib.suppress(json.JSONDecodeError):  # No metadata server listens yet.
                 status = self.status()
                 attached = sum(node["up"] and not node["unattached_shards"] for node in status["nodes"])
-                return bool(status["ready"]) and attached == nodes
+                return bool(status["ready"]) and attached == (len(self.nodes) if nodes is None else nodes)
             return False
 
         wait_until(ready, "the pool to be ready", timeout=120)

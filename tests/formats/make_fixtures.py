@@ -4,7 +4,7 @@ import contextlib
 import signal
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -71,7 +71,7 @@ def places_of(fleet: Fleet, item: Item) -> list[str]:
 
 
 def push_to_ssd(fleet: Fleet, items: list[Item]) -> None:
-    for i in range(160):
+    for i in range(160 * len(fleet.nodes) // len(NODES)):
         put(fleet, Item("filler", f"filler-{i}", 128 * KIB))
     wait_until(
         lambda: all("SSD of" in place for item in items for place in places_of(fleet, item)), "the demotions"
@@ -91,13 +91,13 @@ def clear(pool: StoredPool, pattern: str) -> None:
 
 
 @contextlib.contextmanager
-def new_fixture(name: str, metas: list[str], shards: int) -> Iterator[StoredPool]:
+def new_fixture(name: str, metas: list[str], shards: int, nodes: Sequence[str] = NODES, flags: Sequence[str] = ()) -> Iterator[StoredPool]:
     with (
         tempfile.TemporaryDirectory() as folder,
-        contextlib.closing(Fleet(Path(folder), metas, TOKEN)) as fleet,
+        contextlib.closing(Fleet(Path(folder), metas, TOKEN, nodes)) as fleet,
     ):
-        fleet.start(*metas, flags=(f"--shards={shards}",))
-        fleet.start(*NODES)
+        fleet.start(*metas, flags=(f"--shards={shards}", *flags))
+        fleet.start(*nodes)
         fleet.wait_ready()
         pool = StoredPool(fleet, [], {})
         yield pool
@@ -169,8 +169,28 @@ def make_absent(name: str) -> None:
         fleet.stop(*fleet.metas, number=signal.SIGTERM)
 
 
+def make_two_parities(name: str) -> None:
+    """Objects of 8 + 2 pieces, and runs and packed ones of fewer, on SSD and in kept memory."""
+    nodes = [f"store-{letter}" for letter in "abcdefghijk"]
+    with new_fixture(name, ["meta-a"], shards=1, nodes=nodes, flags=["--parities=2"]) as pool:
+        fleet = pool.fleet
+        for tier in ("ssd", "memory"):
+            items = [put(fleet, Item("chat/model", f"{tier}-{i}", 2 * MIB + 1), None) for i in range(3)]
+            items.append(put(fleet, Item("chat/model", f"{tier}-small", SMALL), None))
+            items += put_run(fleet, "chat/model", f"{tier}-run", 300 * KIB + 1, None)
+            items += [item for item in put_packed(fleet, "chat/model", tier) if item.key.endswith("pieces")]
+            if tier == "ssd":
+                push_to_ssd(fleet, items)
+            pool.items += items
+        fleet.stop(*nodes, number=signal.SIGTERM)
+        fleet.stop(*fleet.metas, number=signal.SIGTERM)
+
+
 if __name__ == "__main__":
     (release,) = sys.argv[1:]
+    if release == "format4":
+        make_two_parities(f"{release}-stopped")
+        sys.exit()
     make_whole(f"{release}-stopped", signal.SIGTERM)
     make_whole(f"{release}-killed", signal.SIGKILL)
     if release in COMMITS:

@@ -83,11 +83,12 @@ class StoredPool:
         manifest = {
             "metas": {meta: self.fleet.addresses[meta] for meta in self.fleet.metas},
             "etcd": {key.decode("latin-1"): value.hex() for key, value in self.fleet.dump_etcd().items()},
+            "nodes": self.fleet.nodes,
             "quotas": self.quotas,
             "items": [dataclasses.asdict(item) for item in self.items],
         }
         files = {_MANIFEST: json.dumps(manifest, indent=1).encode()}
-        for node in NODES:
+        for node in self.fleet.nodes:
             for path in sorted((self.fleet.dir / node).glob("*/*")):
                 files[str(path.relative_to(self.fleet.dir))] = path.read_bytes()
         with tarfile.open(FIXTURES / f"{name}.tar.xz", "w:xz") as archive:
@@ -106,7 +107,7 @@ class StoredPool:
         for image in folder.glob("*/memory"):
             claim_for_this_machine(image, image.parent.name, TOKEN, stopped_for_s)
 
-        fleet = Fleet(folder, list(manifest["metas"]), token)
+        fleet = Fleet(folder, list(manifest["metas"]), token, manifest.get("nodes", NODES))
         moves = {old.encode(): fleet.addresses[meta].encode() for meta, old in manifest["metas"].items()}
         fleet.fill_etcd(
             {

@@ -23,12 +23,12 @@ def test_unsigned_memory_is_refused_once_the_first_rebuild_is_over(load: Load) -
 
 def test_memory_of_a_later_format_stops_the_node_and_is_left_alone(load: Load) -> None:
     image = load("3cd7f4d-stopped").fleet.dir / NODES[0] / "memory"
-    format_4 = b"\x50\x04"
-    write_table(image, format_4)
+    format_5 = b"\x50\x05"
+    write_table(image, format_5)
     before = {path: path.read_bytes() for path in image.iterdir()}
     where = [f"--listen={free_address()}", f"--address={free_address()}", f"--memory-dir={image}"]
     error = run("node", f"--name={NODES[0]}", "--memory=4MiB", *where, code=3, timeout=30).stderr
-    assert "has format 4" in error
+    assert "has format 5" in error
     assert f"kvtarn release-memory {image}" in error
     assert {path: path.read_bytes() for path in image.iterdir()} == before
     run("release-memory", image)

@@ -210,7 +210,7 @@ void History::SawStored(const Request& request) {
       confirmed.push_back(replica);
   }
   if (confirmed.size() < object.wanted_replicas ||
-      (object.data_pieces > 1 && CountPieces(confirmed) <= object.data_pieces)) {
+      (object.data_pieces > 1 && CountPieces(confirmed) < object.wanted_replicas)) {
     scheduler_.Fail("stored", "only ", confirmed.size(), " nodes know of object ", Raw(object.id));
   }
   object.stored = true;
@@ -361,7 +361,7 @@ bool History::MayHaveLacked(const Sighting& sighting, const Nodes& hidden) {
            (std::ranges::any_of(object.replicas, lost_here) &&
             std::ranges::none_of(sighting.replicas, stays));
   };
-  const uint32_t spare_pieces = object.data_pieces > 1;
+  const uint32_t spare_pieces = object.parities();
   uint32_t lost_pieces = 0;
   for (uint32_t piece = 0; piece < object.data_pieces + spare_pieces; ++piece)
     lost_pieces += may_have_lost_piece(piece);

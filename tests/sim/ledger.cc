@@ -18,7 +18,7 @@ std::vector<Key> KeysOf(const wire::Key& key, const std::string& members) {
 }
 
 uint32_t ReplicaFacts::piece() const {
-  return object == nullptr || object->data_pieces == 1 ? 0 : Raw(id) % (object->data_pieces + 1);
+  return object == nullptr || object->data_pieces == 1 ? 0 : Raw(id) % object->wanted_replicas;
 }
 
 const std::vector<std::byte>& ReplicaFacts::RightBytes() const {
@@ -26,12 +26,16 @@ const std::vector<std::byte>& ReplicaFacts::RightBytes() const {
   if (object->pieces.empty()) {
     const auto stored = object->packed ? &PutFacts::packed : &PutFacts::bytes;
     const size_t length = ((object->puts.front()->*stored).size() + count - 1) / count;
-    object->pieces.assign(count + 1, std::vector<std::byte>(length * object->puts.size()));
+    object->pieces.assign(count + 2, std::vector<std::byte>(length * object->puts.size()));
     for (size_t member = 0; member < object->puts.size(); ++member) {
       const std::vector<std::byte>& whole = object->puts[member]->*stored;
       for (size_t at = 0; at < whole.size(); ++at) {
         const size_t place = member * length + at % length;
         object->pieces[count][place] ^= object->pieces[at / length][place] = whole[at];
+        std::byte multiple = whole[at];
+        for (size_t i = 0; i < at / length; ++i)
+          multiple = multiple << 1 ^ (multiple >= std::byte{0x80} ? std::byte{0x1d} : std::byte{});
+        object->pieces[count + 1][place] ^= multiple;
       }
     }
   }

@@ -82,6 +82,7 @@ struct ObjectFacts {
   Time listed_at = kNotYet;    // In an inventory.
   Time proposed_at = kNotYet;  // For eviction.
 
+  uint32_t parities() const { return data_pieces > 1 ? wanted_replicas - data_pieces : 0; }
   // Null if it does not have the key, or has not been sent.
   PutFacts* PutOf(const Key& of) const;
   // Whether a Remove or a Clear that began then must end it for this key. A Put's later attempts bear the

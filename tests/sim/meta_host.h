@@ -26,10 +26,10 @@ class MetaHost final : public Process {
   Actor& Boot() override {
     const Settings& settings = stage_.settings;
     random_.emplace(scheduler_.random().Next());
-    server_.emplace(
-        meta::MetaConfig{name(), name(), settings.shards, settings.replicas, settings.timing,
-                         settings.least_piece_bytes, settings.bars_per_pack, settings.lanes, machine},
-        *random_, etcd_, etcd_);
+    server_.emplace(meta::MetaConfig{name(), name(), settings.shards, settings.replicas, settings.timing,
+                                     settings.least_piece_bytes, settings.bars_per_pack, settings.lanes,
+                                     machine, /*no_fan_out=*/false, /*keep_leaders=*/false, settings.shape},
+                    *random_, etcd_, etcd_);
     server_->Greeted("a client of the limited tenant", kLimitedNamespace, kLimitedName);
     return *server_;
   }

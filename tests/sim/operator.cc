@@ -25,6 +25,8 @@ Settings Operator::DrawSettings(uint64_t seed) {
     settings.memory_bytes = 4 * settings.object_bytes;
     settings.ssd_bytes = 3 * kMostObjects * node::kSectorBytes;
   }
+  if (settings.replicas == 0 && settings.nodes >= 6 && dice.Chance(0.4))
+    settings.shape = {.parities = 2, .most_data_pieces = dice.Chance(0.3) ? 4u : 0u};
   return settings;
 }
 

@@ -140,11 +140,12 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
   }
   // Reading every key would take longer than the rest of the run.
   for (const Item& item : std::span(items).first(std::min<size_t>(items.size(), 6))) {
-    // No object can be stored under a quota that is smaller than it is. Parity takes no more than a second
-    // copy.
+    // No object can be stored under a quota that is smaller than it is. A parity takes no more than a copy.
     const uint32_t copies =
         client.settings.replicas != 0 ? client.settings.replicas : world.settings.replicas;
-    const uint64_t space = item.size_bytes * (copies != 0 ? copies : 2);
+    const uint32_t parities =
+        client.settings.parities != 0 ? client.settings.parities : world.settings.shape.parities;
+    const uint64_t space = item.size_bytes * (copies != 0 ? copies : 1 + parities);
     const auto refusals = [&] {
       uint64_t total = 0;
       for (const MetaHost& server : world.metas) {
@@ -179,6 +180,7 @@ void CheckRecovery(World& world, const std::vector<Item>& items) {
   if (world.settings.replicas == 0) {
     client.Kill();
     client.settings.replicas = 2;
+    client.settings.parities = 0;
     client.Start();
   }
   Item giant = world.NewItem();

@@ -81,6 +81,10 @@ Settings Settings::Draw(uint64_t seed) {
     settings.keepers = dice.Chance(0.7) ? 1 : 2;
     settings.near_bytes = settings.object_bytes * dice.Between(1, dice.Chance(0.5) ? 6 : 24);
   }
+  if (pieces && settings.nodes >= 4 && dice.Chance(0.4)) {
+    settings.shape = {.parities = 2, .most_data_pieces = dice.Chance(0.3) ? 4u : 0u};
+    settings.nodes += dice.Between(1, dice.Chance(0.3) ? 6 : 2);
+  }
   return settings;
 }
 
@@ -92,11 +96,11 @@ std::string Settings::Describe() const {
   const auto ms = [](Duration duration) { return duration / 1ms; };
   return absl::StrCat(metas, " metas, ", nodes, " nodes of ", memory_bytes, "+", drives, "x", ssd_bytes,
                       " bytes in ", racks, " racks, ", clients, " clients, ", shards, " shards, ", lanes,
-                      " lanes, ", replicas, " replicas, groups of ", group_keys, packs ? ", packed" : "",
-                      near != Near::kNone ? ", near copies" : "", "; in ms: max_lease ", ms(timing.max_lease),
-                      ", grace ", ms(timing.grace), ", claim_term ", ms(timing.claim_term), ", node_absent ",
-                      ms(timing.node_absent), ", copy_silence ", ms(timing.copy_silence), ", resend ",
-                      ms(timing.resend));
+                      " lanes, ", replicas, " replicas, ", shape.parities, " parities, groups of ",
+                      group_keys, packs ? ", packed" : "", near != Near::kNone ? ", near copies" : "",
+                      "; in ms: max_lease ", ms(timing.max_lease), ", grace ", ms(timing.grace),
+                      ", claim_term ", ms(timing.claim_term), ", node_absent ", ms(timing.node_absent),
+                      ", copy_silence ", ms(timing.copy_silence), ", resend ", ms(timing.resend));
 }
 
 }  // namespace kvtarn::sim

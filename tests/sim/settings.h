@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/checksum.h"
+#include "base/parity.h"
 #include "base/timing.h"
 #include "peer/schedule.h"
 #include "sim/ports.h"
@@ -43,6 +44,7 @@ struct Settings {
   uint32_t keepers = 1;
   uint64_t near_bytes = 8000;  // Of each region.
   Port port;                   // Of every process, when no fault has changed it.
+  Shape shape = {};
 };
 
 }  // namespace kvtarn::sim

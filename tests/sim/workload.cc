@@ -49,6 +49,8 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
   for (ClientHost& client : world.clients) {
     if (dice_.Chance(0.3))
       client.settings.replicas = static_cast<int>(dice_.Between(1, std::min(settings.nodes, 3u)));
+    if (settings.shape.parities > 1 && client.settings.replicas == 0 && dice_.Chance(0.3))
+      client.settings.parities = static_cast<int>(dice_.Between(1, 2));
     if (dice_.Chance(0.5)) client.settings.local_node = dice_.Pick(world.nodes).name();
     if (dice_.Chance(namespaces_ == Raw(kLimitedNamespace) ? 0.9 : 0.2))
       client.party = {.tenant = dice_.Between(1, 2), .token = 1 + client.index()};

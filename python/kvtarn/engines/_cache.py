@@ -31,6 +31,7 @@ class Settings:
     # keeps servers apart and you know it to be harmless for your model. See journal/engine-adapters.md.
     harmless: Sequence[str] = ()
     replicas: int | None = None
+    parities: int | None = None
     timeout: float = 5.0
     lookup_timeout: float = 0.5
     local_node: str | None = None
@@ -168,6 +169,7 @@ class Cache:
             token_file=None if token else os.environ.get("KVTARN_TOKEN_FILE"),
             tls_dir=os.environ.get("KVTARN_TLS_DIR"),
             local_node=settings.local_node,
+            parities=settings.parities,
             **sharing,
         )
         self._lookup_timeout, self._packs = settings.lookup_timeout, settings.packing

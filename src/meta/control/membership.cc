@@ -75,6 +75,7 @@ void Membership::Enrol(PoolRecord& next) {
   if (next.id == PoolId{}) {
     next.id = random_.NewId<PoolId>();
     next.default_replicas = config_.replicas;
+    next.shape = config_.shape;
     next.shards.resize(config_.shards);
   }
   // If a server shares only the name, that may be a mistake.

@@ -151,6 +151,8 @@ std::string Serialize(const PoolRecord& record) {
   pool.set_id(Raw(record.id));
   pool.set_version(record.version);
   pool.set_default_replicas(record.default_replicas);
+  pool.set_further_parities(record.shape.parities - 1);
+  pool.set_most_data_pieces(record.shape.most_data_pieces);
   for (const ServerRecord& server : record.servers) {
     auto& out = *pool.add_servers();
     out.set_name(server.name);
@@ -219,12 +221,14 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
   const PoolId id{pool.format() == kFormat ? pool.id() : pool.id_in_format_1()};
   std::optional<Eras> eras = ReadEras(pool);
   if (id == PoolId{} || !eras || pool.version() <= std::max(pool.held_before(), pool.newest_lost()) ||
-      pool.shards().empty() || pool.shards_size() > int{kMaxShards}) {
+      pool.shards().empty() || pool.shards_size() > int{kMaxShards} ||
+      pool.further_parities() >= uint32_t{kMaxParities}) {
     return std::nullopt;
   }
   PoolRecord record{.id = id,
                     .version = pool.version(),
                     .default_replicas = pool.default_replicas(),
+                    .shape = {1 + pool.further_parities(), pool.most_data_pieces()},
                     .eras = *std::move(eras),
                     .known_restores = {pool.known_restores().begin(), pool.known_restores().end()},
                     .held_before = pool.held_before(),

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/parity.h"
 #include "meta/control/max_ages.h"
 #include "meta/control/node_order.h"
 #include "meta/replicated.h"
@@ -77,6 +78,7 @@ struct PoolRecord {
   PoolId id{};
   uint64_t version = 0;  // Zero until the pool exists; grows with every swap (eras.h).
   uint32_t default_replicas = 0;
+  Shape shape = {};
   std::vector<ServerRecord> servers;
   std::vector<ShardRecord> shards;
   NodeOrders orders;

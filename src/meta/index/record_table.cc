@@ -89,7 +89,7 @@ uint32_t RecordTable::UnpackedBytesOf(const Row& row) const {
 Record RecordTable::OutlineOf(const Row& row) const {
   return {.object = {.size_bytes = row.size_less_one + 1U,
                      .wanted_replicas = row.wanted_replicas,
-                     .data_pieces = row.data_pieces,
+                     .data_pieces = row.data_pieces_less_one + 1U,
                      .member_count = row.member_count},
           .dropped = DroppedOf(row)};
 }
@@ -103,7 +103,7 @@ Record RecordTable::At(Position position) const {
                            .id = row.id,
                            .size_bytes = row.size_less_one + 1U,
                            .wanted_replicas = static_cast<uint32_t>(row.wanted_replicas),
-                           .data_pieces = row.data_pieces,
+                           .data_pieces = row.data_pieces_less_one + 1U,
                            .group = row.group,
                            .checksum = row.checksum,
                            .member_count = row.member_count,
@@ -202,7 +202,7 @@ void RecordTable::Fill(Position position, const Record& record) {
   row.id = object.id;
   row.checksum = object.checksum;
   row.size_less_one = object.size_bytes - 1;
-  row.data_pieces = object.data_pieces;
+  row.data_pieces_less_one = object.data_pieces - 1;
   row.group = object.group;
   row.space = spaces_.Join(object, Holdings::Of(OutlineOf(row)));
   row.uses = std::min(record.uses, kMostUses);

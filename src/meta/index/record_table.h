@@ -62,7 +62,7 @@ class RecordTable {
  private:
   friend class Prefetcher;
 
-  static constexpr size_t kInlineReplicas = kMaxDataPieces + 1;
+  static constexpr size_t kInlineReplicas = kDataPiecesPerParity + 1;
   static constexpr uint32_t kNoExtra = (1 << 28) - 1;
 
   // A replica's slot and tier, and whether it is unconfirmed. The row has no other room for the record's
@@ -90,14 +90,14 @@ class RecordTable {
     GroupId group;
     uint32_t size_less_one : 28;
     uint32_t packed : 1;
-    uint32_t data_pieces : 3;
+    uint32_t data_pieces_less_one : 3;
     uint32_t first_extra : 28;
     uint32_t uses : 4;
     PackedPlace places[kInlineReplicas];
     uint8_t member_count : 7;
     uint8_t has_dropped : 1;
   };
-  static_assert(sizeof(Row) == 128 && kMaxObjectBytes <= 1 << 28);
+  static_assert(sizeof(Row) == 128 && kMaxObjectBytes <= 1 << 28 && kMaxDataPieces <= 1 << 3);
 
   // A replica beyond the fifth.
   struct Extra {

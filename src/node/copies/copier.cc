@@ -12,6 +12,33 @@ const wire::Location& SourceOf(const wire::CopyOrder& order, size_t index) {
   return index == 0 ? order.source() : order.xor_with(static_cast<int>(index - 1));
 }
 
+std::vector<uint32_t> PiecesOfSources(const wire::CopyOrder& order) {
+  const Object object = FromWire(order.object());
+  std::vector<uint32_t> pieces(1 + order.xor_with().size());
+  for (size_t i = 0; i < pieces.size(); ++i)
+    pieces[i] = object.PieceOf(ReplicaId{SourceOf(order, i).replica()});
+  return pieces;
+}
+
+// The writer's checksum is made from the sums of all the data pieces. So one that is neither a source nor
+// wanted has to be made too, in the same memory and for its sum alone (R13).
+std::vector<uint32_t> PiecesToMake(const wire::CopyOrder& order) {
+  const Object object = FromWire(order.object());
+  std::vector<uint32_t> pieces = {object.PieceOf(ReplicaId{order.replica()})};
+  const std::vector<uint32_t> known = PiecesOfSources(order);
+  for (uint32_t piece = 0; known.size() > 1 && piece < object.data_pieces; ++piece) {
+    if (piece != pieces.front() && std::ranges::count(known, piece) == 0) pieces.push_back(piece);
+  }
+  return pieces;
+}
+
+// Whether the sources of a piece that is to be rebuilt are enough different pieces, in order.
+bool HasSoundSources(const wire::CopyOrder& order) {
+  const std::vector<uint32_t> known = PiecesOfSources(order);
+  return FromWire(order.object()).HasValidSize() && known.size() == order.object().data_pieces() &&
+         std::ranges::adjacent_find(known, std::greater_equal<>()) == known.end();
+}
+
 }  // namespace
 
 void Copier::Begin(Instant now, const wire::CopyOrder& order) {
@@ -25,6 +52,7 @@ void Copier::Begin(Instant now, const wire::CopyOrder& order) {
   copies_[id] = {.order = order,
                  .ordered_at = now,
                  .reservation = std::move(reservation),
+                 .to_make = PiecesToMake(order),
                  .next_report = now + timing_.claim_term / 4};
 }
 
@@ -32,8 +60,7 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
   const ReplicaId id{order.replica()};
   if (order.purpose() != wire::CopyOrder::CHANGE_TIER) {
     if (order.tier() != wire::MEMORY) return nullptr;
-    const size_t sources = 1 + order.xor_with().size();
-    if (sources > 1 && sources != order.object().data_pieces()) return nullptr;
+    if (!order.xor_with().empty() && !HasSoundSources(order)) return nullptr;
     auto reservation = reservation_queue_.Begin(now, id, FromWire(order.object()), Urgency::kRepair, {});
     if (!reservation) return nullptr;
     reservation->replica().cold = order.source().tier() == wire::SSD;
@@ -160,12 +187,18 @@ void Copier::Fetch(Copy& copy) {
   const ReplicaId id{order.replica()};
   const wire::Location& source = SourceOf(order, copy.fetched_sums.size());
   ReadPart part{.into = copy.reservation->bytes(), .grid = FromWire(order.object()).grid()};
-  if (!copy.fetched_sums.empty()) part.xor_with = {AsConst(part.into)};
+  if (const size_t index = copy.fetched_sums.size(); index > 0) {
+    // The first source lands as it is, and gets its factor when the second comes.
+    const Factors factors = FactorsFor(copy.to_make.back(), PiecesOfSources(order));
+    part.xor_with = {AsConst(part.into)};
+    part.factors = {factors[index], index == 1 ? factors[0] : uint8_t{1}};
+  }
   *part.request.mutable_key() = order.object().key();
   part.request.set_replica(source.replica());
   part.request.set_length(PieceBytesOf(order.object()));
 
-  const uint64_t sources_left = 1 + order.xor_with().size() - copy.fetched_sums.size();
+  const uint64_t sources_left =
+      copy.to_make.size() * (1 + order.xor_with().size()) - copy.fetched_sums.size();
   Transfer transfer{.node = source.node(),
                     .job = {.id = order.replica(),
                             .kind = wire::Job::REPAIR,
@@ -201,44 +234,52 @@ void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
   } else if (copy.transfer->cancelled && copy.transfer->history.QuietFor(now) >= timing_.write_stall) {
     patience_.GaveUpOn(now, source.node());
   }
-  if (whole && result.sum == result.stored_sum && reservation->state() == Reservation::State::kOpen) {
-    copy.fetched_sums.push_back(result.sum);
-    if (std::ssize(copy.fetched_sums) <= order.xor_with_size()) {
+  // A source must give the same bytes in each pass, or the check of one would say nothing of the next.
+  std::optional<Checksum>& known_sum =
+      copy.sums.at(FromWire(order.object()).PieceOf(ReplicaId{source.replica()}));
+  const bool sound = result.sum == result.stored_sum && result.sum == known_sum.value_or(result.sum);
+  if (whole && sound && reservation->state() == Reservation::State::kOpen) {
+    known_sum = copy.fetched_sums.emplace_back(result.sum);
+    if (std::ssize(copy.fetched_sums) > order.xor_with_size()) {
+      copy.sums.at(copy.to_make.back()) = result.xored_sum;
+      copy.to_make.pop_back();
+      copy.fetched_sums.clear();
+    }
+    if (!copy.to_make.empty()) {
+      if (copy.fetched_sums.empty()) KVTARN_REACHED("piece_rebuilt_for_its_sum");
       reservation->Advanced(now);
       copy.reservation = std::move(reservation);
       copy.transfer.reset();
       return;
     }
-    if (order.xor_with().empty() || AddsUp(copy, result.xored_sum)) {
+    if (order.xor_with().empty() || AddsUp(copy)) {
       table_.Seal(reservation->replica(), order.xor_with().empty() ? result.sum : result.xored_sum);
       copy.next_report = now;
       return;
     }
     // Every source is what its node says it is, so no recheck would find the fault. The sources are in the
-    // order of their pieces, which makes this one the parity if that was among them.
+    // order of their pieces, which makes this one a parity if any was among them.
     KVTARN_REACHED("rebuilt_piece_does_not_add_up");
     Complain(order, source, /*wrong_object=*/true);
   }
 
   KVTARN_REACHED("copy_failed");
   Report(order, wire::CopyProgress::FAILED);
-  const bool bad_source = (whole && result.sum != result.stored_sum) || result.status == wire::NO_REPLICA ||
-                          result.status == wire::DAMAGED;
+  const bool bad_source =
+      (whole && !sound) || result.status == wire::NO_REPLICA || result.status == wire::DAMAGED;
   if (bad_source) Complain(order, source, /*wrong_object=*/false);
 }
 
 // Whether the data pieces, the rebuilt one among them, are those that the writer's checksum was made from
 // (R13).
-bool Copier::AddsUp(const Copy& copy, const Checksum& rebuilt_sum) const {
+bool Copier::AddsUp(const Copy& copy) const {
   KVTARN_REACHED("piece_rebuilt");
   const Object object = FromWire(copy.order.object());
-  std::vector<Checksum> sums(object.piece_count());
-  sums[object.PieceOf(ReplicaId{copy.order.replica()})] = rebuilt_sum;
-  for (size_t i = 0; i < copy.fetched_sums.size(); ++i) {
-    sums[object.PieceOf(ReplicaId{SourceOf(copy.order, i).replica()})] = copy.fetched_sums[i];
-  }
-  return MatchesPieces(object.checksum, std::span(sums).first(object.data_pieces)) ||
-         KVTARN_MUTANT("rebuilt_piece_unchecked");
+  std::vector<Checksum> sums(object.data_pieces);
+  for (size_t piece = 0; piece < sums.size(); ++piece) sums[piece] = copy.sums.at(piece).value_or(Checksum{});
+  const bool lacks_two = copy.sums.at(object.data_pieces) && copy.sums.at(object.data_pieces + 1);
+  return MatchesPieces(object.checksum, sums) || KVTARN_MUTANT("rebuilt_piece_unchecked") ||
+         (lacks_two && KVTARN_MUTANT("one_of_two_lost_pieces_unchecked"));
 }
 
 void Copier::Complain(const wire::CopyOrder& order, const wire::Location& source, bool wrong_object) {

@@ -47,7 +47,11 @@ class Copier {
     std::unique_ptr<Reservation> reservation;
     std::optional<WatchedTransfer> transfer;
     bool on_disk = false;                // The disk is at work on it, and pins both ends for itself.
-    std::vector<Checksum> fetched_sums;  // One for each source that has arrived.
+    std::vector<Checksum> fetched_sums;  // One for each source that has arrived in this pass.
+    // The pieces that it has yet to make, a pass for each, and the next one last.
+    std::vector<uint32_t> to_make = {};
+    // By piece: of the sources and of what earlier passes have made.
+    std::array<std::optional<Checksum>, kMaxPieces> sums = {};
     Instant next_report;
     Duration spent = {};  // From the order until bytes last came.
   };
@@ -61,7 +65,7 @@ class Copier {
   void Fetch(Copy& copy);
   void Watch(Instant now, Copy& copy);
   void Fetched(Instant now, ReplicaId id, const PartResult& result);
-  bool AddsUp(const Copy& copy, const Checksum& rebuilt_sum) const;
+  bool AddsUp(const Copy& copy) const;
   void Complain(const wire::CopyOrder& order, const wire::Location& source, bool wrong_object);
   void Report(const wire::CopyOrder& order, wire::CopyProgress::State state);
   bool TicketHolds(const wire::CopyOrder& order) const;

@@ -144,7 +144,7 @@ void ReadCall::OnGrant(Instant now, uint64_t until) {
   }
   ReadPart& read = part_.read();
   if (landing() == nullptr)
-    LandIn(std::move(read.into), read.grid, read.request.offset(), std::move(read.xor_with));
+    LandIn(std::move(read.into), read.grid, read.request.offset(), std::move(read.xor_with), read.factors);
   Pull(now, until);
   connection()->OfferPing(now);
 }
@@ -230,7 +230,8 @@ void WriteCall::Resume(Instant now) {
 void WriteCall::PrepareSums() {
   const BlockGrid grid = GridOf(part_.write().request);
   if (is_parity_) {
-    supply_->parity.emplace(std::move(part_.write().xor_with), 0, /*sum_inputs=*/true, grid);
+    supply_->parity.emplace(std::move(part_.write().xor_with), 0, /*sum_inputs=*/true, grid,
+                            part_.write().factors);
   } else if (!stripe_ || !stripe_->promised) {
     supply_->summer.emplace(0, size(), grid);
   }

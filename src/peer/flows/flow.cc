@@ -88,9 +88,10 @@ void Flow::End(Instant now) {
   Retire();
 }
 
-void Inflow::LandIn(Pieces into, BlockGrid grid, uint64_t offset, std::vector<ConstPieces> xor_with) {
+void Inflow::LandIn(Pieces into, BlockGrid grid, uint64_t offset, std::vector<ConstPieces> xor_with,
+                    const Factors& factors) {
   KVTARN_CHECK(!landing_ && SizeOf(into) == size());
-  landing_ = std::make_shared<Landing>(std::move(into), grid, offset, std::move(xor_with));
+  landing_ = std::make_shared<Landing>(std::move(into), grid, offset, std::move(xor_with), factors);
 }
 
 void Inflow::Pull(Instant now, uint64_t until) {

@@ -108,7 +108,8 @@ class Inflow : public Flow {
   void Release() override;
 
   // Call before the first Pull.
-  void LandIn(Pieces into, BlockGrid grid, uint64_t offset = 0, std::vector<ConstPieces> xor_with = {});
+  void LandIn(Pieces into, BlockGrid grid, uint64_t offset = 0, std::vector<ConstPieces> xor_with = {},
+              const Factors& factors = {});
   void Pull(Instant now, uint64_t until);
   // For a flow whose connection has closed, and which is to be opened again for the bytes that it lacks.
   void Rewind(Instant now);

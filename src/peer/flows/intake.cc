@@ -5,9 +5,10 @@
 
 namespace kvtarn::flows {
 
-Landing::Landing(Pieces into, BlockGrid grid, uint64_t offset, std::vector<ConstPieces> xor_with)
+Landing::Landing(Pieces into, BlockGrid grid, uint64_t offset, std::vector<ConstPieces> xor_with,
+                 const Factors& factors)
     : into_(std::move(into)), rest_(Advance(std::span(into_), 0)), summer_(offset, SizeOf(into_), grid) {
-  if (!xor_with.empty()) filter_.emplace(std::move(xor_with), offset, /*sum_inputs=*/false, grid);
+  if (!xor_with.empty()) filter_.emplace(std::move(xor_with), offset, /*sum_inputs=*/false, grid, factors);
 }
 
 void Landing::Take(std::span<const std::byte> bytes) {

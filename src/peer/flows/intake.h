@@ -13,8 +13,9 @@ namespace kvtarn::flows {
 // The memory into which one flow's bytes go.
 class Landing {
  public:
-  // `offset` is that of `into` in its replica. `xor_with` is as in ReadPart.
-  Landing(Pieces into, BlockGrid grid, uint64_t offset, std::vector<ConstPieces> xor_with);
+  // `offset` is that of `into` in its replica. `xor_with` and `factors` are as in ReadPart.
+  Landing(Pieces into, BlockGrid grid, uint64_t offset, std::vector<ConstPieces> xor_with,
+          const Factors& factors = {});
 
   // The flow's next bytes. They are dropped after Stop.
   void Take(std::span<const std::byte> bytes);

@@ -1,34 +1,13 @@
 // Objects in pieces with parity (R13).
-#include "sim/scenarios/scenario.h"
+#include "sim/scenarios/pieces_scenario.h"
 
 namespace kvtarn::sim {
 namespace {
 
 constexpr uint32_t kParity = 4;
-constexpr Duration kUntilGone = Timing{}.node_absent + Timing{}.grace + 1s;
 
-class Parity : public Scenario {
+class Parity : public PiecesScenario {
  protected:
-  // The latest Put's, if a node holds it.
-  ReplicaFacts* PieceOf(const Item& item, uint32_t piece) {
-    for (ReplicaFacts* replica : world().ledger.ObjectsOf(item.key.key).back()->replicas) {
-      if (replica->held && replica->piece() == piece) return replica;
-    }
-    return nullptr;
-  }
-  NodeHost& HolderOf(const Item& item, uint32_t piece) {
-    return static_cast<NodeHost&>(*PieceOf(item, piece)->node);
-  }
-
-  // Its bytes change, and so does the sum that its node keeps: as if the writer had sent them so.
-  void Falsify(ReplicaFacts& facts) {
-    auto& host = static_cast<NodeHost&>(*facts.node);
-    host.Damage(facts);
-    node::Replica& replica = *host.node().table().Find(facts.id);
-    const node::Pin pin(host.node().table(), replica);
-    replica.payload_sum = PayloadSum(AsConst(pin.bytes(0, replica.object.piece_bytes())));
-  }
-
   // A node rebuilds the parity, and its report arrives only after the key has been put again. By then that
   // node is draining.
   void OvertakeRepair(const Item& item) {
@@ -48,11 +27,6 @@ class Parity : public Scenario {
     ASSERT_EQ(Put(item), PutResult::kStored);
     HolderOf(item, kParity).Kill();
     Release();
-  }
-
-  bool AwaitRepair() {
-    return RunUntil([&] { return world().UnderReplicated() > 0; }) &&
-           world().Await(2 * kUntilGone, [&] { return world().UnderReplicated() == 0; });
   }
 };
 

@@ -62,7 +62,9 @@ class Entries {
                   .leased_until = Soon(now)};
     record.object.group = static_cast<GroupId>(random_.Next());
     record.object.data_pieces = static_cast<uint32_t>(1 + random_.Below(kMaxDataPieces));
-    if (record.object.has_parity()) record.object.wanted_replicas = record.object.piece_count();
+    if (record.object.has_parity())
+      record.object.wanted_replicas =
+          static_cast<uint32_t>(record.object.data_pieces + 1 + random_.Below(kMaxParities));
     record.uses = static_cast<uint8_t>(random_.Below(kMostUses + 1));
     for (uint64_t i = random_.Below(9); i < 9; ++i) {
       record.replicas.push_back({random_.NewId<ReplicaId>(), AnySlot(), static_cast<Tier>(random_.Below(2))});

@@ -23,14 +23,9 @@ CopyTickets::~CopyTickets() {
   }
 }
 
-void CopyTickets::Order(const Object& object, const Replicas& sources, Slot target, Tier tier,
+void CopyTickets::Order(const Object& object, uint32_t piece, const Replicas& sources, Slot target, Tier tier,
                         Purpose purpose, bool protects, bool into_room, bool paced_by_source) {
   KVTARN_CHECK(sources.size() == 1 || sources.size() == object.data_pieces);
-  uint32_t piece = object.PieceOf(sources.front().id);
-  if (sources.size() > 1) {
-    const auto is_it = [&](const Replica& source) { return object.PieceOf(source.id) == piece; };
-    for (piece = 0; std::ranges::any_of(sources, is_it);) ++piece;
-  }
   const ReplicaId replica = object.NewReplicaId(piece, leadership_.shared_state().random.Next());
   CopyTicket ticket{.replica = replica,
                     .object = object.id,
@@ -78,8 +73,8 @@ bool CopyTickets::ChangeTier(const Object& object, const Replica& source) {
     return true;
   }
   if (size_ >= kMaxTickets) return false;
-  Order(object, {source}, source.slot, source.tier == Tier::kSsd ? Tier::kMemory : Tier::kSsd,
-        wire::CopyOrder::CHANGE_TIER);
+  Order(object, object.PieceOf(source.id), {source}, source.slot,
+        source.tier == Tier::kSsd ? Tier::kMemory : Tier::kSsd, wire::CopyOrder::CHANGE_TIER);
   return true;
 }
 

@@ -25,10 +25,10 @@ class CopyTickets {
       : leadership_(leadership), sessions_(sessions), removals_(removals), confirmations_(confirmations) {}
   ~CopyTickets();
 
-  // Of one source, a copy. Of several, which are all of an object's pieces but one, that one, rebuilt. Every
+  // Of one source, a copy. Of several, which are enough to read the object, that piece, rebuilt. Every
   // session must be open.
-  void Order(const Object& object, const Replicas& sources, Slot target, Tier tier, Purpose purpose,
-             bool protects = false, bool into_room = false, bool paced_by_source = false);
+  void Order(const Object& object, uint32_t piece, const Replicas& sources, Slot target, Tier tier,
+             Purpose purpose, bool protects = false, bool into_room = false, bool paced_by_source = false);
 
   // The object is about to lose a replica by a writer's doing. Its repairs then have no more rights than a
   // Put (R18).

@@ -160,7 +160,7 @@ bool Repairs::IsShort(const Record& record) const {
   return held < record.object.wanted_replicas && CountPieces(record, readable) >= record.object.data_pieces;
 }
 
-Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const {
+Repairs::Recipe Repairs::RecipeFor(const Record& record, const Replica* moving) const {
   const Object& object = record.object;
   const auto load = [&](const Replica* replica) {
     const Node& node = sessions_.NodeOf(replica->slot);
@@ -169,7 +169,7 @@ Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const 
     const bool failed_lately = leadership_.now() < failed_at + leadership_.timing().grace;
     return std::tuple(failed_lately, node.repairs.get(), failed_at, replica->tier);
   };
-  std::array<const Replica*, kMaxDataPieces + 1> best{};  // Of each piece.
+  std::array<const Replica*, kMaxPieces> best{};  // Of each piece.
   for (const Replica& replica : record.replicas) {
     const Replica*& rival = best[object.PieceOf(replica.id)];
     if (sessions_.IsReachable(replica.slot) && IsCountedOn(replica) &&
@@ -184,13 +184,35 @@ Replicas Repairs::SourcesFor(const Record& record, const Replica* moving) const 
   }
   if (moving != nullptr) {
     const Replica* same = best[object.PieceOf(moving->id)];
-    return same != nullptr ? Replicas{*same} : Replicas{};
+    return {object.PieceOf(moving->id), same != nullptr ? Replicas{*same} : Replicas{}};
   }
-  Replicas sources;
-  for (const Replica* replica : best) {
-    if (replica != nullptr) sources.push_back(*replica);
+  Recipe recipe;
+  // Of two pieces that are out of reach, one may only be on a node that is absent.
+  std::optional<std::pair<bool, uint32_t>> first_lacking;
+  for (uint32_t piece = 0; piece < object.piece_count(); ++piece) {
+    if (best[piece] != nullptr) {
+      recipe.sources.push_back(*best[piece]);
+      continue;
+    }
+    const std::pair lacking(std::ranges::any_of(record.replicas,
+                                                [&](const Replica& replica) {
+                                                  return object.PieceOf(replica.id) == piece &&
+                                                         IsCountedOn(replica) &&
+                                                         !KVTARN_MUTANT("absent_piece_rebuilt_first");
+                                                }),
+                            piece);
+    first_lacking = std::min(first_lacking.value_or(lacking), lacking);
   }
-  return sources.size() == object.data_pieces ? sources : Replicas{};
+  if (recipe.sources.size() < object.data_pieces || (object.has_parity() && !first_lacking)) return {};
+  if (first_lacking) recipe.piece = first_lacking->second;
+  // A source to spare is the last parity, unless another has just failed a repair.
+  if (recipe.sources.size() > object.data_pieces) {
+    recipe.sources.erase(std::ranges::max_element(recipe.sources, {}, [&](const Replica& source) {
+      const auto [failed_lately, repairs, failed_at, tier] = load(&source);
+      return std::pair(failed_lately ? failed_at : Instant::min(), object.PieceOf(source.id));
+    }));
+  }
+  return recipe;
 }
 
 // A node holds one piece of an object at most. So in a small pool, the pieces that moves and returning nodes
@@ -246,7 +268,7 @@ std::optional<NodeId> Repairs::ChooseTarget(const Record& record, const Replica*
     if (IsBlockedFor(fleet[node].stats, object.piece_bytes())) return false;
     if (must_have_room && !HasRoom(fleet[node], object)) return false;
     return sessions_.OpenOf(node) && std::ranges::none_of(record.replicas, holds) &&
-           !(must_be_apart && std::ranges::any_of(staying, beside));
+           !(must_be_apart && std::ranges::count_if(staying, beside) >= object.most_in_a_rack());
   };
   bool passed_over = false;
   const std::optional<NodeId> chosen = placement.Choose(object, object.group, staying, [&](NodeId node) {
@@ -282,7 +304,7 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   if (spreading && moving == nullptr) moving = surplus_.Knot(*record);
   if (spreading && moving == nullptr) return surplus_.Trim(*record);
 
-  const Replicas sources = SourcesFor(*record, moving);
+  const auto [piece, sources] = RecipeFor(*record, moving);
   if (sources.empty()) return true;
   const auto busy = [&](const Replica& source) {
     return sessions_.NodeOf(source.slot).repairs >= kMaxRepairsPerNode;
@@ -340,8 +362,8 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   if (spreading) KVTARN_REACHED("replica_moved_to_another_rack");
   if (precaution) KVTARN_REACHED("restarting_node_replaced_at_once");
   // The copy lands in memory, as a Put does, and its node demotes it.
-  copies_.Order(object, sources, *sessions_.OpenOf(*target), Tier::kMemory, wire::CopyOrder::REPAIR, protects,
-                into_room, paced);
+  copies_.Order(object, piece, sources, *sessions_.OpenOf(*target), Tier::kMemory, wire::CopyOrder::REPAIR,
+                protects, into_room, paced);
   return true;
 }
 

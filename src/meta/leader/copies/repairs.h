@@ -94,9 +94,12 @@ class Repairs {
   bool IsCountedOn(const Replica& replica) const;
   bool IsLastResort(const Replica& replica) const;
   bool IsShort(const Record& record) const;
-  // What to make a new replica from: in place of `moving`, or else of one that has been lost. Empty if too
-  // little can be reached.
-  Replicas SourcesFor(const Record& record, const Replica* moving) const;
+  struct Recipe {
+    uint32_t piece = 0;
+    Replicas sources;  // Empty if too little can be reached.
+  };
+  // How to make a new replica: in place of `moving`, or else of one that has been lost.
+  Recipe RecipeFor(const Record& record, const Replica* moving) const;
 
   Leadership& leadership_;
   Sessions& sessions_;

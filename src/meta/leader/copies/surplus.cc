@@ -23,9 +23,10 @@ Replicas Surplus::StandIns(const Record& record, Slot holder) const {
 }
 
 bool Surplus::SharesARack(const Record& record, Slot holder) const {
-  return std::ranges::any_of(record.replicas, [&](const Replica& other) {
+  const auto beside = [&](const Replica& other) {
     return other.slot != holder && leadership_.racks().Shared(other.slot, holder);
-  });
+  };
+  return CountPieces(record, beside) >= record.object.most_in_a_rack();
 }
 
 const Replica* Surplus::Knot(const Record& record) const {

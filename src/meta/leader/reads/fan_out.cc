@@ -103,19 +103,20 @@ void FanOut::SendThroughRelays(const Record& record, const wire::Lookup& request
   const int offered = turned_back && object.has_parity() ? replicas.size() : needed;
   // The parity takes the stripe of the piece that it stands in for.
   const uint32_t stripes = std::max(object.data_pieces, 2U);
-  const uint32_t replaced = turned_back ? object.PieceOf(ReplicaId{request.failed_relay()}) : [&] {
-    uint32_t piece = 0;
+  uint32_t lacking = 0;
+  const auto next_replaced = [&] {
+    if (turned_back) return object.PieceOf(ReplicaId{request.failed_relay()});
     while (std::count_if(replicas.begin(), replicas.begin() + needed,
-                         [&](auto& each) { return piece_of(each) == piece; }) > 0)
-      ++piece;
-    return piece;
-  }();
+                         [&](auto& each) { return piece_of(each) == lacking; }) > 0)
+      ++lacking;
+    return lacking++;
+  };
   for (int i = 0; i < offered; ++i) {
     if (sessions_.NodeIdOf(record.Find(ReplicaId{replicas[i].replica()})->slot) == readers_node) continue;
     const uint32_t piece = piece_of(replicas[i]);
-    const bool parity = object.has_parity() && piece == object.data_pieces;
+    const bool parity = object.has_parity() && piece >= object.data_pieces;
     const uint64_t stripe = !object.has_parity() ? object.key.high ^ object.key.low
-                            : parity             ? replaced
+                            : parity             ? next_replaced()
                                                  : piece;
     Way way{object, request, piece, hot.trees[piece], TreePlan(roster, stripes, stripe % stripes), plan};
     for (const Replica& each : record.replicas) {

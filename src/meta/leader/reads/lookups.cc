@@ -25,7 +25,7 @@ using Candidates = absl::InlinedVector<Candidate, 10>;
 //
 // Reachable comes before doubtful. Of whole copies, memory then comes before SSD, the reader's own node
 // before others, and a slow one last; then chance spreads the readers. Of pieces, a reader does without the
-// last, which is the parity unless a node is slow.
+// last, which are the parities unless a node is slow.
 Candidates Ranked(const Leader& leader, const Record& record, std::optional<NodeId> readers_node) {
   const Object& object = record.object;
   Candidates candidates;

@@ -32,7 +32,8 @@ std::optional<Placement::Layout> Claims::ChooseLayout(const Writer& writer, cons
       AskForShorterRuns(writer);
       break;
     case NoLayout::kTooFewNodes:
-      leadership_.shared_state().unplaced[writer.replicas] = leadership_.now();
+      leadership_.shared_state().unplaced[writer.parities > 0 ? 1 + writer.parities : writer.replicas] =
+          leadership_.now();
       if (PutOff(writer)) break;
       [[fallthrough]];
     case NoLayout::kRefused:
@@ -165,7 +166,7 @@ std::optional<Placement::Layout> Claims::Place(const Writer& writer, GroupId gro
   const auto among = [&](Placement::Filter nodes) {
     return leadership_.shared_state().placement.Place(
         group, writer.wanted.size_bytes, writer.replicas,
-        [&](NodeId node) { return nodes(node) && admits(node); });
+        [&](NodeId node) { return nodes(node) && admits(node); }, writer.parities);
   };
   std::optional<Placement::Layout> layout;
   if (!writer.unreachable_nodes.empty() && !KVTARN_MUTANT("unreachable_rack_used"))

@@ -56,17 +56,18 @@ void Claims::Claim(const Address& from, const wire::Claim& request) {
                 .members = MembersFromWire(request.members())};
   // A list that is malformed counts as one member, which no run may have.
   wanted.member_count = std::max<uint32_t>(wanted.members.list().size(), !request.members().empty());
-  Decide(
-      {.caller = std::move(caller),
-       .attempt = request.attempt(),
-       .wanted = std::move(wanted),
-       .replicas = request.replicas() == 0 ? leadership_.shared_state().default_replicas : request.replicas(),
-       .group = GroupId{request.group()},
-       .avoid_nodes = NodesAt(leadership_.fleet(), request.avoid_nodes()),
-       .unreachable_nodes = NodesAt(leadership_.fleet(), request.unreachable_nodes()),
-       .in_doubt = request.has_in_doubt() ? std::optional(FromWire(request.in_doubt())) : std::nullopt,
-       .heard_at = leadership_.now(),
-       .token = request.token()});
+  const bool has_wish = request.replicas() > 0 || request.parities() > 0;
+  Decide({.caller = std::move(caller),
+          .attempt = request.attempt(),
+          .wanted = std::move(wanted),
+          .replicas = has_wish ? request.replicas() : leadership_.shared_state().default_replicas,
+          .parities = request.parities(),
+          .group = GroupId{request.group()},
+          .avoid_nodes = NodesAt(leadership_.fleet(), request.avoid_nodes()),
+          .unreachable_nodes = NodesAt(leadership_.fleet(), request.unreachable_nodes()),
+          .in_doubt = request.has_in_doubt() ? std::optional(FromWire(request.in_doubt())) : std::nullopt,
+          .heard_at = leadership_.now(),
+          .token = request.token()});
 }
 
 void Claims::Decide(Writer writer, bool called_up) {
@@ -80,7 +81,8 @@ void Claims::Decide(Writer writer, bool called_up) {
           writer.wanted.has_list() ? StrayMembers(writer.wanted, shared_state.shard_count) : 0)
     return void(Answer(writer, wire::ClaimAnswer::REFUSED, strays));
   if (!writer.wanted.HasValidSize() || !HasSoundList(writer.wanted, shared_state.shard_count) ||
-      writer.replicas > kMaxWantedReplicas)
+      writer.replicas > kMaxWantedReplicas ||
+      writer.parities > (writer.replicas > 0 ? 0 : uint32_t{kMaxParities}))
     return Refuse(writer, counters.claims_refused_invalid);
   if (AnswerFromIndex(writer)) return;
   if (closed_) {

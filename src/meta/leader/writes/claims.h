@@ -30,7 +30,7 @@ struct Ticket {
   };
 
   Object object;
-  absl::InlinedVector<Target, kMaxDataPieces + 1> targets;
+  absl::InlinedVector<Target, kDataPiecesPerParity + 1> targets;
 };
 
 class Claims {

@@ -46,7 +46,7 @@ class Confirmations {
 
   struct Awaited {
     Object object;
-    absl::InlinedVector<Unconfirmed, kMaxDataPieces + 1> replicas;
+    absl::InlinedVector<Unconfirmed, kDataPiecesPerParity + 1> replicas;
     std::optional<Caller> writer;
     int tells = 0;
     Instant repeat_at;

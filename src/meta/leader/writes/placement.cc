@@ -69,25 +69,26 @@ void Placement::Forget(NodeId id) {
 }
 
 std::optional<Placement::Layout> Placement::Place(GroupId group, uint32_t size_bytes, uint32_t copies,
-                                                  Filter suits) {
-  const size_t most =
-      copies > 0 ? copies : std::clamp(size_bytes / least_piece_bytes_, 1u, kMaxDataPieces) + 1;
+                                                  Filter suits, uint32_t parities) {
+  const Shape shape{parities > 0 ? parities : shape_.parities, shape_.most_data_pieces};
+  const uint32_t most_data_pieces = shape.DataPieces(size_bytes / least_piece_bytes_);
+  const size_t most = copies > 0 ? copies : most_data_pieces + shape.parities;
+  const size_t per_rack = copies > 0 ? 1 : shape.parities + KVTARN_MUTANT("rack_holds_a_piece_too_many");
   // The number of pieces is not known yet, and an object that fits only in pieces would empty its nodes.
   const auto fits = [&](NodeId id) { return fleet_[id].stats.memory_bytes() >= size_bytes && suits(id); };
   Layout layout;
   const bool placed = Widen(group, copies == 1, fits, [&](const Ranking& ranking, Filter accepts) {
-    const NodeList members = Gather(ranking, WidthFor(most, ranking.nodes.size()), most, accepts);
-    const size_t racks = CountRacks(members);
-    if (members.size() < copies || racks < std::min<size_t>(most, 2)) return false;
+    const NodeList members = Gather(ranking, WidthFor(most, ranking.nodes.size()), most, accepts, per_rack);
+    const size_t places = CountPlaces(members, per_rack);
+    if (members.size() < copies || places < std::min(most, per_rack + 1)) return false;
 
     size_t replicas = most;
     if (copies == 0) {
       size_t nodes = 0;  // That could take a piece, now or in a repair.
       for (auto id = ranking.nodes.begin(); id != ranking.nodes.end() && nodes <= most; ++id)
         nodes += fleet_[*id].takes_replicas() && !IsBlockedFor(fleet_[*id].stats, size_bytes);
-      layout.data_pieces =
-          DataPiecesFor(static_cast<uint32_t>(most - 1), std::max(nodes, members.size()), racks);
-      replicas = layout.data_pieces + 1;
+      layout.data_pieces = DataPiecesFor(most_data_pieces, std::max(nodes, members.size()), places, shape);
+      replicas = layout.data_pieces + shape.parities;
     }
     const uint32_t piece_bytes = PieceBytes(size_bytes, layout.data_pieces);
     TakeTurns(ranking, members, copies == 1 ? ByAge(ranking, members) : ByFill(members), replicas,
@@ -97,7 +98,8 @@ std::optional<Placement::Layout> Placement::Place(GroupId group, uint32_t size_b
   if (!placed) return std::nullopt;
   // Parity is seldom read, so no node should get more than its share of it.
   const std::lock_guard lock(mutex_);
-  std::swap(layout.nodes.back(), layout.nodes[random_.Below(layout.nodes.size())]);
+  for (size_t i = 0, left = layout.nodes.size(); i < (copies > 0 ? 1 : shape.parities); ++i, --left)
+    std::swap(layout.nodes[left - 1], layout.nodes[random_.Below(left)]);
   return layout;
 }
 
@@ -107,7 +109,6 @@ std::optional<NodeId> Placement::Choose(const Object& object, GroupId group, std
     return std::ranges::find(holders, id) == holders.end() &&
            fleet_[id].stats.memory_bytes() >= object.piece_bytes() && suits(id);
   };
-  const auto fits_apart = [&](NodeId id) { return IsApart(id, holders) && fits(id); };
   NodeList chosen;
   const bool lone = object.wanted_replicas == 1;
   const auto attempt = [&](const Ranking& ranking, Filter accepts) {
@@ -125,14 +126,19 @@ std::optional<NodeId> Placement::Choose(const Object& object, GroupId group, std
               chosen);
     return true;
   };
-  if (!Widen(group, lone, fits_apart, attempt) && fleet_.has_racks()) Widen(group, lone, fits, attempt);
+  for (size_t beside = 0; beside < object.most_in_a_rack(); ++beside) {
+    const auto fits_apart = [&](NodeId id) { return CountBeside(id, holders) <= beside && fits(id); };
+    if (Widen(group, lone, fits_apart, attempt) || !fleet_.has_racks()) break;
+  }
+  if (chosen.empty() && fleet_.has_racks()) Widen(group, lone, fits, attempt);
   return chosen.empty() ? std::nullopt : std::optional(chosen.front());
 }
 
 std::vector<NodeId> Placement::OthersFirst(const Object& object) const {
   Ranking ranking;
   Rank(object.group, kCandidates, ranking);
-  const NodeList own = Gather(ranking, kWidest, 0, [&](NodeId id) { return fleet_[id].takes_replicas(); });
+  const NodeList own = Gather(ranking, std::max<size_t>(kWidest, object.piece_count()), 0,
+                              [&](NodeId id) { return fleet_[id].takes_replicas(); });
   std::vector<std::tuple<bool, uint64_t, NodeId>> scored;
   for (uint32_t i = 0; i < members_.size(); ++i) {
     if (members_[i].name != 0)
@@ -216,13 +222,14 @@ void Placement::Rank(GroupId group, size_t candidates, Ranking& ranking) const {
   ranking.fleet_version = fleet_.version();
 }
 
-// The first `width` candidates that are accepted, and as many later ones as it takes to span `racks`.
-NodeList Placement::Gather(const Ranking& ranking, size_t width, size_t racks, Filter accepts) const {
+// The first `width` candidates that are accepted, and as many later ones as it takes to have `places`.
+NodeList Placement::Gather(const Ranking& ranking, size_t width, size_t places, Filter accepts,
+                           size_t per_rack) const {
   NodeList members;
   size_t spanned = 0;
   for (const NodeId id : ranking.nodes) {
-    if (members.size() >= width && spanned >= racks) break;
-    const bool apart = IsApart(id, members);
+    if (members.size() >= width && spanned >= places) break;
+    const bool apart = CountBeside(id, members) < per_rack;
     if ((members.size() >= width && !apart) || !accepts(id)) continue;
     members.push_back(id);
     spanned += apart;
@@ -240,14 +247,14 @@ NodeList Placement::AnyWithRoom(GroupId group, Filter accepts) const {
   return best;
 }
 
-size_t Placement::CountRacks(std::span<const NodeId> nodes) const {
-  size_t racks = 0;
-  for (size_t i = 0; i < nodes.size(); ++i) racks += IsApart(nodes[i], nodes.first(i));
-  return racks;
+size_t Placement::CountPlaces(std::span<const NodeId> nodes, size_t per_rack) const {
+  size_t places = 0;
+  for (size_t i = 0; i < nodes.size(); ++i) places += CountBeside(nodes[i], nodes.first(i)) < per_rack;
+  return places;
 }
 
-bool Placement::IsApart(NodeId node, std::span<const NodeId> others) const {
-  return std::ranges::none_of(others, [&](NodeId other) { return ShareRack(node, other); });
+size_t Placement::CountBeside(NodeId node, std::span<const NodeId> others) const {
+  return std::ranges::count_if(others, [&](NodeId other) { return ShareRack(node, other); });
 }
 
 // A ticket's bytes may take seconds to arrive, so they count from the start, or the shares would swing. They
@@ -283,7 +290,7 @@ Placement::Shares Placement::ByAge(const Ranking& ranking, const NodeList& group
   return shares;
 }
 
-// Takes the nodes whose turns would end first, in different racks as far as there are any.
+// Takes the nodes whose turns would end first, spread as evenly over the racks as can be.
 void Placement::TakeTurns(const Ranking& ranking, const NodeList& group, const Shares& shares, size_t count,
                           uint32_t size_bytes, NodeList& chosen) {
   struct Turn {
@@ -313,7 +320,7 @@ void Placement::TakeTurns(const Ranking& ranking, const NodeList& group, const S
 
   while (chosen.size() < count) {
     const auto next = std::ranges::min_element(turns, {}, [&](const Turn& turn) {
-      return std::pair(!IsApart(turn.node, chosen) && !KVTARN_MUTANT("racks_ignored"),
+      return std::pair(KVTARN_MUTANT("racks_ignored") ? 0 : CountBeside(turn.node, chosen),
                        due_[Raw(turn.node)] + turn.length);
     });
     chosen.push_back(next->node);

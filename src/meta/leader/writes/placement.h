@@ -50,11 +50,13 @@ class Placement {
   };
   // Nodes that `suits` accepts for a new object: for so many whole `copies` or, if that is zero, for as many
   // pieces as its size and the pool allow. Nothing if more than one replica is wanted and the object could
-  // not outlive the loss of any one rack.
-  std::optional<Layout> Place(GroupId group, uint32_t size_bytes, uint32_t copies, Filter suits);
+  // not outlive the loss of any one rack, or of a node for each parity. Zero `parities` are the pool's.
+  std::optional<Layout> Place(GroupId group, uint32_t size_bytes, uint32_t copies, Filter suits,
+                              uint32_t parities = 0);
 
   // One more node for an object, other than its `holders` and, if there is one, in a rack that none of them
-  // is in. Any node with room comes before a full one of the group.
+  // is in, or else in one that it would still outlive. Any node with room comes before a full one of the
+  // group.
   std::optional<NodeId> Choose(const Object& object, GroupId group, std::span<const NodeId> holders,
                                Filter suits);
 
@@ -71,6 +73,8 @@ class Placement {
   // A node without a label is a rack of its own.
   bool ShareRack(NodeId one, NodeId other) const { return RackOf(one) == RackOf(other) || one == other; }
 
+  const Shape& shape() const { return shape_; }
+  void set_shape(const Shape& shape) { shape_ = shape; }
   // The simulator's objects are tiny.
   void set_least_piece_bytes(uint32_t bytes) { least_piece_bytes_ = bytes; }
 
@@ -102,10 +106,12 @@ class Placement {
   // Calls `attempt` with ever more nodes to choose from, until it succeeds.
   bool Widen(GroupId group, bool lone_copy, Filter suits,
              absl::FunctionRef<bool(const Ranking&, Filter)> attempt);
-  NodeList Gather(const Ranking& ranking, size_t width, size_t racks, Filter accepts) const;
+  NodeList Gather(const Ranking& ranking, size_t width, size_t places, Filter accepts,
+                  size_t per_rack = 1) const;
   NodeList AnyWithRoom(GroupId group, Filter accepts) const;
-  size_t CountRacks(std::span<const NodeId> nodes) const;
-  bool IsApart(NodeId node, std::span<const NodeId> others) const;
+  // How many of the nodes can be used, if no more than `per_rack` may share a rack.
+  size_t CountPlaces(std::span<const NodeId> nodes, size_t per_rack) const;
+  size_t CountBeside(NodeId node, std::span<const NodeId> others) const;
   double FillOf(NodeId node) const;
   // How many times its share each node of the group is to get.
   Shares ByFill(const NodeList& group) const;
@@ -115,6 +121,7 @@ class Placement {
                  uint32_t size_bytes, NodeList& chosen);
 
   const Fleet& fleet_;
+  Shape shape_;
   uint32_t least_piece_bytes_ = kLeastPieceBytes;
   std::vector<Member> members_;  // By node.
   absl::btree_set<std::pair<uint64_t, NodeId>> ring_;

@@ -18,8 +18,9 @@ namespace kvtarn::meta {
 struct Writer {
   Caller caller;
   uint64_t attempt;
-  Object wanted;      // Only its keys and its size.
-  uint32_t replicas;  // Whole copies, or zero for pieces.
+  Object wanted;          // Only its keys and its size.
+  uint32_t replicas;      // Whole copies, or zero for pieces.
+  uint32_t parities = 0;  // Of those. Zero for the pool's default.
   GroupId group;
   std::vector<NodeId> avoid_nodes;
   std::vector<NodeId> unreachable_nodes;

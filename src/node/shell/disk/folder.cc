@@ -28,8 +28,9 @@ constexpr char kOwnerFile[] = "node";
 constexpr char kCleanFile[] = "clean";
 // This must never change: releases up to 0.3.0 erase a drive whose label they do not know.
 constexpr std::string_view kLabelPrefix = "kvtarn ssd v1 ";
-constexpr char kFormat[] = "3";
-constexpr char kSecondFormat[] = "2";  // It lacks only packed objects.
+constexpr char kFormat[] = "4";
+constexpr char kThirdFormat[] = "3";   // It lacks only objects with two parities.
+constexpr char kSecondFormat[] = "2";  // It lacks packed objects too.
 // Also that of a folder which states none. It lacks runs too (docs/formats.md).
 constexpr char kFirstFormat[] = "1";
 
@@ -67,7 +68,8 @@ std::string ParseTwice(const std::string& text) {
 
 absl::Status CheckFormat(const std::filesystem::path& folder, const std::string& text) {
   const std::string format = ParseTwice(text);
-  if (format == kFormat || format == kSecondFormat || format == kFirstFormat) return absl::OkStatus();
+  if (format == kFormat || format == kThirdFormat || format == kSecondFormat || format == kFirstFormat)
+    return absl::OkStatus();
   if (format.empty()) {
     return absl::DataLossError(
         absl::StrFormat("%s is damaged, so the drive's format is unknown; if no later release has used the "

@@ -26,7 +26,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint32_t kFormat = 3;
+constexpr uint32_t kFormat = 4;
 constexpr size_t kTagBytes = ImageKey::kTagBytes;
 constexpr char kTable[] = "table";
 // A file takes one writer at a time, so this is also the most threads that are of any use.

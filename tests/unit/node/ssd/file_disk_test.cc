@@ -417,7 +417,7 @@ TEST(FileDisk, AFolderThatCannotBeUnderstoodFailsUntouchedAndOpensWholeOnceMende
       {"pool", [](const fs::path& file) { FlipBit(file, 29); }, "is damaged or missing"},
       {"pool", remove, "is damaged or missing"},
       {"pool", empty, "is damaged or missing"},
-      {"format", write("4\n4\n"), "has format 4"},
+      {"format", write("5\n5\n"), "has format 5"},
       {"format", write("1\n3\n"), "format is unknown"},
       {"format", empty, "format is unknown"},
       {"catalogue.db", remove, "is missing or empty"},
