@@ -61,10 +61,11 @@ def test_plan_counts_both_parities(tmp_path) -> None:
     trace = tmp_path / "trace"
     trace.write_text(run("bench", "replay", "--dump", "--seconds=5", "--seed=1", "--scale=1").stdout)
 
-    def planned(*flags: str) -> object:
-        return json.loads(run("plan", trace, "--nodes=12", "--memory=64MiB", "--json", *flags).stdout)
+    def hits(*flags: str) -> float:
+        plan = run("plan", trace, "--nodes=12", "--memory=64MiB", "--json", *flags)
+        return json.loads(plan.stdout)["hit_rate"]
 
-    assert planned("--parities=2", "--data-pieces=2") == planned("--replicas=2") != planned()
+    assert hits("--parities=2", "--data-pieces=2") == hits("--replicas=2") < hits("--parities=2")
 
 
 def test_bad_values_are_named(tmp_path) -> None:

@@ -70,9 +70,11 @@ def places_of(fleet: Fleet, item: Item) -> list[str]:
     return [line for line in lines if line.split()[:1] == ["replica"]]
 
 
-def push_to_ssd(fleet: Fleet, items: list[Item]) -> None:
-    for i in range(160 * len(fleet.nodes) // len(NODES)):
-        put(fleet, Item("filler", f"filler-{i}", 128 * KIB))
+def push_to_ssd(fleet: Fleet, items: list[Item], in_pieces: bool = False) -> None:
+    count, size, replicas = (24, 2 * MIB, None) if in_pieces else (160, 128 * KIB, 1)
+    for i in range(count):
+        # One client's Puts would share a group, and leave a node out.
+        put(fleet, Item(f"filler-{i}" if in_pieces else "filler", f"filler-{i}", size), replicas)
     wait_until(
         lambda: all("SSD of" in place for item in items for place in places_of(fleet, item)), "the demotions"
     )
@@ -180,7 +182,7 @@ def make_two_parities(name: str) -> None:
             items += put_run(fleet, "chat/model", f"{tier}-run", 300 * KIB + 1, None)
             items += [item for item in put_packed(fleet, "chat/model", tier) if item.key.endswith("pieces")]
             if tier == "ssd":
-                push_to_ssd(fleet, items)
+                push_to_ssd(fleet, items, in_pieces=True)
             pool.items += items
         fleet.stop(*nodes, number=signal.SIGTERM)
         fleet.stop(*fleet.metas, number=signal.SIGTERM)

@@ -143,7 +143,9 @@ TEST_F(TwoParities, AWrongParityBecomesNeitherOfTwoLostPieces) {
   Falsify(*PieceOf(item, 5));
   Restart({&HolderOf(item, 0), &HolderOf(item, 2)});
   RunFor(3s);
-  EXPECT_EQ(PieceOf(item, 0), nullptr);
+  EXPECT_TRUE(Reached("piece_rebuilt_for_its_sum"));
+  for (const ReplicaFacts* made : std::span(ObjectOf(item).replicas).subspan(6))
+    EXPECT_EQ(made->confirmed_at, kNotYet);
   EXPECT_EQ(Get(item), StopReason::kMiss);
 }
 
@@ -162,7 +164,7 @@ TEST_F(TwoParities, ARackHoldsTwoPiecesAtMost) {
   BootWith(kEightAndTwo, 12, /*racks=*/3);
   std::vector<Item> items;
   while (items.size() < 10) items.push_back(Saved());
-  EXPECT_EQ(ShapeOf(items[0]), std::pair(4U, 2U));
+  ASSERT_EQ(ShapeOf(items[0]), std::pair(4U, 2U));
   Restart({&HolderOf(items[0], 0), &HolderOf(items[0], 1)});
   for (const Item& item : items) ASSERT_TRUE(AwaitAllPieces(item));
   for (const size_t node : {0, 3, 6, 9}) world().nodes[node].CutPower();
