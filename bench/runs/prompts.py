@@ -21,7 +21,9 @@ PROMPTS, TURNS = 100, 16
 def measure(pool: Pool, args) -> dict:
     client = pool.client()
     system = [f"system/{n}" for n in range(args.system_chunks)]
-    prompts = [system + [f"{name}/{n}" for n in range(args.system_chunks, args.chunks)] for name in range(PROMPTS)]
+    prompts = [
+        system + [f"{name}/{n}" for n in range(args.system_chunks, args.chunks)] for name in range(PROMPTS)
+    ]
     chunks = [payload(str(depth), args.chunk_bytes) for depth in range(args.chunks)]
     for turn, prompt in itertools.product(range(1, TURNS + 1), prompts):
         end = turn * args.chunks // TURNS

@@ -116,7 +116,14 @@ def local_pool(
         token: If given, clients must present it.
         parities: With 2, an object outlives any two nodes at once. That takes at least three.
     """
-    flags = {"meta": meta, "nodes": nodes, "memory": memory, "ssd": ssd, "replicas": replicas, "parities": parities}
+    flags = {
+        "meta": meta,
+        "nodes": nodes,
+        "memory": memory,
+        "ssd": ssd,
+        "replicas": replicas,
+        "parities": parities,
+    }
     return LocalPool([f"--{name}={value}" for name, value in flags.items() if value is not None], token)
 
 

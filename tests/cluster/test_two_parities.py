@@ -1,13 +1,16 @@
 """Objects that outlive any two nodes at once."""
 
 import json
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
 
 import kvtarn
 import pytest
-from harness import KIB, MIB, missing, payload, run, save
+from harness import KIB, MIB, Pool, missing, payload, run, save
 
 
-def test_a_byte_still_costs_a_quarter_more_and_any_two_nodes_may_stop(make_pool) -> None:
+def test_a_byte_still_costs_a_quarter_more_and_any_two_nodes_may_stop(make_pool: Callable[..., Pool]) -> None:
     pool = make_pool(meta=1, nodes=11, memory="32MiB", parities=2)
     client = pool.client()
     objects = save(client, "chunk", 8, 2 * MIB + 1)
@@ -17,7 +20,7 @@ def test_a_byte_still_costs_a_quarter_more_and_any_two_nodes_may_stop(make_pool)
     assert explanation.count("(parity)") == 2
 
     keys = [kvtarn.group_keys(["run"])[0] + bytes([n]) for n in range(8)]
-    members = {key: payload(key.hex(), 300 * KIB + 1) for key in keys}
+    members: dict[Any, bytes] = {key: payload(key.hex(), 300 * KIB + 1) for key in keys}
     assert all(put.cached for put in client.publish(keys, list(members.values())))
     names = pool.names("node")
     with pool.paused(*names[:2]):
@@ -28,7 +31,7 @@ def test_a_byte_still_costs_a_quarter_more_and_any_two_nodes_may_stop(make_pool)
 
 
 @pytest.mark.parametrize(("nodes", "said"), [(3, "it wants 3"), (5, "any 2 of its 4 pieces")])
-def test_a_small_pool_outlives_two_nodes(make_pool, nodes: int, said: str) -> None:
+def test_a_small_pool_outlives_two_nodes(make_pool: Callable[..., Pool], nodes: int, said: str) -> None:
     pool = make_pool(meta=1, nodes=nodes, parities=2)
     client = pool.client()
     objects = save(client, "large", 4, 2 * MIB + 1) | save(client, "small", 4, KIB)
@@ -38,7 +41,7 @@ def test_a_small_pool_outlives_two_nodes(make_pool, nodes: int, said: str) -> No
     assert not missing(client, objects)
 
 
-def test_a_client_chooses_for_its_own_puts(make_pool) -> None:
+def test_a_client_chooses_for_its_own_puts(make_pool: Callable[..., Pool]) -> None:
     pool = make_pool(meta=1, nodes=7, replicas=2)
     for parities, said in ((None, "it wants 2"), (1, "any 4 of its 5"), (2, "any 4 of its 6")):
         save(pool.client(parities=parities), str(parities), 1, 4 * MIB)
@@ -49,7 +52,7 @@ def test_a_client_chooses_for_its_own_puts(make_pool) -> None:
     assert "Puts that need 3 are refused" in pool.run("status").stdout
 
 
-def test_the_pool_keeps_its_limit_on_data_pieces(make_pool) -> None:
+def test_the_pool_keeps_its_limit_on_data_pieces(make_pool: Callable[..., Pool]) -> None:
     pool = make_pool(meta=1, nodes=9, memory="16MiB", parities=2, data_pieces=4)
     pool.restart("meta-a")
     pool.wait_healthy()
@@ -57,7 +60,7 @@ def test_the_pool_keeps_its_limit_on_data_pieces(make_pool) -> None:
     assert "any 4 of its 6 pieces" in pool.run("explain", "chunk-0").stdout
 
 
-def test_plan_counts_both_parities(tmp_path) -> None:
+def test_plan_counts_both_parities(tmp_path: Path) -> None:
     trace = tmp_path / "trace"
     trace.write_text(run("bench", "replay", "--dump", "--seconds=5", "--seed=1", "--scale=1").stdout)
 
@@ -68,14 +71,14 @@ def test_plan_counts_both_parities(tmp_path) -> None:
     assert hits("--parities=2", "--data-pieces=2") == hits("--replicas=2") < hits("--parities=2")
 
 
-def test_bad_values_are_named(tmp_path) -> None:
-    for options, said in (
-        ({"parities": 0}, "parities must be 1 or 2"),
-        ({"parities": 3}, "parities must be 1 or 2"),
-        ({"parities": 2, "replicas": 2}, "not both"),
+def test_bad_values_are_named(tmp_path: Path) -> None:
+    for parities, replicas, said in (
+        (0, None, "must be 1 or 2"),
+        (3, None, "must be 1 or 2"),
+        (2, 2, "not both"),
     ):
         with pytest.raises(ValueError, match=said):
-            kvtarn.Client("127.0.0.1:1", **options)
+            kvtarn.Client("127.0.0.1:1", replicas=replicas, parities=parities)
     for flags, said in (
         (["--parities=3"], "--parities"),
         (["--parities=2", "--replicas=2"], "cannot go with --parities"),

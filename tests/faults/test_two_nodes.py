@@ -3,10 +3,12 @@
 import itertools
 import random
 import threading
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import history
-from harness import wait_until
+from harness import Pool, wait_until
 from key import keys_of
 from recorder import Recorder
 from traffic import prompt
@@ -16,7 +18,7 @@ PROMPTS_A_ROUND = 12
 PATIENT_S = 30
 
 
-def test_nothing_is_lost(make_pool, tmp_path) -> None:
+def test_nothing_is_lost(make_pool: Callable[..., Pool], tmp_path: Path) -> None:
     pool = make_pool(meta=1, nodes=12, memory="128MiB", parities=2)
     (evidence := tmp_path / "evidence").mkdir()
     writer, reader = (Recorder(pool.address, f"client-{name}", evidence) for name in "ab")
@@ -40,6 +42,10 @@ def test_nothing_is_lost(make_pool, tmp_path) -> None:
     def repairs() -> int:
         return pool.status()["meta"][0]["counters"]["repairs"]
 
+    def await_repairs(since: int) -> None:
+        wait_until(lambda: repairs() > since, "a repair")
+        pool.wait_healthy()
+
     dice = random.Random(1)
     write(PROMPTS_A_ROUND)
     with ThreadPoolExecutor() as threads:
@@ -52,8 +58,7 @@ def test_nothing_is_lost(make_pool, tmp_path) -> None:
                 for name in names:
                     pool.restart(name)  # It comes back empty.
                 writing.result()
-                wait_until(lambda before=before: repairs() > before, "a repair")
-                pool.wait_healthy()
+                await_repairs(since=before)
         finally:
             ended.set()
         reading.result()

@@ -20,7 +20,9 @@ NODES = ("store-a", "store-b", "store-c")
 class Fleet:
     """Starts etcd. A node keeps its SSD in FOLDER/NAME/ssd, and its memory in FOLDER/NAME/memory."""
 
-    def __init__(self, folder: Path, metas: list[str], token: str | None, nodes: Sequence[str] = NODES) -> None:
+    def __init__(
+        self, folder: Path, metas: list[str], token: str | None, nodes: Sequence[str] = NODES
+    ) -> None:
         self.dir = folder
         self.nodes = nodes
         self.metas = metas

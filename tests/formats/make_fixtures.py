@@ -93,7 +93,9 @@ def clear(pool: StoredPool, pattern: str) -> None:
 
 
 @contextlib.contextmanager
-def new_fixture(name: str, metas: list[str], shards: int, nodes: Sequence[str] = NODES, flags: Sequence[str] = ()) -> Iterator[StoredPool]:
+def new_fixture(
+    name: str, metas: list[str], shards: int, nodes: Sequence[str] = NODES, flags: Sequence[str] = ()
+) -> Iterator[StoredPool]:
     with (
         tempfile.TemporaryDirectory() as folder,
         contextlib.closing(Fleet(Path(folder), metas, TOKEN, nodes)) as fleet,
