@@ -9,6 +9,7 @@ import argparse
 import itertools
 import json
 import random
+import re
 import statistics
 import tempfile
 from pathlib import Path
@@ -37,7 +38,9 @@ def measure(pool: Pool, args) -> dict:
     def await_absence(names: list[str]) -> None:
         def absent() -> bool:
             problems = "".join(line for line in pool.status()["problems"] if "absent" in line)
-            return all(name in problems for name in names)
+            unnamed = re.search(r" and (\d+) more", problems)
+            named = set(re.findall(r"[\w-]+", problems)) & set(names)
+            return len(named) + (int(unnamed[1]) if unnamed else 0) == len(names)
 
         wait_until(absent, "the nodes to be absent")
 
