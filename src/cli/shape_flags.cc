@@ -5,7 +5,9 @@
 namespace kvtarn::cli {
 
 std::vector<const Option*> AddShapeFlags(Command& command, Shape& shape) {
-  // SHAPE_COMMENT
+  // When a tenth of 48 nodes die together, two parities keep 95% of long conversations whole, and one 81%.
+  // One is the default, since two cost a third more CPU and 60% more index for a key by itself. Ask for two
+  // where nodes often die together, as spot machines do. See journal/two-parities.md.
   return {
       &command.Add("--parities", shape.parities,
                    "For a new pool: how many nodes an object in pieces outlives at once", 1, kMaxParities),
