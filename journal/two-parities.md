@@ -86,5 +86,6 @@ It is the shape to choose where nodes often die together, if a sixth of the cach
 
 - We had calculated 74% for 4+2 when 30% die. That is for a prompt on six fixed nodes. Its group has eight, like that of 4+1, and a third of the nodes left 46%. A group of six was not tried.
 - The first scenario for the check of two lost pieces passed with the check taken out: it looked only at the end, when the object was a miss either way. It now requires that no rebuilt piece was ever published.
+- Seed 4892 left an object in too few racks for good. A node with a piece in both tiers counted as two of its rack, which had made no difference while one was the limit. It is now a scenario.
 - Objects that have lost two pieces are not repaired ahead of those that have lost one.
 - No shape has been run at full size, or with near copies.

@@ -171,6 +171,31 @@ TEST_F(TwoParities, ARackHoldsTwoPiecesAtMost) {
   for (const Item& item : items) EXPECT_EQ(Get(item), StopReason::kNone);
 }
 
+TEST_F(TwoParities, APieceInBothTiersLeavesRoomForAnotherInItsRack) {
+  Boot({.nodes = 6, .replicas = 0, .memory_bytes = 2000, .ssd_bytes = 1'000'000, .shape = kFourAndTwo});
+  const Item item = Saved();
+  ASSERT_EQ(ShapeOf(item), std::pair(2U, 2U));
+  const NodeHost& lone = HolderOf(item, 0);
+  Processes neighbours;
+  for (NodeHost& node : world().nodes) {
+    if (&node != &lone && world().ledger.RackOf(node) == world().ledger.RackOf(lone))
+      neighbours.push_back(&node);
+  }
+  for (Process* node : neighbours) node->Kill();
+  ASSERT_TRUE(AwaitRepair());
+  ASSERT_EQ(world().RackExposed(), 1);
+  ASSERT_NO_FATAL_FAILURE(Demote(item));
+  client().Lookup({item}, 1s, [](auto) {}, {wire::Lookup::PROBE, wire::Lookup::PREFETCH});
+  RunFor(1s);
+  ASSERT_EQ(
+      std::ranges::count_if(ObjectOf(item).replicas,
+                            [&](const ReplicaFacts* each) { return each->held && each->node == &lone; }),
+      2);
+  for (Process* node : neighbours) node->Start();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_TRUE(world().Await(kUntilGone, [&] { return world().RackExposed() == 0; }));
+}
+
 TEST_F(TwoParities, BothShapesAreRebuiltFromInventoriesWhileTwoNodesAreGone) {
   BootWith({}, 11);
   const Item usual = Saved();

@@ -254,11 +254,12 @@ std::optional<NodeId> Repairs::ChooseTarget(const Record& record, const Replica*
   const Fleet& fleet = leadership_.fleet();
   // A search that fails goes through hundreds of nodes, and in a full pool every piece would make one.
   if (must_have_room && !fleet.MayHaveRoomFor(object.piece_bytes())) return std::nullopt;
-  NodeList staying;
+  NodeList staying;  // Each once, though it may have a replica in both tiers.
   for (const Replica& replica : record.replicas) {
     const NodeId holder = sessions_.NodeIdOf(replica.slot);
     if (!fleet[holder].draining && IsCountedOn(replica) &&
-        (replaced == nullptr || replica.slot != replaced->slot))
+        (replaced == nullptr || replica.slot != replaced->slot) &&
+        (std::ranges::count(staying, holder) == 0 || KVTARN_MUTANT("two_tiers_fill_a_rack")))
       staying.push_back(holder);
   }
   Placement& placement = leadership_.shared_state().placement;
