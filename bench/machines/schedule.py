@@ -36,7 +36,9 @@ class Step:
 
 def _step(text: str) -> str:
     if not re.fullmatch(r"crowd:[1-9]\d{0,2}|storm|main|sockets|shrink|losses", text):
-        raise argparse.ArgumentTypeError(f"'{text}' is not crowd:CHUNKS, storm, main, sockets, shrink or losses")
+        raise argparse.ArgumentTypeError(
+            f"'{text}' is not crowd:CHUNKS, storm, main, sockets, shrink or losses"
+        )
     return text
 
 

@@ -14,8 +14,8 @@
 //   4. The direct way is still pinged, and is taken again as soon as a pong comes back on it.
 //
 // A network that drops packets silences ways too, and detours would add to its load just then. So for a while
-// after a direct way has answered a ping late, step 2 waits two periods more. And detours that fail are tried ever
-// less often, since each try costs two servers a connection.
+// after a direct way has answered a ping late, step 2 waits two periods more. And detours that fail are tried
+// ever less often, since each try costs two servers a connection.
 //
 // The rest of the logic knows nothing of this. It addresses servers, and is told which server spoke.
 #pragma once

@@ -21,8 +21,8 @@ class VerdictPoller {
   // that is what it takes to free a dead ticket's space for the next writer, who waits for only a claim term.
   void Add(Instant now, ReplicaId id) { first_.emplace_back(now + wait_, id); }
   void Tick(Instant now) { Ask(now, first_, now); }
-  // A repeat goes with the nearest heartbeat. On slow links, frames of their own were a quarter of all packets
-  // at the metadata servers.
+  // A repeat goes with the nearest heartbeat. On slow links, frames of their own were a quarter of all
+  // packets at the metadata servers.
   void ShareHeartbeat(Instant now) { Ask(now, repeats_, now + std::min(heartbeat_, wait_) / 2); }
   // Every replica whose fate is open, and some whose fate has been settled lately.
   std::vector<ReplicaId> Recent() const;
