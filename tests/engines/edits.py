@@ -1,6 +1,7 @@
 """Edits that an operator makes to a model's folder, after which the weights and the flags are as before."""
 
 import json
+import time
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +14,14 @@ def new_llama(folder: Path) -> Path:
 
 def edit(file: Path, **changes: Any) -> None:
     file.write_text(json.dumps((json.loads(file.read_text()) if file.exists() else {}) | changes))
+
+
+def edit_later(file: Path, **changes: Any) -> None:
+    """Files are dated by a clock that lags by a few milliseconds. An engine takes seconds to read one."""
+    now = time.time()
+    edit(file, **changes)
+    while file.stat().st_ctime <= now:
+        edit(file, **changes)
 
 
 def add_yarn(model: Path) -> None:

@@ -4,11 +4,13 @@ import contextlib
 import dataclasses
 import functools
 import json
+import os
 import shutil
 import subprocess
 import sys
 import tempfile
 import threading
+import time
 import uuid
 from array import array
 
@@ -112,6 +114,7 @@ def model_folder(model_type: str = "llama") -> tempfile.TemporaryDirectory:
 def configure(model: str = "llama", **arguments) -> None:
     """Resolves a server's arguments and publishes them, as SGLang's scheduler does at its start."""
     usual = {"model_path": model_folder(model).name, "device": "cpu", "hicache_storage_backend": "dynamic"}
+    os.environ["SGLANG_RUN_ID"] = f"sglang-run-{time.time()}-0"
     publish(ServerArgs(**usual | arguments), role="scheduler", ranks=SpawnRanks(world_rank=0))
 
 

@@ -7,9 +7,9 @@ from typing import Any
 
 import pytest
 import test_sglang
-from edits import add_yarn, edit, new_llama, swap_two_words
+from edits import add_yarn, edit, edit_later, new_llama, swap_two_words
 from harness import Pool, wait_until
-from test_sglang import backend, device_pool, host_pool, overriding
+from test_sglang import attach, backend, configure, device_pool, host_pool, overriding
 from test_sglang_server import Server
 from vllm_server import agree, new_prompt
 
@@ -47,6 +47,18 @@ def test_an_edit_of_the_scales_for_quantization_separates_servers(extra: Extra, 
     assert namespace(extra, quantization_param_path=scales) == before
     edit(scales, kv_cache={"scaling_factor": {"0": {"0": 2.0}}})
     assert namespace(extra, quantization_param_path=scales) != before
+
+
+@pytest.mark.parametrize("file", ["model/hf_quant_config.json", "scales.json"])
+def test_a_server_that_meets_an_edit_as_it_starts_shares_nothing(extra: Extra, tmp_path: Path, file: str) -> None:
+    files = {"model_path": new_llama(tmp_path / "model"), "quantization_param_path": tmp_path / "scales.json"}
+    edit(tmp_path / "scales.json", scale=1.0)
+    edit(tmp_path / file, scale=1.0)
+    before = namespace(extra, **files)
+    configure(**{name: str(path) for name, path in files.items()})
+    edit_later(tmp_path / file, scale=2.0)
+    (storage := attach(host_pool(device_pool()), extra)).close()
+    assert storage._cache.namespace not in (before, namespace(extra, **files))
 
 
 def test_a_tokenizer_counts_by_its_files_and_its_mode(extra: Extra, tmp_path: Path) -> None:

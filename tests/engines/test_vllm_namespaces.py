@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 import tiny_models
 import torch
-from edits import add_yarn, edit, new_llama, swap_two_words
+from edits import add_yarn, edit, edit_later, new_llama, swap_two_words
 from harness import Pool
 from kvtarn.engines._parts import Group, Keeps, Layout
 from kvtarn.engines.vllm import _settings
@@ -18,7 +18,7 @@ from vllm.model_executor.models.transformers import utils as transformers_utils
 from vllm_server import AS_ON_A_GPU, Server, agree, connector, new_prompt, running
 
 
-def namespace(model: Path, draft: Path | None = None, **options: Any) -> str:
+def namespace(model: Path, draft: Path | None = None, meets_edit: Path | None = None, **options: Any) -> str:
     config, layout = (
         configured(model, **options),
         Layout([Group(Keeps.ALL, 128, {})], [lambda _: 0], 256, 128),
@@ -31,6 +31,8 @@ def namespace(model: Path, draft: Path | None = None, **options: Any) -> str:
             target_model_config=config.model_config,
             target_parallel_config=config.parallel_config,
         )
+    if meets_edit is not None:
+        edit_later(meets_edit, scale=2.0)
     settings = _settings.VllmSettings.parse(config.kv_transfer_config.kv_connector_extra_config)
     return _settings.namespace(settings, config, layout, [])
 
@@ -62,6 +64,16 @@ def test_an_edit_of_a_file_that_a_setting_names_separates_servers(tmp_path: Path
     assert namespace(model, hf_overrides={"quantization_config_file": str(scales)}) == before
     edit(scales, scale=2.0)
     assert namespace(model, hf_overrides={"quantization_config_file": str(scales)}) != before
+
+
+@pytest.mark.parametrize("file", ["model/hf_quant_config.json", "scales.json"])
+def test_a_server_that_meets_an_edit_as_it_starts_shares_nothing(tmp_path: Path, file: str) -> None:
+    model, named = new_llama(tmp_path / "model"), {"quantization_config_file": str(tmp_path / "scales.json")}
+    edit(tmp_path / "scales.json", scale=1.0)
+    edit(tmp_path / file, scale=1.0)
+    before = namespace(model, hf_overrides=named)
+    during = namespace(model, meets_edit=tmp_path / file, hf_overrides=named)
+    assert during not in (before, namespace(model, hf_overrides=named))
 
 
 def test_a_tokenizer_counts_by_its_files_and_its_mode(tmp_path: Path) -> None:

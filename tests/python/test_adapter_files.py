@@ -3,6 +3,8 @@
 import hashlib
 import os
 import shutil
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -47,16 +49,17 @@ def test_weights_and_what_reaches_no_model_do_not_count(tmp_path: Path) -> None:
     assert files_of(tmp_path) == before
 
 
-def test_a_snapshot_counts_by_its_commit_and_its_edits_and_not_by_what_was_downloaded(tmp_path: Path) -> None:
-    def download(commit: str, name: str, text: str) -> Path:
-        blob = hashlib.sha1(f"blob {len(text)}\0{text}".encode(), usedforsecurity=False).hexdigest()
-        (folder := tmp_path / "snapshots" / commit).mkdir(parents=True, exist_ok=True)
-        (folder / name).symlink_to(write(tmp_path / "blobs" / blob, text))
-        return folder
+def download(cache: Path, commit: str, name: str, text: str) -> Path:
+    blob = hashlib.sha1(f"blob {len(text)}\0{text}".encode(), usedforsecurity=False).hexdigest()
+    (folder := cache / "snapshots" / commit).mkdir(parents=True, exist_ok=True)
+    (folder / name).symlink_to(write(cache / "blobs" / blob, text))
+    return folder
 
-    before = files_of(snapshot := download("a" * 40, "config.json", "{}"))
-    assert files_of(download("a" * 40, "vocab.json", "[]")) == before
-    assert files_of(download("b" * 40, "config.json", "{}")) != before
+
+def test_a_snapshot_counts_by_its_commit_and_its_edits_and_not_by_what_was_downloaded(tmp_path: Path) -> None:
+    before = files_of(snapshot := download(tmp_path, "a" * 40, "config.json", "{}"))
+    assert files_of(download(tmp_path, "a" * 40, "vocab.json", "[]")) == before
+    assert files_of(download(tmp_path, "b" * 40, "config.json", "{}")) != before
     write(snapshot / "config.json", '{"edited": "through its link"}')
     assert files_of(snapshot) != before
 
@@ -69,6 +72,90 @@ def test_a_setting_that_names_a_file_has_its_contents(tmp_path: Path) -> None:
         assert _identity.facts_of({"scales": value}, []) != before
     assert _identity.facts_of({"scales": file}, ["scales"]) == {}
     assert _identity.facts_of({"text": "\0" + "x" * 5000}, []).keys() == {"text"}
+
+
+def moment(folder: Path) -> float:
+    """After every change so far, and before every later one, by the file system's own coarse clock."""
+    clock = folder / "clock"
+    clock.touch()
+    now = clock.stat().st_ctime
+    while clock.stat().st_ctime == now:
+        time.sleep(0.001)
+        clock.touch()
+    return now
+
+
+def facts_since(model: Path, since: float, *harmless: str) -> _identity.Facts:
+    files = _files.of_models({"model": _files.Source(str(model))}, since=since)
+    return _identity.facts_of({"files": files}, harmless)
+
+
+def relink(link: Path, target: str) -> None:
+    link.unlink()
+    link.symlink_to(target)
+
+
+def swap(old: Path, new: Path) -> None:
+    old.rename(old.with_name("replaced"))
+    new.rename(old)
+
+
+# The model is current/llama. The link `current` leads to the link `stable`, and that to the folder v1.
+EDITS: dict[str, Callable[[Path], object]] = {
+    "written": lambda top: write(top / "v1/llama/config.json", "3"),
+    "written and written back": lambda top: [write(top / "v1/llama/config.json", text) for text in "31"],
+    "copied with its times": lambda top: shutil.copy2(top / "v2/llama/config.json", top / "v1/llama"),
+    "removed": lambda top: (top / "v1/llama/audio/config.json").unlink(),
+    "folder replaced": lambda top: swap(top / "v1/llama", top / "v2/llama"),
+    "folder above replaced": lambda top: swap(top / "v1", top / "v2"),
+    "link replaced": lambda top: relink(top / "current", "v2"),
+    "link behind a link replaced": lambda top: relink(top / "stable", "v2"),
+}
+
+
+@pytest.mark.parametrize("edit", EDITS)
+def test_a_server_whose_files_change_as_it_starts_shares_with_nobody(tmp_path: Path, edit: str) -> None:
+    for version in "12":
+        for name in ("config.json", "audio/config.json"):
+            write(tmp_path / f"v{version}/llama" / name, version)
+    (tmp_path / "stable").symlink_to("v1")
+    (tmp_path / "current").symlink_to("stable")
+    model, began = tmp_path / "current/llama", moment(tmp_path)
+    before = facts_since(model, began)
+    write(tmp_path / "v1/neighbour/config.json", "changes nothing")
+    assert facts_since(model, began) == before
+    EDITS[edit](tmp_path)
+    restarted = facts_since(model, moment(tmp_path))
+    assert facts_since(model, moment(tmp_path)) == restarted
+    assert facts_since(model, began) not in (before, restarted, facts_since(model, began))
+
+
+def test_a_harmless_file_may_change_as_a_server_starts(tmp_path: Path) -> None:
+    notes, began = write(tmp_path / "model/notes.txt", "1"), moment(tmp_path)
+    before = facts_since(notes.parent, began, "files.model.notes.txt")
+    write(notes, "2")
+    assert facts_since(notes.parent, began, "files.model.notes.txt") == before
+
+
+def test_a_file_that_a_setting_names_may_not_change_as_a_server_starts(tmp_path: Path) -> None:
+    settings, began = {"scales": write(tmp_path / "scales.json", "1")}, moment(tmp_path)
+    assert _identity.facts_of(settings, [], since=began) == _identity.facts_of(settings, [])
+    write(settings["scales"], "2")
+    assert _identity.facts_of(settings, [], since=began) != _identity.facts_of(settings, [])
+
+
+def test_a_starting_server_may_download_a_snapshot_but_not_meet_an_edit_or_a_new_one(tmp_path: Path) -> None:
+    def is_shared(snapshot: Path) -> bool:
+        return facts_since(snapshot, began) == facts_since(snapshot, moment(tmp_path))
+
+    began = moment(tmp_path)
+    assert is_shared(first := download(tmp_path, "a" * 40, "config.json", "{}"))
+    assert not is_shared(download(tmp_path, "b" * 40, "config.json", "{ }"))
+    began = moment(tmp_path)
+    assert is_shared(download(tmp_path, "a" * 40, "vocab.json", "[]"))
+    for text in ("edited", "{}"):
+        write(first / "config.json", text)
+        assert not is_shared(first)
 
 
 @pytest.mark.parametrize(

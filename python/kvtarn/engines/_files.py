@@ -4,10 +4,14 @@
     which the revision names, and those that are known not to reach a model.
 
 So a file that nobody has thought of costs hits, and never an answer.
+
+An engine reads its files some time before an adapter can. So each function takes `since`, a time before the
+engine's first read, and gives CHANGED in place of the contents of a file that may have been another then.
 """
 
 import functools
 import hashlib
+import math
 import os
 import time
 from collections.abc import Iterator, Mapping
@@ -27,6 +31,8 @@ _MARKERS = ("config.json", "params.json", "tokenizer_config.json", "tokenizer.js
 # Two writes within one tick of a file system's clock leave the same time on a file.
 _LONGEST_TICK_S = 3
 
+CHANGED = "changed while the engine may have read it"
+
 
 class Source(NamedTuple):
     """Where an engine takes a model or a tokenizer from: a folder, a file, or a name on Hugging Face."""
@@ -35,10 +41,12 @@ class Source(NamedTuple):
     revision: str | None = None
 
 
-def of_models(sources: Mapping[str, Source], download_dir: str | None = None) -> dict[str, dict[str, str]]:
+def of_models(
+    sources: Mapping[str, Source], download_dir: str | None = None, since: float = math.inf
+) -> dict[str, dict[str, str]]:
     """The files of each source by its role, such as "draft". A source counts only in its first role."""
     roles = {source: role for role, source in reversed(list(sources.items())) if source.name}
-    return {role: _of_model(source, download_dir) for source, role in roles.items()}
+    return {role: _of_model(source, download_dir, since) for source, role in roles.items()}
 
 
 def of_words(words: list[str]) -> dict[str, dict[str, str]]:
@@ -46,11 +54,12 @@ def of_words(words: list[str]) -> dict[str, dict[str, str]]:
     return of_models({word: Source(word) for word in words if not _is_other_thing(word)})
 
 
-def of_file(path: object) -> str | None:
+def of_file(path: object, since: float = math.inf) -> str | None:
     """None unless this is the path of a file."""
     if not isinstance(path, str | os.PathLike) or not os.path.isfile(path):
         return None
-    return _hashes(Path(path))[0]
+    contents = _hashes(Path(path))[0]
+    return CHANGED if _has_changed(Path(path), since) else contents
 
 
 def _is_other_thing(word: str) -> bool:
@@ -59,14 +68,14 @@ def _is_other_thing(word: str) -> bool:
     return _is_passed_over(Path(word))
 
 
-def _of_model(source: Source, download_dir: str | None) -> dict[str, str]:
+def _of_model(source: Source, download_dir: str | None, since: float) -> dict[str, str]:
     name = str(source.name)
-    if contents := of_file(name):
+    if contents := of_file(name, since):
         return {"contents": contents}
     folders = [Path(name)] if os.path.isdir(name) else _snapshots(source, download_dir)
     found: dict[str, set[str]] = {}
     for folder in folders:
-        for file, contents in _of_folder(folder):
+        for file, contents in _of_folder(folder, since):
             found.setdefault(file, set()).add(contents)
     return {file: " ".join(sorted(contents)) for file, contents in found.items()}
 
@@ -86,16 +95,54 @@ def _snapshots(source: Source, download_dir: str | None) -> set[Path]:
     return {Path(file).parent for file in files if isinstance(file, str)}
 
 
-def _of_folder(folder: Path) -> Iterator[tuple[str, str]]:
+def _of_folder(folder: Path, since: float) -> Iterator[tuple[str, str]]:
     """A snapshot in Hugging Face's cache has only what someone has asked for, which differs between machines.
     Its commit names all of its files, but for edited ones, which no longer have their blobs' hashes."""
-    if is_snapshot := folder.resolve().parent.name == "snapshots" and (folder / "../../blobs").is_dir():
-        yield "commit", folder.resolve().name
-    for entry in _entries(folder):
+    is_snapshot, entries = _is_snapshot(folder), _entries(folder)
+    for entry in entries:
         for file in filter(os.path.isfile, [entry, *_entries(entry)]):
-            hashes = _hashes(file)
-            if not (is_snapshot and file.resolve().name in hashes):
-                yield str(file.relative_to(folder)), hashes[0]
+            if contents := _contents(file, since, is_snapshot=is_snapshot):
+                yield str(file.relative_to(folder)), contents
+    if is_snapshot:
+        # Another download has brought this commit, and the engine may have begun with the one before.
+        is_new = all(entry.lstat().st_ctime > since for entry in entries)
+        has_moved = is_new and len(_entries(folder.resolve().parent)) > 1
+        yield "commit", CHANGED if has_moved else folder.resolve().name
+    elif any(_has_changed(one, since) for one in filter(os.path.isdir, [folder, *entries])):
+        yield "folder", CHANGED  # A file that has gone leaves no other trace.
+
+
+def _is_snapshot(folder: Path) -> bool:
+    return folder.resolve().parent.name == "snapshots" and (folder / "../../blobs").is_dir()
+
+
+def _contents(file: Path, since: float, *, is_snapshot: bool) -> str | None:
+    """None if the snapshot's commit names it. Times are read last, so an edit during the read shows too."""
+    hashes = _hashes(file)
+    if is_snapshot and file.resolve().name in hashes:
+        # The engine may have downloaded it just now. Its link is made last.
+        return CHANGED if file.stat().st_ctime > max(since, file.lstat().st_ctime) else None
+    return CHANGED if _has_changed(file, since) else hashes[0]
+
+
+def _has_changed(path: Path, since: float) -> bool:
+    """Goes by the time of the last change of status, which no copy or archive can set back."""
+    try:
+        return path.stat().st_ctime > since or _leads_elsewhere(path.absolute(), since)
+    except FileNotFoundError:
+        return True
+
+
+def _leads_elsewhere(path: Path, since: float) -> bool:
+    """Whether a link on the way was replaced, or a folder moved. Other changes of those folders are many."""
+    for step in (path, *path.parents):
+        status = step.lstat()
+        if step.is_symlink():
+            if status.st_ctime > since or _leads_elsewhere(step.parent / step.readlink(), since):
+                return True
+        elif status.st_ctime > max(since, status.st_mtime) and step.parent.stat().st_mtime > since:
+            return True
+    return False
 
 
 def _entries(folder: Path) -> list[Path]:

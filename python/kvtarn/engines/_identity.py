@@ -14,6 +14,7 @@ import enum
 import hashlib
 import importlib.resources
 import json
+import math
 import os
 import re
 import uuid
@@ -38,12 +39,15 @@ _DEEPEST = 12
 
 
 def facts_of(
-    settings: Mapping[str, Any], harmless: Sequence[str], aliases: Mapping[str, str] | None = None
+    settings: Mapping[str, Any],
+    harmless: Sequence[str],
+    aliases: Mapping[str, str] | None = None,
+    since: float = math.inf,
 ) -> Facts:
     """Flattens nested settings to dotted names, less those that match a shell-style pattern in `harmless`.
 
     A value that is among `aliases` is replaced by its alias. One that is the path of a file has the file's
-    contents beside it.
+    contents beside it. The engine has read no such file before `since`.
     """
 
     def walk(name: str, value: Any, depth: int) -> Iterator[tuple[str, str]]:
@@ -51,11 +55,18 @@ def facts_of(
             return
         if aliases and isinstance(value, str):
             value = aliases.get(value, value)
-        if (text := _as_text(value)) is not None:
+        if isinstance(value, str) and _files.CHANGED in value:
+            log.error(
+                "kvtarn: %s changed while this server was starting, so it shares nothing until it restarts. "
+                "See docs/engines.md",
+                name,
+            )
+            yield name, f"changed:{uuid.uuid4().hex}"
+        elif (text := _as_text(value)) is not None:
             hidden = len(text) > _LONGEST_SHOWN or _SECRET.search(name)
             yield name, f"sha256:{_digest(text)}" if hidden else text
             items = value if isinstance(value, list | tuple) else [value]
-            if contents := [one for one in map(_files.of_file, items) if one]:
+            if contents := [one for item in items if (one := _files.of_file(item, since))]:
                 yield from walk(f"{name}.contents", " ".join(contents), depth)
         elif depth < _DEEPEST and (parts := _parts(value)) is not None:
             for part, inner in parts.items():

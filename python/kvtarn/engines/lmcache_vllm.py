@@ -52,7 +52,7 @@ from kvtarn.engines.vllm._reuse import (
     may_share,
     watch_weights,
 )
-from kvtarn.engines.vllm._settings import check_running, settings_of
+from kvtarn.engines.vllm._settings import check_running, configured_at, settings_of
 from kvtarn.engines.vllm._worker import hardware, watched_steps
 
 # The settings of LMCache's connector that cannot change the bytes. Every other one separates servers.
@@ -279,7 +279,8 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         if self._recurrent_groups:  # The pool may still hold wrong states under the seal that lacked this.
             settings["recurrent_states"] = "only at the ends of steps"
         harmless = _identity.harmless("kvtarn.engines.vllm", [*_HARMLESS, *self._harmless])
-        return _identity.facts_of(settings | self._adapter_facts | copied_weights(config), harmless)
+        settings |= self._adapter_facts | copied_weights(config)
+        return _identity.facts_of(settings, harmless, since=configured_at(config))
 
     def bind_connector_metadata(self, connector_metadata: Any) -> None:
         super().bind_connector_metadata(connector_metadata)

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from typing import Any, NoReturn
 
+import psutil
 import sglang
 import torch
 from sglang.kernels.ops.quantization import fp8_kernel
@@ -229,7 +230,7 @@ class KvtarnStorage(HiCacheStorage):
         path = server["model_path"]
         aliases = {path: _identity.model_name(self._settings, path, server["served_model_name"] or path)}
         facts = _identity.facts_of(
-            settings, _identity.harmless(__package__, self._settings.harmless), aliases
+            settings, _identity.harmless(__package__, self._settings.harmless), aliases, _launched_at()
         )
         return _identity.namespace(self._settings, "sglang", config.model_name or "", facts)
 
@@ -243,7 +244,13 @@ def _model_files(server: dict[str, Any]) -> dict[str, dict[str, str]]:
         "draft_adapter": _files.Source(server["uno_lora_path"]),
         "cpu_experts": _files.Source(server["kt_weight_path"]),
     }
-    return _files.of_models(sources, server["download_dir"])
+    return _files.of_models(sources, server["download_dir"], _launched_at())
+
+
+def _launched_at() -> float:
+    """When SGLang began to start its processes. What it had read by then counts among its arguments."""
+    run = os.environ.get("SGLANG_RUN_ID")  # As in sglang-run-1799547921.5-42. Ray's actors may lack it.
+    return float(run.split("-")[2]) if run else psutil.Process().create_time()
 
 
 def _prefix_in(extra_info: Any) -> list[str]:

@@ -132,7 +132,12 @@ def _model_files(config: VllmConfig) -> dict[str, dict[str, str]]:
     }
     if speculation is not None and (draft := speculation.draft_model_config) is not None:
         sources["draft"] = _files.Source(draft.model, draft.revision)
-    return _files.of_models(sources, config.load_config.download_dir)
+    return _files.of_models(sources, config.load_config.download_dir, configured_at(config))
+
+
+def configured_at(config: VllmConfig) -> float:
+    """Before any worker began. What vLLM had read for them by then counts among the settings."""
+    return int(config.instance_id.partition("_")[0]) / 1e9  # Nanoseconds, and perhaps "_dp" and a rank.
 
 
 def _in_order(quantization: Any) -> Any:
@@ -175,7 +180,7 @@ def _model_and_facts(
     path = config.model_config.model
     model = _identity.model_name(settings, path, config.model_config.served_model_name)
     harmless = _identity.harmless(__package__, settings.harmless)
-    return model, _identity.facts_of(everything, harmless, {path: model})
+    return model, _identity.facts_of(everything, harmless, {path: model}, configured_at(config))
 
 
 def namespace(settings: VllmSettings, config: VllmConfig, layout: Layout, shares: list[Share]) -> str:
