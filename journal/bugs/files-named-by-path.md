@@ -19,6 +19,7 @@ LMCache's server outlives its engine, and without a guard it cannot tell which v
 
 **What is left.** Files are read after the model has loaded. An edit in between is missed, except in the model's parsed configuration.
 A server could stop sharing if a file is newer than its process. That was not built: on a network file system whose clock is ahead, it would turn sharing off for a model that had just been copied.
+[It was built later](edit-while-starting.md), with a better moment than the start of the process.
 
 ## Versions
 

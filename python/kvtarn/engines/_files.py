@@ -49,9 +49,9 @@ def of_models(
     return {role: _of_model(source, download_dir, since) for source, role in roles.items()}
 
 
-def of_words(words: list[str]) -> dict[str, dict[str, str]]:
+def of_words(words: list[str], since: float = math.inf) -> dict[str, dict[str, str]]:
     """The files and the models that the words of a command line name."""
-    return of_models({word: Source(word) for word in words if not _is_other_thing(word)})
+    return of_models({word: Source(word) for word in words if not _is_other_thing(word)}, None, since)
 
 
 def of_file(path: object, since: float = math.inf) -> str | None:

@@ -11,6 +11,7 @@ import hashlib
 import importlib.metadata
 import itertools
 import json
+import math
 import platform
 import re
 import threading
@@ -173,6 +174,7 @@ class KvtarnConnector:
         self._lock = threading.Lock()
         self._ids = itertools.count()
         self._first_files: dict[str, str] = {}  # For each model that has no seal.
+        self._started_at = time.time()
         self._batches: dict[Call[Any], _Batch] = {}
         self._tally = Exported("lmcache_kvtarn_")
         # LMCache wraps this in an adapter of its own, once it is made.
@@ -257,9 +259,15 @@ class KvtarnConnector:
     def _files_have_changed(self, model: str) -> bool:
         """With no seal, the keys get the contents of the files that the model and the command line name.
         This server may outlive an engine, and is not told. So a change ends the sharing for good."""
-        named = _files.of_words([model, *re.findall(r"""[^\s=,'"{}\[\]]+""", self._settings.engine)])
-        files = json.dumps(_identity.facts_of({"files": named}, self._settings.harmless), sort_keys=True)
-        if self._first_files.setdefault(model, files) != files:
+        words = [model, *re.findall(r"""[^\s=,'"{}\[\]]+""", self._settings.engine)]
+
+        def files(since: float) -> str:
+            named = {"files": _files.of_words(words, since)}
+            return json.dumps(_identity.facts_of(named, self._settings.harmless), sort_keys=True)
+
+        if model not in self._first_files:  # Its engine has been starting since this server did, at most.
+            self._first_files[model] = files(self._started_at)
+        if self._first_files[model] != files(math.inf):
             self._first_files[model] = _CHANGED
         return self._first_files[model] == _CHANGED
 
