@@ -13,6 +13,10 @@
 
 Nothing is offered again while the last save has failed, so an outage does not lengthen the queue. A node whose copy to host memory is under way is passed over, since that memory is not yet its state.
 
-**What is left.** SGLang reports only the main pool's pages. A save in which only another pool's pages failed is not made up for, and nor is a page that the pool evicts later. It has not been run on several ranks.
+**The other pools.** SGLang reports only the main pool's pages, so at first a save in which only an indexer's pages failed left the same hole. A rank now reports such a save as not written at all.
+A rank that writes none of the main pool, as beside latent attention, has no count of its own in SGLang's vote. It votes for what it was asked, so it now says that it was asked for nothing.
+A second vote would have been plainer, but SGLang also settles saves on one rank alone, as it detaches.
 
-**Test.** `test_pages_that_the_pool_did_not_take_are_saved_with_a_later_turn`, in `tests/engines/test_sglang_server.py`.
+**What is left.** A page that the pool evicts later is not made up for. No failure has been run on several ranks.
+
+**Test.** `test_pages_that_the_pool_did_not_take_are_saved_with_a_later_turn` and `test_a_save_in_which_only_the_indexers_pages_failed_is_repeated`, in `tests/engines/test_sglang_server.py`.

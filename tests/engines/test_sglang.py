@@ -22,6 +22,7 @@ import torch
 import transformers
 from harness import PATIENCE_S, Pool, all_paused, all_stopped, wait_until
 from kvtarn.engines import _weights
+from kvtarn.engines.sglang import _names
 from made_up_state import packed_bytes, scaled_by_channel
 from prometheus_client import REGISTRY
 from sglang.srt.layers.rotary_embedding.rope_variant import Phi3LongRoPEScaledRotaryEmbedding
@@ -680,6 +681,23 @@ def new_scheduler(monkeypatch):
     for scheduler in made:
         scheduler.controller.detach_storage_backend()
     torch.distributed.destroy_process_group()
+
+
+def test_a_batch_is_named_as_in_its_whole_prompt_for_work_that_does_not_grow_with_its_place(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    pages = [f"page {n}" for n in range(2 * kvtarn.MAX_KEYS_PER_CALL)]
+    whole, names, grouped = kvtarn.group_keys(pages), _names.PageNames(has_prefixes=True), []
+    assert all(names.of(pages[n : n + 40], pages[:n]) == whole[n : n + 40] for n in range(100))
+    monkeypatch.setattr(
+        _names, "group_keys", lambda keys: grouped.append(len(keys)) or kvtarn.group_keys(keys)
+    )
+    prefixes = _names.Prefixes(names, list)
+    for n in range(0, len(pages), 250):
+        assert prefixes.keys(pages[:n]) == whole[:n][-kvtarn.MAX_KEYS_PER_CALL :]
+    assert sum(grouped) < 2 * len(pages)
+    for other in (pages[:-7], pages[:50], ["another", "prompt"], pages):
+        assert prefixes.keys(other) == kvtarn.group_keys(other)[-kvtarn.MAX_KEYS_PER_CALL :]
 
 
 def test_pages_are_grouped_alike_wherever_a_batch_begins(extra: dict) -> None:

@@ -50,7 +50,9 @@ def test_an_edit_of_the_scales_for_quantization_separates_servers(extra: Extra, 
 
 
 @pytest.mark.parametrize("file", ["model/hf_quant_config.json", "scales.json"])
-def test_a_server_that_meets_an_edit_as_it_starts_shares_nothing(extra: Extra, tmp_path: Path, file: str) -> None:
+def test_a_server_that_meets_an_edit_as_it_starts_shares_nothing(
+    extra: Extra, tmp_path: Path, file: str
+) -> None:
     files = {"model_path": new_llama(tmp_path / "model"), "quantization_param_path": tmp_path / "scales.json"}
     edit(tmp_path / "scales.json", scale=1.0)
     edit(tmp_path / file, scale=1.0)

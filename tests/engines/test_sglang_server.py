@@ -7,19 +7,28 @@ import os
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 import requests
 import tiny_models
-from harness import all_paused, all_stopped, free_address, wait_until
+from harness import Pool, all_paused, all_stopped, free_address, wait_until
 from vllm_server import Answer, agree, new_prompt
 
 PAGE = 64
 
 
 class Server(contextlib.AbstractContextManager):
-    def __init__(self, model: Path, log: Path, pool, *flags: str, patience_s: float = 4) -> None:
+    def __init__(
+        self,
+        model: Path,
+        log: Path,
+        pool,
+        *flags: str,
+        patience_s: float = 4,
+        module: str = "kvtarn.engines.sglang",
+    ) -> None:
         host, port = free_address().split(":")
         self.url, self.log = f"http://{host}:{port}", log
         command = [sys.executable, Path(__file__).with_name("sglang_on_cpu.py"), f"--model-path={model}"]
@@ -30,7 +39,7 @@ class Server(contextlib.AbstractContextManager):
         if pool is not None:
             ours = {"address": pool.address, "revision": "test"}
             ours |= {"timeout": patience_s, "lookup_timeout": patience_s / 2}
-            extra = {"backend_name": "kvtarn", "module_path": "kvtarn.engines.sglang", "kvtarn": ours}
+            extra = {"backend_name": "kvtarn", "module_path": module, "kvtarn": ours}
             extra |= {
                 "class_name": "KvtarnStorage",
                 "interface_v1": 1,
@@ -147,3 +156,40 @@ def test_pages_that_the_pool_did_not_take_are_saved_with_a_later_turn(kind, tmp_
         assert restored.cached_tokens >= 1024 and agree(
             restored, server.ask(prompt, cache_salt="computed afresh")
         )
+
+
+def test_a_save_in_which_only_the_indexers_pages_failed_is_repeated(
+    tmp_path: Path, shared_pool: Pool
+) -> None:
+    model = tiny_models.save(tiny_models.build("deepseek_v32", **MODELS["deepseek_v32"]), tmp_path / "model")
+    with Server(model, tmp_path / "log", shared_pool, patience_s=60, module="faulty_sglang") as server:
+        wait_until(server.is_up, "SGLang is up", timeout=600)
+        server.forget()
+        before = shared_pool.status()["objects"]
+        (tmp_path / "refuse").touch()
+        server.ask(prompt := new_prompt(300, "first turn"))
+        wait_until(lambda: shared_pool.status()["objects"] >= before + 4, "the main pool's pages are saved")
+        (tmp_path / "refuse").unlink()
+        for turn in range(4):
+            server.ask(prompt := prompt + new_prompt(4 * PAGE, f"turn {turn}"))
+        server.forget()
+        restored = server.ask(prompt)
+        assert restored.cached_tokens >= 1024
+        assert agree(restored, server.ask(prompt, cache_salt="computed afresh"))
+
+
+@pytest.mark.parametrize("kind", ["llama", "gemma3_text"])
+def test_more_hits_at_once_than_host_memory_holds_are_all_restored(
+    kind: str, tmp_path: Path, shared_pool: Pool
+) -> None:
+    model = tiny_models.save(tiny_models.build(kind), tmp_path / "model")
+    with Server(model, tmp_path / "log", shared_pool, patience_s=60) as server:
+        wait_until(server.is_up, "SGLang is up", timeout=600)
+        prompts, computed = [new_prompt(2060, f"{kind} {n}") for n in range(8)], []
+        for prompt in prompts:
+            computed.append(server.ask(prompt))
+            server.forget()
+        with ThreadPoolExecutor(len(prompts)) as threads:
+            restored = list(threads.map(server.ask, prompts))
+        assert [answer.cached_tokens for answer in restored] == [2048] * len(prompts)
+        assert all(map(agree, restored, computed))

@@ -1,7 +1,8 @@
 """Offers again the pages that the pool did not take.
 
 SGLang offers each page once, and no lookup reaches past a missing one. So before it saves a node of its tree,
-it now saves those of the node's ancestors that have such pages.
+it now saves those of the node's ancestors that have such pages. A save counts as not taken if any pool's part
+of it was not, such as an indexer's.
 
 Ranks pair their saves by position, so all must offer the same. All of this follows from what they agree on.
 """
@@ -11,6 +12,7 @@ import functools
 import weakref
 from typing import Any
 
+from sglang.srt.mem_cache.hybrid_cache.hybrid_cache_controller import HybridCacheController
 from sglang.srt.mem_cache.unified_radix_cache import UnifiedRadixCache
 
 _MOST_REMEMBERED = 1 << 17
@@ -65,3 +67,27 @@ def watch_saves() -> None:
 
     UnifiedRadixCache.write_backup_storage = save_with_holes
     UnifiedRadixCache._finish_backup_ack = finish_and_note
+    _count_every_pool()
+
+
+def _count_every_pool() -> None:
+    """SGLang's ranks agree on the least that any has written. They count only the main pool's pages, and a
+    rank that writes none of those votes for as many tokens as the tree has asked of it."""
+    write, asked = HybridCacheController._page_backup, UnifiedRadixCache._backup_requested_tokens_of
+    failed: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+
+    @functools.wraps(write)
+    def write_and_count(controller: Any, operation: Any) -> None:
+        write(controller, operation)
+        taken = operation.pool_storage_result.extra_pool_hit_pages
+        transfers = filter(controller.should_backup, operation.pool_transfers or ())
+        if any(taken.get(transfer.name, 0) < len(transfer.keys or ()) for transfer in transfers):
+            operation.completed_tokens, failed[operation.id] = 0, operation
+
+    @functools.wraps(asked)
+    def asked_unless_failed(tree: Any, operation_id: int) -> Any:
+        tokens = asked(tree, operation_id)
+        return 0 if tokens and operation_id in failed and tree.cache_controller.backup_skip else tokens
+
+    HybridCacheController._page_backup = write_and_count
+    UnifiedRadixCache._backup_requested_tokens_of = asked_unless_failed

@@ -2,11 +2,13 @@
 
 import collections
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
-from kvtarn import group_keys
+from kvtarn import MAX_KEYS_PER_CALL, group_keys
 
 _MOST_REMEMBERED = 1 << 16
+# From this page on, group_keys() begins a group at each multiple of it.
+_GROUP_PAGES = 16
 
 
 class PageNames:
@@ -20,6 +22,8 @@ class PageNames:
 
     def of(self, hashes: Sequence[str], prefix: Sequence[str] = ()) -> list[bytes]:
         if self.has_prefixes:
+            if len(prefix) >= 2 * _GROUP_PAGES:  # Whole groups before the last have no say in a name.
+                prefix = prefix[-(_GROUP_PAGES + len(prefix) % _GROUP_PAGES) :]
             return group_keys([*prefix, *hashes])[len(prefix) :]
         return [group_keys([page])[0] for page in hashes]
 
@@ -38,3 +42,22 @@ class PageNames:
         names = self.of(hashes, prefix)
         with self._lock:
             return [self._looked_up.get(page, name) for page, name in zip(hashes, names, strict=True)]
+
+
+class Prefixes:
+    """The keys that come before a save's. SGLang saves a prompt in batches, and gives the whole prefix with
+    each, so those of the last one are kept. For SGLang's one thread that saves."""
+
+    def __init__(self, names: PageNames, keys_of: Callable[[list[bytes]], list[bytes]]) -> None:
+        self._names, self._keys_of = names, keys_of
+        self._hashes: list[str] = []
+        self._keys: list[bytes] = []
+
+    def keys(self, prefix: list[str]) -> list[bytes]:
+        """The last ones, as many as a call takes."""
+        known = len(self._hashes)
+        if prefix[:known] != self._hashes:
+            known, self._keys = max(0, len(prefix) - MAX_KEYS_PER_CALL), []
+        new = self._keys_of(self._names.of(prefix[known:], prefix[:known]))
+        self._hashes, self._keys = list(prefix), (self._keys + new)[-MAX_KEYS_PER_CALL:]
+        return self._keys

@@ -28,10 +28,11 @@ from kvtarn.engines import _files, _identity, _weights
 from kvtarn.engines._cache import Cache, Settings, Transfer, leading
 from kvtarn.engines._metrics import Exported
 from kvtarn.engines.sglang._holes import watch_saves
-from kvtarn.engines.sglang._names import PageNames
+from kvtarn.engines.sglang._names import PageNames, Prefixes
 from kvtarn.engines.sglang._pages import Pages, refuse
 from kvtarn.engines.sglang._prefetches import watch_prefetches
 from kvtarn.engines.sglang._reuse import check_server
+from kvtarn.engines.sglang._turns import watch_queue
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -66,6 +67,7 @@ class KvtarnStorage(HiCacheStorage):
         check_server(self._settings.harmless)
         watch_prefetches()
         watch_saves()
+        watch_queue()
         self._names = PageNames(has_prefixes=_passes_prefixes())
         self._pages: dict[str, Pages] = {}
         self._cache: Cache | None = None
@@ -77,6 +79,7 @@ class KvtarnStorage(HiCacheStorage):
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         super().register_mem_pool_host(mem_pool_host)
         self.register_mem_host_pool_v2(mem_pool_host, PoolName.KV)
+        self._prefixes = Prefixes(self._names, self._pages[PoolName.KV].keys)
         # A server's ranks on one host are children of one process.
         ranks = f"{os.getppid()} {self._config.dp_rank}" if self._pages[PoolName.KV].is_shared else None
         self._cache = Cache(self._settings, self._namespace(), share_with=ranks)
@@ -147,7 +150,7 @@ class KvtarnStorage(HiCacheStorage):
 
     def batch_set_v2(self, transfers: list[PoolTransfer], extra_info: Any = None) -> dict[str, list[bool]]:
         prefix = _prefix_in(extra_info)
-        before = self._pages[PoolName.KV].keys(self._names.of(prefix))
+        before = self._prefixes.keys(prefix)
 
         def save(pages: Pages, hashes: list[str], objects: list[Buffer]) -> Transfer:
             return self._cache.save(pages.keys(self._names.of(hashes, prefix)), objects, before, pages.layout)
