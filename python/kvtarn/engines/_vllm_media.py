@@ -101,10 +101,12 @@ def register() -> None:
 
     if not is_accepted("vLLM", vllm.__version__):
         return
+    from vllm.multimodal.processing.inputs import ProcessorInputs
     from vllm.multimodal.processing.processor import BaseMultiModalProcessor
     from vllm.renderers.base import BaseRenderer
     from vllm.v1.engine.input_processor import InputProcessor
 
+    ProcessorInputs.get_mm_hashes = _without_path(ProcessorInputs.get_mm_hashes)
     BaseMultiModalProcessor._merge_mm_kwargs = _noting_forms(BaseMultiModalProcessor._merge_mm_kwargs)
     BaseRenderer._process_multimodal = _noting_origins(BaseRenderer._process_multimodal)
     InputProcessor.process_inputs = _marking_identifiers(InputProcessor.process_inputs)
@@ -113,6 +115,16 @@ def register() -> None:
 def _applies(config: Any) -> bool:
     """A separate encoder must agree on the identifiers, and need not have the plug-in."""
     return "kvtarn" in repr(config.kv_transfer_config).lower() and config.ec_transfer_config is None
+
+
+def _without_path(hashes: Callable[..., Any]) -> Callable[..., Any]:
+    """vLLM hashes the model's path with each medium. The namespace says which model it is."""
+
+    @functools.wraps(hashes)
+    def wrapped(self: Any, model_id: str, *args: Any, **options: Any) -> Any:
+        return hashes(self, model_id if _forms.get() is None else "", *args, **options)
+
+    return wrapped
 
 
 def _noting_forms(merge: Callable[..., Any]) -> Callable[..., Any]:
