@@ -35,6 +35,7 @@ from vllm_server import (
 IS_OLD = vllm.__version__.startswith("0.32.")
 TP2 = "--tensor-parallel-size=2"
 ASYNC = "--async-scheduling"
+DYNAMO = "--scheduler-cls=dynamo.vllm.instrumented_scheduler.InstrumentedScheduler"
 GUESSES = {"num_speculative_tokens": 3}
 NGRAM = {"method": "ngram", "prompt_lookup_min": 1, "prompt_lookup_max": 2} | GUESSES
 
@@ -92,6 +93,8 @@ CASES = {
     "draft_model": Case("llama", draft="draft_model"),
     "eagle": Case("llama", draft="eagle"),
     "eagle_planned_ahead": Case("llama", (ASYNC,), draft="eagle"),
+    "dynamo": Case("llama", (DYNAMO,)),
+    "dynamo_planned_ahead": Case("gemma3_text", (DYNAMO, ASYNC)),
     "two_ranks_planned_ahead": Case("gemma3_text", (TP2, ASYNC)),
 }
 KERNELS = dict.fromkeys(["jamba", "bailing", "deepseek_v32", "mistral_large_4"], "missing_kernels")
@@ -151,7 +154,11 @@ def test_a_restored_prompt_is_answered_as_without_the_connector(name, tmp_path, 
     # Unless this is set, to anything, each replica wants a NUMA node of its own.
     variables = AS_ON_A_GPU | {"VLLM_CPU_SIM_MULTI_NUMA": "0"}
     kernels = plug_in(KERNELS[case.model], tmp_path) if case.model in KERNELS else {}
-    if ASYNC in case.flags:
+    if DYNAMO in case.flags:
+        variables |= plug_in("dynamo_without_runtime", tmp_path)
+        variables["PYTHONPATH"] += f":{os.environ['DYNAMO_FOLDER']}"
+        variables["DYN_FORWARDPASS_METRIC_PORT"] = free_address().split(":")[1]
+    elif ASYNC in case.flags:
         variables |= plug_in("async_on_cpu", tmp_path)
     if name == "context_parallel":
         variables |= plug_in("context_parallel_on_cpu", tmp_path)

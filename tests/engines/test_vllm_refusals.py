@@ -29,6 +29,7 @@ from vllm.v1.request import Request
 from vllm.v1.worker.worker_base import WorkerBase
 from vllm_server import CHUNK, connector, new_prompt
 
+DYNAMO = "dynamo.vllm.instrumented_scheduler.InstrumentedScheduler"
 POOLING = {"runner": "pooling", "convert": "embed"}
 
 
@@ -69,6 +70,10 @@ def start(engine, config, groups=None, role=KVConnectorRole.SCHEDULER) -> Kvtarn
         ({"worker_extension_cls": "trainer.Extension"}, "a worker extension"),
         ({"worker_cls": "trainer.Worker"}, "with the worker trainer.Worker"),
         ({"scheduler_cls": "vllm.v1.core.sched.async_scheduler.AsyncScheduler"}, "with a scheduler other"),
+        (
+            {"scheduler_cls": DYNAMO, "additional_config": {"benchmark": {"mode": "agg"}}},
+            "Dynamo's benchmark",
+        ),
         (POOLING | {"pooler_config": {"seq_pooling_type": "CLS"}}, "pools the outputs"),
         (POOLING | {"pooler_config": {"tok_pooling_type": "STEP"}}, "pools the outputs"),
         (
@@ -289,6 +294,7 @@ def transferring(**parameters) -> dict:
         ({}, 2),
         ({"sampling_params": vllm.SamplingParams(extra_args={"kv_transfer_params": {}})}, 2),
         (transferring(do_remote_decode=True, remote_host=None), 2),
+        (transferring(max_load_tokens=512), 2),
         (transferring(mrope_position_delta=-1000), 0),
         ({"resumable": True}, 0),
         ({"prompt_embeds": torch.zeros(2 * CHUNK, 256)}, 0),
@@ -305,6 +311,7 @@ def transferring(**parameters) -> dict:
         "text",
         "transfer parameters",
         "a prefill for another server",
+        "a limit for vLLM's offloading",
         "shifted positions",
         "streamed",
         "embeddings",

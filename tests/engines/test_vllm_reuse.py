@@ -116,6 +116,8 @@ class TestWhatKeysCover:
         first.ask(prompt, vllm_xargs={"novel": 1})
         assert shared_pool.status()["objects"] == before
         assert first.metric("kvtarn_lookups_total", "bypassed") == bypassed + 1
+        assert first.ask(prompt, vllm_xargs={"novel": 2}).cached_tokens == 2 * CHUNK
+        assert shared_pool.status()["objects"] == before
         # Or its state would reach the pool through the server's own cache.
         assert first.ask(prompt).cached_tokens == 0
         answer = second.ask(prompt, vllm_xargs={"novel": 1})

@@ -2,7 +2,12 @@
 
 import os
 
-TESTED = {"LMCache": ("0.5.7.post1",), "SGLang": ("1.0.1", "1.0.2"), "vLLM": ("0.32.0", "0.36.0")}
+TESTED = {
+    "Dynamo": ("1.6.1",),
+    "LMCache": ("0.5.7.post1",),
+    "SGLang": ("1.0.1", "1.0.2"),
+    "vLLM": ("0.32.0", "0.36.0"),
+}
 
 
 def is_accepted(engine: str, version: str) -> bool:

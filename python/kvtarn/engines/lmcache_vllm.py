@@ -304,6 +304,8 @@ def _check_behind_lmcache(config: Any) -> None:
         raise ValueError("kvtarn has not been run behind LMCache with the executor ray")
     if config.parallel_config.decode_context_parallel_size > 1:
         raise ValueError("kvtarn has not been run behind LMCache with context parallelism")
+    if config.scheduler_config.scheduler_cls is not None:
+        raise ValueError("kvtarn has not been run behind LMCache with a scheduler other than vLLM's own")
     if config.weight_transfer_config is not None:
         raise ValueError("kvtarn has not been run behind LMCache with weight transfer")
 

@@ -7,6 +7,7 @@ server, and is never taken for a no.
 """
 
 import hashlib
+import importlib.metadata
 from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
 from typing import Any, NoReturn
@@ -22,6 +23,7 @@ from vllm.utils.import_utils import resolve_obj_by_qualname
 from vllm.v1.request import Request
 
 from kvtarn.engines import _rope, _weights
+from kvtarn.engines._versions import check_version
 from kvtarn.engines._vllm_media import is_named_by_contents
 from kvtarn.engines.vllm._layout import WHAT_TO_DO
 
@@ -52,6 +54,7 @@ _HARMLESS_ARGUMENTS = (
     "kv_cache_report_mode",
     "kv_transfer_params.do_remote_*",
     "kv_transfer_params.remote_*",
+    "kv_transfer_params.max_load_tokens",
     "kv_transfer_params.max_offload_tokens",
     "kv_transfer_params.tp_size",
     "kv_transfer_params.dcp_size",
@@ -64,6 +67,7 @@ _HARMLESS_ARGUMENTS = (
 )
 # These write to the weights only within the worker's calls that `watch_weights` wraps.
 _WEIGHT_TRANSFERS = ("nccl", "ipc")
+_DYNAMOS_SCHEDULER = "dynamo.vllm.instrumented_scheduler.InstrumentedScheduler"
 # From this level on, vLLM's sleep discards the weights.
 _DISCARDING_SLEEP = 2
 
@@ -97,6 +101,20 @@ def check_model(config: VllmConfig, harmless: Sequence[str]) -> None:
     if config.parallel_config.worker_extension_cls and not _is_among(extension, harmless):
         _refuse(f'has a worker extension. If that never changes the weights, add "{extension}" to "harmless"')
     _check_rope(model)
+
+
+def check_scheduler(config: VllmConfig) -> None:
+    """Dynamo's adds only measurements to vLLM's own, unless it runs its benchmark."""
+    named = config.scheduler_config.scheduler_cls
+    if named == _DYNAMOS_SCHEDULER:
+        if config.additional_config.get("benchmark"):
+            _refuse("runs Dynamo's benchmark, which caches made-up state. Leave out --benchmark-mode")
+        check_version("Dynamo", importlib.metadata.version("ai-dynamo"))
+    elif named is not None:
+        raise ValueError(
+            "kvtarn is not known to give right answers with a scheduler other than vLLM's own or Dynamo's. "
+            "Leave out --scheduler-cls"
+        )
 
 
 def _check_rope(model: ModelConfig) -> None:
@@ -190,9 +208,15 @@ def keep_apart(request: Request, harmless: Sequence[str]) -> None:
 
     Otherwise it would leave its state in vLLM's own cache under the hashes of a plain request, and the next
     plain one would find it there and save it to the pool.
+
+    Of `vllm_xargs` only the names count. Requests that differ in a value, such as a trace's id, then share
+    vLLM's own cache as they do with no connector.
     """
     if arguments := _unhashed_arguments(request, harmless):
-        add_salt(request, arguments)
+        free_form = request.sampling_params.extra_args if request.pooling_params is None else {}
+        add_salt(
+            request, [name if name in free_form else (name, arguments[name]) for name in sorted(arguments)]
+        )
     if request.resumable:  # Its tokens and its arguments are rewritten after its blocks have been hashed.
         add_salt(request, "streamed")
 

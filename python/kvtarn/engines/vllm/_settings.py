@@ -14,6 +14,7 @@ from kvtarn.engines._cache import Settings
 from kvtarn.engines._parts import Group, Keeps, Layout
 from kvtarn.engines.vllm._layout import refuse
 from kvtarn.engines.vllm._plan import Share
+from kvtarn.engines.vllm._reuse import check_scheduler
 
 _EXECUTORS = ("uni", "mp", "ray")
 _WORKERS = ("vllm.v1.worker.gpu_worker.Worker", "vllm.v1.worker.cpu_worker.CPUWorker")
@@ -81,6 +82,7 @@ def check_running(config: VllmConfig) -> None:
     if config.parallel_config.prefill_context_parallel_size > 1:
         refuse("prefill context parallelism", "Leave out --prefill-context-parallel-size")
     _check_executor(config)
+    check_scheduler(config)
 
 
 def _check_executor(config: VllmConfig) -> None:
@@ -97,7 +99,6 @@ def _check_executor(config: VllmConfig) -> None:
         f"the executor {executor}. Use --distributed-executor-backend mp": executor not in _EXECUTORS,
         "Ray's compiled graphs. Unset VLLM_USE_RAY_V2_EXECUTOR_BACKEND": executor == "ray" and is_old_ray,
         f"the worker {parallel.worker_cls}": parallel.worker_cls not in _WORKERS,
-        "a scheduler other than vLLM's own": config.scheduler_config.scheduler_cls is not None,
         "elastic expert parallelism, which replaces workers": parallel.enable_elastic_ep,
         "fault tolerance, which goes on after a step has failed": parallel.enable_fault_tolerance,
     }
