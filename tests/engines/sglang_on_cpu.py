@@ -122,6 +122,16 @@ def _install_sparse_attention() -> None:
     overrides._dsa_kv_cache_dtype_default = overrides._dsa_split_backend_resolution = lambda _: {}
 
 
+def _install_ranks() -> None:
+    """SGLang takes NCCL, which PyTorch brings, even for ranks on a CPU."""
+    from sglang.srt.distributed.parallel_state import GroupCoordinator
+
+    make = GroupCoordinator.__init__
+    GroupCoordinator.__init__ = lambda *arguments, **options: make(
+        *arguments, **options | {"use_pynccl": False, "use_custom_allreduce": False}
+    )
+
+
 def _convolve(x, state, weight, bias):
     """Of one request's tokens, by channel and then by token."""
     joined = torch.cat([state.to(x.dtype), x], -1)
@@ -194,6 +204,7 @@ _install_linear_attention()
 _install_copies()
 _install_attention()
 _install_sparse_attention()
+_install_ranks()
 
 if __name__ == "__main__":
     runpy.run_module("sglang.launch_server", run_name="__main__")

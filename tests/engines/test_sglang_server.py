@@ -26,6 +26,7 @@ class Server(contextlib.AbstractContextManager):
         log: Path,
         pool,
         *flags: str,
+        ranks: int = 1,
         patience_s: float = 4,
         module: str = "kvtarn.engines.sglang",
     ) -> None:
@@ -35,7 +36,7 @@ class Server(contextlib.AbstractContextManager):
         command += [f"--host={host}", f"--port={port}", "--device=cpu", "--attention-backend=torch_native"]
         command += ["--dtype=float32", "--max-total-tokens=4096", f"--page-size={PAGE}"]
         command += ["--chunked-prefill-size=512", "--disable-overlap-schedule", "--sleep-on-idle"]
-        command += ["--max-running-requests=4", *flags]
+        command += ["--max-running-requests=4", f"--tp-size={ranks}", *flags]
         if pool is not None:
             ours = {"address": pool.address, "revision": "test"}
             ours |= {"timeout": patience_s, "lookup_timeout": patience_s / 2}
@@ -53,6 +54,8 @@ class Server(contextlib.AbstractContextManager):
             "OMP_NUM_THREADS": "1",
             "GLOO_SOCKET_IFNAME": "lo",
             "SGLANG_HOST_IP": "127.0.0.1",
+            # Or each rank wants a NUMA node of its own.
+            "SGLANG_CPU_OMP_THREADS_BIND": "|".join([",".join(map(str, os.sched_getaffinity(0)))] * ranks),
             "TORCHDYNAMO_DISABLE": "1",
         }
         variables["SGLANG_MAMBA_CONV_DTYPE"] = "float32"  # Or it rounds that state to bfloat16 at each step.
@@ -178,12 +181,12 @@ def test_a_save_in_which_only_the_indexers_pages_failed_is_repeated(
         assert agree(restored, server.ask(prompt, cache_salt="computed afresh"))
 
 
-@pytest.mark.parametrize("kind", ["llama", "gemma3_text"])
+@pytest.mark.parametrize(("kind", "ranks"), [("llama", 1), ("gemma3_text", 2), ("deepseek_v32", 2)])
 def test_more_hits_at_once_than_host_memory_holds_are_all_restored(
-    kind: str, tmp_path: Path, shared_pool: Pool
+    kind: str, ranks: int, tmp_path: Path, shared_pool: Pool
 ) -> None:
-    model = tiny_models.save(tiny_models.build(kind), tmp_path / "model")
-    with Server(model, tmp_path / "log", shared_pool, patience_s=60) as server:
+    model = tiny_models.save(tiny_models.build(kind, **MODELS[kind]), tmp_path / "model")
+    with Server(model, tmp_path / "log", shared_pool, ranks=ranks, patience_s=60) as server:
         wait_until(server.is_up, "SGLang is up", timeout=600)
         prompts, computed = [new_prompt(2060, f"{kind} {n}") for n in range(8)], []
         for prompt in prompts:
