@@ -13,6 +13,7 @@ import threading
 import time
 import uuid
 from array import array
+from typing import Any
 
 import kvtarn
 import pytest
@@ -747,6 +748,16 @@ def test_one_controller_prefetches_what_another_backed_up(new_scheduler, extra):
     assert first.back_up(prompt[: 150 * PAGE]) == 150 * PAGE
     assert second.prefetch(prompt) == 150 * PAGE
     assert contents(second.host, range(150)) == contents(first.host, range(150))
+
+
+def test_small_pages_move_in_few_calls(new_scheduler: Any, extra: dict) -> None:
+    def calls() -> list[float]:
+        name = "sglang:kvtarn_wait_seconds_count"
+        return [REGISTRY.get_sample_value(name, {"call": call}) or 0 for call in ("save", "load")]
+
+    scheduler, prompt, before = new_scheduler(extra), array("q", range(400 * PAGE)), calls()
+    assert scheduler.back_up(prompt) == scheduler.prefetch(prompt) == len(prompt)
+    assert calls() == [count + 1 for count in before]
 
 
 def test_a_hybrid_controller_prefetches_every_pool_up_to_the_last_checkpoint(new_scheduler, extra):

@@ -27,6 +27,7 @@ from kvtarn import MAX_KEYS_PER_CALL, Buffer
 from kvtarn.engines import _files, _identity, _weights
 from kvtarn.engines._cache import Cache, Settings, Transfer, leading
 from kvtarn.engines._metrics import Exported
+from kvtarn.engines.sglang._batches import size_batches
 from kvtarn.engines.sglang._holes import watch_saves
 from kvtarn.engines.sglang._names import PageNames, Prefixes
 from kvtarn.engines.sglang._pages import Pages, refuse
@@ -79,6 +80,7 @@ class KvtarnStorage(HiCacheStorage):
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         super().register_mem_pool_host(mem_pool_host)
         self.register_mem_host_pool_v2(mem_pool_host, PoolName.KV)
+        size_batches(self._config, self._pages[PoolName.KV])
         self._prefixes = Prefixes(self._names, self._pages[PoolName.KV].keys)
         # A server's ranks on one host are children of one process.
         ranks = f"{os.getppid()} {self._config.dp_rank}" if self._pages[PoolName.KV].is_shared else None
