@@ -4,13 +4,16 @@ import contextlib
 import dataclasses
 import functools
 import json
+import os
 import shutil
 import subprocess
 import sys
 import tempfile
 import threading
+import time
 import uuid
 from array import array
+from typing import Any
 
 import kvtarn
 import pytest
@@ -20,6 +23,7 @@ import torch
 import transformers
 from harness import PATIENCE_S, Pool, all_paused, all_stopped, wait_until
 from kvtarn.engines import _weights
+from kvtarn.engines.sglang import _names
 from made_up_state import packed_bytes, scaled_by_channel
 from prometheus_client import REGISTRY
 from sglang.srt.layers.rotary_embedding.rope_variant import Phi3LongRoPEScaledRotaryEmbedding
@@ -112,6 +116,7 @@ def model_folder(model_type: str = "llama") -> tempfile.TemporaryDirectory:
 def configure(model: str = "llama", **arguments) -> None:
     """Resolves a server's arguments and publishes them, as SGLang's scheduler does at its start."""
     usual = {"model_path": model_folder(model).name, "device": "cpu", "hicache_storage_backend": "dynamic"}
+    os.environ["SGLANG_RUN_ID"] = f"sglang-run-{time.time()}-0"
     publish(ServerArgs(**usual | arguments), role="scheduler", ranks=SpawnRanks(world_rank=0))
 
 
@@ -679,6 +684,23 @@ def new_scheduler(monkeypatch):
     torch.distributed.destroy_process_group()
 
 
+def test_a_batch_is_named_as_in_its_whole_prompt_for_work_that_does_not_grow_with_its_place(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    pages = [f"page {n}" for n in range(2 * kvtarn.MAX_KEYS_PER_CALL)]
+    whole, names, grouped = kvtarn.group_keys(pages), _names.PageNames(has_prefixes=True), []
+    assert all(names.of(pages[n : n + 40], pages[:n]) == whole[n : n + 40] for n in range(100))
+    monkeypatch.setattr(
+        _names, "group_keys", lambda keys: grouped.append(len(keys)) or kvtarn.group_keys(keys)
+    )
+    prefixes = _names.Prefixes(names, list)
+    for n in range(0, len(pages), 250):
+        assert prefixes.keys(pages[:n]) == whole[:n][-kvtarn.MAX_KEYS_PER_CALL :]
+    assert sum(grouped) < 2 * len(pages)
+    for other in (pages[:-7], pages[:50], ["another", "prompt"], pages):
+        assert prefixes.keys(other) == kvtarn.group_keys(other)[-kvtarn.MAX_KEYS_PER_CALL :]
+
+
 def test_pages_are_grouped_alike_wherever_a_batch_begins(extra: dict) -> None:
     passing = {"hicache_storage_backend_extra_config": '{"hicache_storage_pass_prefix_keys": true}'}
     source, target = (host_pool(device_pool("mha"), "page_first") for _ in range(2))
@@ -726,6 +748,16 @@ def test_one_controller_prefetches_what_another_backed_up(new_scheduler, extra):
     assert first.back_up(prompt[: 150 * PAGE]) == 150 * PAGE
     assert second.prefetch(prompt) == 150 * PAGE
     assert contents(second.host, range(150)) == contents(first.host, range(150))
+
+
+def test_small_pages_move_in_few_calls(new_scheduler: Any, extra: dict) -> None:
+    def calls() -> list[float]:
+        name = "sglang:kvtarn_wait_seconds_count"
+        return [REGISTRY.get_sample_value(name, {"call": call}) or 0 for call in ("save", "load")]
+
+    scheduler, prompt, before = new_scheduler(extra), array("q", range(400 * PAGE)), calls()
+    assert scheduler.back_up(prompt) == scheduler.prefetch(prompt) == len(prompt)
+    assert calls() == [count + 1 for count in before]
 
 
 def test_a_hybrid_controller_prefetches_every_pool_up_to_the_last_checkpoint(new_scheduler, extra):

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from typing import Any, NoReturn
 
+import psutil
 import sglang
 import torch
 from sglang.kernels.ops.quantization import fp8_kernel
@@ -28,11 +29,13 @@ from kvtarn.engines import _files, _identity, _weights
 from kvtarn.engines._accounts import account_of
 from kvtarn.engines._cache import Cache, Settings, Transfer, leading
 from kvtarn.engines._metrics import Exported
+from kvtarn.engines.sglang._batches import size_batches
 from kvtarn.engines.sglang._holes import watch_saves
-from kvtarn.engines.sglang._names import PageNames
+from kvtarn.engines.sglang._names import PageNames, Prefixes
 from kvtarn.engines.sglang._pages import Pages, refuse
 from kvtarn.engines.sglang._prefetches import watch_prefetches
 from kvtarn.engines.sglang._reuse import check_server
+from kvtarn.engines.sglang._turns import watch_queue
 
 _requests_log = logging.getLogger("kvtarn.requests")
 
@@ -69,6 +72,7 @@ class KvtarnStorage(HiCacheStorage):
         check_server(self._settings.harmless)
         watch_prefetches()
         watch_saves()
+        watch_queue()
         self._names = PageNames(has_prefixes=_passes_prefixes())
         self._pages: dict[str, Pages] = {}
         self._cache: Cache | None = None
@@ -80,6 +84,8 @@ class KvtarnStorage(HiCacheStorage):
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         super().register_mem_pool_host(mem_pool_host)
         self.register_mem_host_pool_v2(mem_pool_host, PoolName.KV)
+        size_batches(self._config, self._pages[PoolName.KV])
+        self._prefixes = Prefixes(self._names, self._pages[PoolName.KV].keys)
         # A server's ranks on one host are children of one process.
         ranks = f"{os.getppid()} {self._config.dp_rank}" if self._pages[PoolName.KV].is_shared else None
         self._cache = Cache(self._settings, self._namespace(), share_with=ranks)
@@ -152,7 +158,7 @@ class KvtarnStorage(HiCacheStorage):
 
     def batch_set_v2(self, transfers: list[PoolTransfer], extra_info: Any = None) -> dict[str, list[bool]]:
         prefix = _prefix_in(extra_info)
-        before = self._pages[PoolName.KV].keys(self._names.of(prefix))
+        before = self._prefixes.keys(prefix)
 
         def save(pages: Pages, hashes: list[str], objects: list[Buffer]) -> Transfer:
             return self._cache.save(pages.keys(self._names.of(hashes, prefix)), objects, before, pages.layout)
@@ -239,7 +245,7 @@ class KvtarnStorage(HiCacheStorage):
         path = server["model_path"]
         aliases = {path: _identity.model_name(self._settings, path, server["served_model_name"] or path)}
         facts = _identity.facts_of(
-            settings, _identity.harmless(__package__, self._settings.harmless), aliases
+            settings, _identity.harmless(__package__, self._settings.harmless), aliases, _launched_at()
         )
         return _identity.namespace(self._settings, "sglang", config.model_name or "", facts)
 
@@ -253,7 +259,13 @@ def _model_files(server: dict[str, Any]) -> dict[str, dict[str, str]]:
         "draft_adapter": _files.Source(server["uno_lora_path"]),
         "cpu_experts": _files.Source(server["kt_weight_path"]),
     }
-    return _files.of_models(sources, server["download_dir"])
+    return _files.of_models(sources, server["download_dir"], _launched_at())
+
+
+def _launched_at() -> float:
+    """When SGLang began to start its processes. What it had read by then counts among its arguments."""
+    run = os.environ.get("SGLANG_RUN_ID")  # As in sglang-run-1799547921.5-42. Ray's actors may lack it.
+    return float(run.split("-")[2]) if run else psutil.Process().create_time()
 
 
 def _prefix_in(extra_info: Any) -> list[str]:

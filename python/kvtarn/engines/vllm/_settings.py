@@ -14,6 +14,7 @@ from kvtarn.engines._cache import Settings
 from kvtarn.engines._parts import Group, Keeps, Layout
 from kvtarn.engines.vllm._layout import refuse
 from kvtarn.engines.vllm._plan import Share
+from kvtarn.engines.vllm._reuse import check_scheduler
 
 _EXECUTORS = ("uni", "mp", "ray")
 _WORKERS = ("vllm.v1.worker.gpu_worker.Worker", "vllm.v1.worker.cpu_worker.CPUWorker")
@@ -87,6 +88,7 @@ def check_running(config: VllmConfig) -> None:
     if config.parallel_config.prefill_context_parallel_size > 1:
         refuse("prefill context parallelism", "Leave out --prefill-context-parallel-size")
     _check_executor(config)
+    check_scheduler(config)
 
 
 def _check_executor(config: VllmConfig) -> None:
@@ -103,7 +105,6 @@ def _check_executor(config: VllmConfig) -> None:
         f"the executor {executor}. Use --distributed-executor-backend mp": executor not in _EXECUTORS,
         "Ray's compiled graphs. Unset VLLM_USE_RAY_V2_EXECUTOR_BACKEND": executor == "ray" and is_old_ray,
         f"the worker {parallel.worker_cls}": parallel.worker_cls not in _WORKERS,
-        "a scheduler other than vLLM's own": config.scheduler_config.scheduler_cls is not None,
         "elastic expert parallelism, which replaces workers": parallel.enable_elastic_ep,
         "fault tolerance, which goes on after a step has failed": parallel.enable_fault_tolerance,
     }
@@ -138,7 +139,12 @@ def _model_files(config: VllmConfig) -> dict[str, dict[str, str]]:
     }
     if speculation is not None and (draft := speculation.draft_model_config) is not None:
         sources["draft"] = _files.Source(draft.model, draft.revision)
-    return _files.of_models(sources, config.load_config.download_dir)
+    return _files.of_models(sources, config.load_config.download_dir, configured_at(config))
+
+
+def configured_at(config: VllmConfig) -> float:
+    """Before any worker began. What vLLM had read for them by then counts among the settings."""
+    return int(config.instance_id.partition("_")[0]) / 1e9  # Nanoseconds, and perhaps "_dp" and a rank.
 
 
 def _in_order(quantization: Any) -> Any:
@@ -181,7 +187,7 @@ def _model_and_facts(
     path = config.model_config.model
     model = _identity.model_name(settings, path, config.model_config.served_model_name)
     harmless = _identity.harmless(__package__, settings.harmless)
-    return model, _identity.facts_of(everything, harmless, {path: model})
+    return model, _identity.facts_of(everything, harmless, {path: model}, configured_at(config))
 
 
 def namespace(settings: VllmSettings, config: VllmConfig, layout: Layout, shares: list[Share]) -> str:
