@@ -170,3 +170,10 @@ If you read only three, read the first of each of the first three tables.
 - [An outside check of near copies' memory, drains and wiping](checking-a-nodes-memory-and-drives.md)
 - [An outside check of quick rounds, and of admission by waits](check-of-quick-rounds-and-admission.md)
 - [What packing and near copies gain for agents](fewer-bytes.md)
+- [Two parities](two-parities.md)
+- [Being seen by routers](routers.md)
+- [Explaining one request](explaining-a-request.md)
+- [SGLang: bursts of hits, and small pages](sglang-bursts-and-batches.md)
+- [What the connector turned off in vLLM](engines-do-no-harm.md)
+- [Where a metadata server's turns go at the full load](full-turns.md)
+- [1,820 nodes in twenty-six racks](twenty-six-racks.md)

@@ -213,7 +213,8 @@ TEST_F(Near, NoReplicaIsBlamedForASlotThatIsDamagedAsItIsFilled) {
   RunFor(5ms);
   keeper().Damage(999, 1);
   EXPECT_TRUE(EndsWhole(call));
-  EXPECT_EQ(client(1).counters().checksum_failures, 1);
+  EXPECT_EQ(client(1).counters().bad_near_copies, 1);
+  EXPECT_EQ(client(1).counters().checksum_failures, 0);
   EXPECT_EQ(complaints, 0);
   world().network.on_sent.pop_back();
 }
