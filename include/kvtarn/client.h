@@ -29,6 +29,9 @@
 #include "kvtarn/limits.h"
 
 namespace kvtarn {
+namespace client {
+struct Loan;
+}  // namespace client
 
 // The memory of one object, in one piece or many. The object is the pieces end to end.
 using Buffer = std::vector<std::span<std::byte>>;
@@ -149,6 +152,9 @@ struct CallOptions {
   std::chrono::nanoseconds keep_for = {};
   // Publish only: replaces the client's layout.
   std::optional<Layout> layout = {};
+  // Internal, for the engines' adapters (docs/gpu.md). A restore lends its near hits to this, which must not
+  // throw. They count as found, though their buffers are not filled and nothing is verified.
+  std::function<void(const client::Loan&)> lend = {};
 };
 
 inline constexpr std::chrono::seconds kLongestKeep = std::chrono::hours(24);

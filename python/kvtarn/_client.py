@@ -225,10 +225,13 @@ class Client:
         shared: bool = True,
         timeout: float | None = None,
         completions: Completions | None = None,
+        _loans: _native.Loans | None = None,
     ) -> Call[ReadResult]:
         """restore(), without waiting."""
         return start(
-            self._restore(keys, buffers, past_gaps=past_gaps, wait=wait, shared=shared, timeout=timeout),
+            self._restore(
+                keys, buffers, past_gaps=past_gaps, wait=wait, shared=shared, timeout=timeout, loans=_loans
+            ),
             completions,
         )
 
@@ -298,12 +301,13 @@ class Client:
         wait: float,
         shared: bool,
         timeout: float | None,
+        loans: _native.Loans | None = None,
     ) -> Request[ReadResult]:
         if not wait >= 0:
             raise ValueError("the wait must be zero or more seconds")
         return Request(
             lambda call: self._connection.restore(
-                call, keys, buffers, past_gaps, wait or None, shared, timeout
+                call, keys, buffers, past_gaps, wait or None, shared, loans, timeout
             ),
             _read_result,
         )

@@ -25,6 +25,15 @@ class Call:
     def wait_for_object(self) -> bytes | None: ...
     def wait_for_confirmation(self) -> bool: ...
 
+class Loans:
+    # The region's address, the slot's offset, its size, the raw size if it is packed, the data pieces, the
+    # place in its run, and two words each of the checksum and the binding.
+    def get(self, index: int, /) -> tuple[int, int, int, int, int, int, int, int, int, int] | None: ...
+
+class Region:
+    def __init__(self, loans: Loans, index: int, /) -> None: ...
+    def limit_bytes(self) -> int: ...
+
 class Connection:
     def __init__(
         self,
@@ -56,6 +65,7 @@ class Connection:
         past_gaps: bool,
         wait: float | None,
         shared: bool,
+        loans: Loans | None,
         timeout: float | None,
     ) -> None: ...
     def publish(

@@ -6,6 +6,7 @@
 #include "call.h"
 #include "connection.h"
 #include "gil.h"
+#include "loans.h"
 
 namespace kvtarn::python {
 namespace {
@@ -71,13 +72,14 @@ void StartKeep(Connection& connection, Call& call, PyObject* keys, double second
 }
 
 void StartRestore(Connection& connection, Call& call, PyObject* keys, PyObject* buffers, bool past_gaps,
-                  Seconds wait, bool shared, Seconds timeout) {
+                  Seconds wait, bool shared, Loans* loans, Seconds timeout) {
   const auto names = ToKeys(keys);
   const auto pieces = call.memory().ForWriting(buffers);
   const auto client = connection.client();
   CallOptions options = ToOptions(timeout, past_gaps);
   if (wait) options.wait = ToDuration(*wait);
   options.shared = shared;
+  if (loans != nullptr) options.lend = loans->Lender();
   options.on_ready = [outcome = call.outcome()](size_t count) { outcome->SetReady(count); };
   call.Started(client, client->RestoreAsync(names, pieces, OnRead(call), options));
 }
@@ -225,6 +227,8 @@ Object MakeModule() {
       Method<StartGet>("get"),       Method<StartRemove>("remove"),   Method<StartClear>("clear"),
       Method<Counters>("counters"),  Method<Close>("close"),          {},
   };
+  static PyMethodDef loans[] = {Method<Loans::Get>("get"), {}};
+  static PyMethodDef region[] = {Method<HeldRegion::LimitBytes>("limit_bytes"), {}};
   static PyMethodDef functions[] = {Method<Grouped>("group_keys"), {}};
   static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kvtarn._native", nullptr, /*m_size=*/-1,
                                    functions};
@@ -233,6 +237,8 @@ Object MakeModule() {
   AddClass<MakeInbox>(module.get(), "kvtarn._native.Inbox", inbox);
   AddClass<MakeCall>(module.get(), "kvtarn._native.Call", call);
   AddClass<Connect>(module.get(), "kvtarn._native.Connection", connection);
+  AddClass<Loans::Make>(module.get(), "kvtarn._native.Loans", loans);
+  AddClass<HeldRegion::Make>(module.get(), "kvtarn._native.Region", region);
 
   const char* meaning = "The pool refused this client's token, or could not prove itself.";
   rejected_error =

@@ -262,7 +262,8 @@ CallId Client::RestoreAsync(std::span<const std::string> keys, std::span<const B
                                  .optional = true,
                                  .on_ready = Callback(options.on_ready),
                                  .wait = options.wait,
-                                 .shared = options.shared && !options.past_gaps};
+                                 .shared = options.shared && !options.past_gaps,
+                                 .lend = options.lend};
   Require(options.wait >= 0s, "the wait must not be negative");
   Require(!Overlap(buffers), "the buffers of a restore must not overlap, nor the parts of one buffer");
   request.ReadInto(buffers);

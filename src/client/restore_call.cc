@@ -33,6 +33,7 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
       past_gaps_(request.past_gaps),
       done_(std::move(done)),
       on_ready_(std::move(request.on_ready)),
+      lend_(std::move(request.lend)),
       lookups_(request.keys.size()),
       reads_(context, chunk_reads_, job_,
              [this](size_t chunk) {
@@ -117,6 +118,10 @@ void RestoreCall::ReviewOne(Instant now, size_t chunk) {
 void RestoreCall::Deliver(size_t chunk) {
   if (deliveries_.contains(chunk)) return;
   const Chunk& each = chunks_[chunk];
+  if (lend_ && lookups_[chunk].route == Route::kSlotWanted) {
+    lend_({chunk, ReadOf(chunk).FormOf(each), each.slot, slots_->RegionOf(chunk)});
+    return OnDelivered(chunk, Delivered::kGood);
+  }
   if (!each.slot.empty()) slots_->Filled(chunk);
   deliveries_[chunk] =
       context_.deliveries.Start({.form = ReadOf(chunk).FormOf(each),

@@ -6,6 +6,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "client/near/loan.h"
 #include "client/near/near_slots.h"
 #include "client/range_reads.h"
 
@@ -20,6 +21,7 @@ struct RestoreRequest {
   std::function<void(size_t count)> on_ready;  // May be null.
   Duration wait = {};                          // For chunks that are being written.
   bool shared = false;  // Other ranks restore the same keys, if the client has `share_with`.
+  std::function<void(const Loan&)> lend = {};  // If set, it gets the near hits in place of their buffers.
 
   void ReadInto(std::span<const Buffer> memory) {
     for (const Buffer& buffer : memory) {
@@ -89,6 +91,7 @@ class RestoreCall final : public Call {
   const bool past_gaps_;
   std::function<void(ReadResult)> done_;
   std::function<void(size_t count)> on_ready_;
+  std::function<void(const Loan&)> lend_;
 
   // These three have an entry for each chunk. One that is read with an earlier chunk leaves its own read
   // empty.

@@ -45,6 +45,7 @@ class NearSlots {
   // Each want that has no slot yet gets none.
   void StopWaiting();
 
+  std::shared_ptr<const near::Region> RegionOf(size_t index) const { return wants_.at(index).region; }
   bool empty() const { return wants_.empty(); }
   // Those that other calls are reading for it.
   uint64_t awaited_bytes() const { return awaited_bytes_; }
