@@ -5,11 +5,13 @@ import uuid
 
 import pytest
 import torch
+from gpu_on_cpu import gpu_for
 from harness import PATIENCE_S, all_paused, wait_until
 from kvtarn.engines._cache import Cache, Settings
 from kvtarn.engines._metrics import Tally
 from kvtarn.engines._mover import Load, Loader, Save, Saver
 from kvtarn.engines._paged import BlockGroup, Chunk, Mark, Ring
+from kvtarn.engines._placer import Placer
 
 DEVICE = torch.device(os.environ.get("KVTARN_TEST_DEVICE", "cpu"))
 LAYERS, BLOCKS, HEADS, TOKENS, WIDTH = 3, 256, 4, 16, 64
@@ -38,7 +40,8 @@ class Engine:
         self.cache = Cache(Settings(address=address, revision="r", timeout=PATIENCE_S), namespace)
         patience_s = options.get("patience_s", PATIENCE_S)
         self.rings = [Ring([group], DEVICE, size, slots * size) for _ in range(2)]
-        self.loader = Loader(self.cache, self.rings[0], self.tally, patience_s)
+        placer = Placer([group], self.rings[0], gpu_for(DEVICE)) if options["has_placer"] else None
+        self.loader = Loader(self.cache, self.rings[0], self.tally, patience_s, placer)
         self.saver = Saver(self.cache, self.rings[1], self.tally, patience_s)
 
     def close(self) -> None:
@@ -73,11 +76,12 @@ def chunks_of(prompt: str, blocks) -> list[Chunk]:
     ]
 
 
-@pytest.fixture
-def new_engine(shared_pool):
+@pytest.fixture(params=["pytorch", "placer"])
+def new_engine(shared_pool, request):
     made, namespace = [], uuid.uuid4().hex
 
     def make(*arguments, pool=shared_pool, **options) -> Engine:
+        options["has_placer"] = request.param == "placer"
         made.append(Engine(pool.address, namespace, *arguments, **options))
         return made[-1]
 

@@ -1,8 +1,9 @@
 """Moves chunks between an engine's blocks and the pool, with a thread for each direction.
 
-The engine's thread only hands over work and collects results. Chunks pass through a ring in host memory, so
-the pool never touches the engine's blocks, and a block receives only bytes that were verified. Nothing here
-depends on an engine, so that it can be tested and timed without one.
+The engine's thread only hands over work and collects results. Chunks pass through a ring in host memory, or
+through a placer's room on the device. So the pool never touches the engine's blocks, and a block receives
+only bytes that were verified. Nothing here depends on an engine, so that it can be tested and timed without
+one.
 """
 
 import collections
@@ -14,15 +15,19 @@ from typing import Generic, TypeVar
 
 import torch
 
+from kvtarn import _native
 from kvtarn.engines._cache import Cache, Transfer
 from kvtarn.engines._metrics import Tally
 from kvtarn.engines._paged import Chunk, Mark, Ring
+from kvtarn.engines._placer import Placer
 
 Job = TypeVar("Job")
 Result = TypeVar("Result")
 
 # While calls are in flight, a thread looks this often for news from the calls that it is not waiting on.
 _POLL_S = 0.001
+# While near copies are pinned, an idle loader looks this often for pages that their keeper has given back.
+_PINS_POLL_S = 0.05
 
 
 class _Thread(Generic[Job, Result]):
@@ -88,6 +93,7 @@ class Load:
     bytes_left: int = 0
     advanced: float = 0  # When it last asked for a chunk, or placed one.
     served_s: float = 0  # How long it has been first in line.
+    borrows: bool = True  # Until a near copy has failed on the device. The client then verifies the rest.
     outcome: str | None = None  # "whole", or why not.
 
 
@@ -106,6 +112,8 @@ class _Read:
     transfer: Transfer
     # For each chunk not yet in place: its slot, and how many of the call's objects must be ready.
     waiting: collections.deque[tuple[int, int]]
+    loans: _native.Loans | None
+    placed_objects: int = 0
 
 
 class Loader(_Thread[Load, LoadResult]):
@@ -123,15 +131,24 @@ class Loader(_Thread[Load, LoadResult]):
     LAG_S = 0.1
     STALL_S = 0.25
 
-    def __init__(self, cache: Cache, ring: Ring, tally: Tally, patience_s: float) -> None:
-        self._patience_s = patience_s
+    def __init__(
+        self, cache: Cache, ring: Ring, tally: Tally, patience_s: float, placer: Placer | None = None
+    ) -> None:
+        self._patience_s, self._placer = patience_s, placer
         self._loads: list[Load] = []
         self._reads: list[_Read] = []  # In the order in which they were made.
         self._clock = time.monotonic()
         self._busy_s, self._arrived_bytes = 0.0, 0
         super().__init__(cache, ring, tally)
 
+    def close(self) -> None:
+        super().close()
+        if self._placer and self._error is None:
+            self._placer.close()
+
     def _turn(self, new: list[Load]) -> None:
+        if self._placer:
+            self._placer.follow_regions()
         self._count_time()
         for load in new:
             load.total_bytes = load.bytes_left = sum(map(self._ring.size_of, load.chunks))
@@ -140,7 +157,7 @@ class Loader(_Thread[Load, LoadResult]):
                     self._withdraw(other)
             self._loads.append(load)
         self._ask()
-        # One chunk of each load a turn, so that emptied slots are soon asked for again.
+        # A chunk of each load a turn, or a call's with a placer, so that emptied slots are soon used again.
         placed = [self._place_next(load) for load in self._loads]
         self._count_time()
         for load in [load for load in self._loads if self._has_ended(load)]:
@@ -149,7 +166,7 @@ class Loader(_Thread[Load, LoadResult]):
         if any(placed) or (self._loads and not self._reads):
             return
         if not self._reads:
-            self._news.wait()
+            self._news.wait(_PINS_POLL_S if self._placer and self._placer.has_pins() else None)
         elif (oldest := self._reads[0]).load.blocks_free.reached():
             oldest.transfer.call.wait_ready(oldest.waiting[0][1], _POLL_S)
         else:
@@ -184,8 +201,11 @@ class Loader(_Thread[Load, LoadResult]):
                     keys += self._ring.keys(chunk)
                     buffers += self._ring.objects(chunk, slot)
                     waiting.append((slot, len(keys)))
-                transfer = self._cache.load(keys, buffers, wait=self._wait_s(load), shared=shared)
-                self._reads.append(_Read(load, transfer, waiting))
+                loans = self._placer.new_loans() if self._placer and load.borrows else None
+                transfer = self._cache.load(
+                    keys, buffers, wait=self._wait_s(load), shared=shared, _loans=loans
+                )
+                self._reads.append(_Read(load, transfer, waiting, loans))
                 load.asked += len(chunks)
                 load.advanced = self._clock
             if load.asked < len(load.chunks) and self._clock - load.advanced < self.STALL_S:
@@ -201,22 +221,37 @@ class Loader(_Thread[Load, LoadResult]):
             return False
         slot, objects = read.waiting[0]
         ended = read.transfer.done()  # Asked first, since more may be ready by the time it has ended.
-        if read.transfer.call.ready() < objects:
+        if (ready := read.transfer.call.ready()) < objects:
             if ended and not read.transfer.cancelled:
                 load.outcome = read.transfer.stopped_by()
             return False
-        chunk = load.chunks[load.placed]
-        if chunk.blocks:
+        if self._placer:
+            slots = [slot for slot, objects in read.waiting if objects <= ready]
+            chunks = list(zip(slots, load.chunks[load.placed : load.placed + len(slots)], strict=True))
+            placed = self._placer.place(chunks, read.loans, read.placed_objects)
+            for _ in range(placed):
+                self._count_placed(read)
+            if placed < len(chunks):
+                load.borrows = False
+                self._drop_reads(load)
+            return True
+        if (chunk := load.chunks[load.placed]).blocks:
             self._ring.empty(slot, chunk)
+        self._count_placed(read)
+        return True
+
+    def _count_placed(self, read: _Read) -> None:
+        load = read.load
+        size = self._ring.size_of(load.chunks[load.placed])
         load.placed += 1
         load.advanced = self._clock
-        load.bytes_left -= self._ring.size_of(chunk)
-        self._arrived_bytes += self._ring.size_of(chunk)
-        self._ring.free.append(read.waiting.popleft()[0])
+        load.bytes_left -= size
+        self._arrived_bytes += size
+        slot, read.placed_objects = read.waiting.popleft()
+        self._ring.free.append(slot)
         if not read.waiting:
             read.transfer.result()
             self._reads.remove(read)
-        return True
 
     def _has_ended(self, load: Load) -> bool:
         if load.placed == len(load.chunks):
@@ -229,15 +264,18 @@ class Loader(_Thread[Load, LoadResult]):
 
     def _withdraw(self, load: Load) -> None:
         """Cancels the load's calls, latest first so that none of them is served meanwhile."""
-        reads = [read for read in self._reads if read.load is load]
-        for read in reversed(reads):
-            read.transfer.cancel()
+        for read in reversed(self._reads):
+            if read.load is load:
+                read.transfer.cancel()
         while load.outcome is None and self._place_next(load):
             pass
-        for read in reads:
-            if read.waiting:
-                self._ring.free += [slot for slot, _ in read.waiting]
-                self._reads.remove(read)
+        self._drop_reads(load)
+
+    def _drop_reads(self, load: Load) -> None:
+        for read in [read for read in reversed(self._reads) if read.load is load]:
+            read.transfer.cancel()
+            self._ring.free += [slot for slot, _ in read.waiting]
+            self._reads.remove(read)
         load.asked = load.placed
 
     def _finish(self, load: Load) -> None:

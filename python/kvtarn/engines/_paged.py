@@ -43,6 +43,7 @@ class BlockGroup:
         self.is_shared = is_shared  # Other workers hold these very shards.
         pages = [layer.view(torch.uint8).unflatten(2, (len(tags), -1)).movedim(2, 1) for layer in layers]
         pages.sort(key=lambda page: page.shape)
+        self.pages = pages  # Each is [block, shard, kernel's block, head, ...], in the order of an object.
         word = next(word for word in _WORDS if all(_is_aligned(page, word.itemsize) for page in pages))
         self._word = word
         self._stacks = _stacked([page.view(word) for page in pages])
@@ -111,12 +112,12 @@ class Ring:
 
     def __init__(self, groups: Sequence[BlockGroup | None], device: torch.device, slot_bytes: int, size: int):
         self._groups = groups
-        self.slots = max(2, size // slot_bytes)
+        self.slots, self.slot_bytes = max(2, size // slot_bytes), slot_bytes
         self.free = list(range(self.slots))
         on_gpu = device.type == "cuda"
         shape = (self.slots, -(-slot_bytes // 64) * 64)
         self._host = torch.empty(shape, dtype=torch.uint8, device="cpu", pin_memory=on_gpu)
-        self._bytes = self._host.numpy()
+        self._bytes, self._address = self._host.numpy(), self._host.data_ptr()
         # Its kernels are short, and a load or a block waits for each, so they go ahead of the engine's.
         self._stream = torch.cuda.Stream(device, priority=-1) if on_gpu else None
         self._on_device = torch.empty(slot_bytes, dtype=torch.uint8, device=device) if on_gpu else None
@@ -143,6 +144,9 @@ class Ring:
 
     def keys(self, chunk: Chunk) -> list[bytes]:
         return [chunk.name + tag for tag in self._groups[chunk.group].tags]
+
+    def address(self, slot: int) -> int:
+        return self._address + slot * self._bytes.shape[1]
 
     def objects(self, chunk: Chunk, slot: int) -> list[memoryview]:
         memory, total = memoryview(self._bytes[slot]), self.size_of(chunk)
