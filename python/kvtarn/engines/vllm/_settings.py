@@ -40,13 +40,14 @@ class VllmSettings(Settings):
     # itself for saves that have begun. Turn it on for servers that only prefill, if hand-offs are still
     # partial. It gained nothing in 20 hand-offs on a CPU: see journal/engines-late-and-warm.md.
     wait_for_saves: bool = False
+    verify_on_gpu: bool = False
 
     def __post_init__(self) -> None:
         super().__post_init__()
         for name in ("chunk_tokens", "head_shards", "staging_mib"):
             if type(getattr(self, name)) is not int or getattr(self, name) < 1:
                 raise ValueError(f"kvtarn: {name} must be a whole number, at least 1")
-        for name in ("save_answers", "always_load", "wait_for_saves"):
+        for name in ("save_answers", "always_load", "wait_for_saves", "verify_on_gpu"):
             if type(getattr(self, name)) is not bool:
                 raise ValueError(f"kvtarn: {name} must be true or false")
 

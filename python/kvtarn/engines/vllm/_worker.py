@@ -19,10 +19,12 @@ from kvtarn._keys import GROUP_HEAD_BYTES
 from kvtarn.engines import _identity, _weights
 from kvtarn.engines._cache import Cache
 from kvtarn.engines._callers import held_by_callers
+from kvtarn.engines._cuda import Cuda
 from kvtarn.engines._metrics import Tally
 from kvtarn.engines._mover import Load, Loader, Save, Saver
 from kvtarn.engines._paged import BlockGroup, Chunk, Mark, Ring
 from kvtarn.engines._parts import Group, Keeps, chunk_tokens
+from kvtarn.engines._placer import Placer
 from kvtarn.engines._steps import Steps
 from kvtarn.engines.vllm._adapters import LoadedAdapters, confine_adapters
 from kvtarn.engines.vllm._checksums import copied_weights
@@ -113,6 +115,9 @@ class Worker:
             Ring(self._groups, self._device, max(1, slot_bytes), size if used else 0)
             for used in (transfer.is_kv_consumer, transfer.is_kv_producer)
         ]
+        self._placer = None
+        if settings.verify_on_gpu and transfer.is_kv_consumer and current_platform.is_cuda():
+            self._placer = Placer(self._groups, self._rings[0], Cuda(self._device))
         self._sharing: dict[str, Any] = {}
         if transfer.is_kv_consumer and (copies := max(shards.copies for shards in self._shards)) > 1:
             # A call pins a quarter of the shared buffers at most, and that must hold a chunk.
@@ -141,7 +146,9 @@ class Worker:
     def begin_step(self, plan: Plan) -> None:
         if self._cache is None:  # The first plan brings the namespace, which depends on all the workers.
             self._cache = Cache(self._settings, plan.namespace, **self._sharing)
-            self._loader = Loader(self._cache, self._rings[0], self._tally, self._settings.timeout)
+            self._loader = Loader(
+                self._cache, self._rings[0], self._tally, self._settings.timeout, self._placer
+            )
             self._saver = Saver(self._cache, self._rings[1], self._tally, self._settings.timeout)
         self.steps.begin()
         self._step_is_dropped = False
