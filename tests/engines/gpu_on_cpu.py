@@ -36,7 +36,7 @@ def _library() -> ctypes.CDLL:
         return ctypes.CDLL(built.name)
 
 
-class GpuOnCpu:
+class GpuOnCpu(Cuda):
     device = torch.device("cpu")
 
     def __init__(self) -> None:
@@ -66,5 +66,5 @@ class GpuOnCpu:
         pass
 
 
-def gpu_for(device: torch.device) -> Cuda | GpuOnCpu:
+def gpu_for(device: torch.device) -> Cuda:
     return Cuda(device) if device.type == "cuda" else GpuOnCpu()

@@ -7,6 +7,7 @@ import struct
 import uuid
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import kvtarn
 import pytest
@@ -42,7 +43,7 @@ def state(shape: tuple[int, ...], dtype: torch.dtype) -> torch.Tensor:
 class Server:
     """Has saved a prompt from the first half of its blocks, and loads it into the second."""
 
-    def __init__(self, pool: Pool, page: tuple[int, ...], dtype: torch.dtype, per: int = 1, **sharing: str):
+    def __init__(self, pool: Pool, page: tuple[int, ...], dtype: torch.dtype, per: int = 1, **sharing: Any):
         """`page` is layers, heads, tokens and channels. A chunk has `per` blocks, and a head is a shard."""
         self.per, self.blocks = per, CHUNKS * per
         self.memory = state((page[0], 2 * self.blocks, 1, *page[1:]), dtype)
@@ -53,7 +54,7 @@ class Server:
         settings = Settings(address=pool.address, revision="r", timeout=PATIENCE_S, local_node="store-a")
         self.cache = Cache(settings, uuid.uuid4().hex, **sharing)
         self.ring, saving = (Ring([group], DEVICE, size, 4 * self.bytes) for _ in range(2))
-        self.gpu = gpu_for(DEVICE)
+        self.gpu: Any = gpu_for(DEVICE)
         self.placer = Placer([group], self.ring, self.gpu)
         self.loader = Loader(self.cache, self.ring, Tally(), PATIENCE_S, self.placer)
         self.names = kvtarn.group_keys([uuid.uuid4().hex for _ in range(CHUNKS)])
@@ -83,17 +84,17 @@ class Server:
     def load(self) -> int:
         """Checks every byte, and returns how many were verified on the device."""
         self.erase()
-        before, results = self.placer.verified_bytes, []
+        before = self.placer.verified_bytes
         self.loader.start(Load("prompt", self.chunks(self.blocks), Mark(DEVICE)))
-        wait_until(lambda: results.extend(self.loader.take_results()) or results, "the load ends")
-        assert results[0].load.outcome == "whole" and torch.equal(*self.halves())
+        (result,) = wait_until(self.loader.take_results, "the load ends")
+        assert result.load.outcome == "whole" and torch.equal(*self.halves())
         assert len(self.ring.free) == self.ring.slots
         return self.placer.verified_bytes - before
 
     def warm(self) -> None:
         wait_until(lambda: self.load() == self.bytes, "a load that is all near")
 
-    def borrow(self) -> _native.Loans:
+    def borrow(self) -> Any:
         chunks = self.chunks(self.blocks)
         keys = [key for chunk in chunks for key in self.ring.keys(chunk)]
         buffers = [buffer for slot, chunk in enumerate(chunks) for buffer in self.ring.objects(chunk, slot)]
@@ -104,7 +105,7 @@ class Server:
 
         return wait_until(lent, "every object is lent")
 
-    def place(self, loans: _native.Loans) -> int:
+    def place(self, loans: Any) -> int:
         """On this thread, so the loader must be closed."""
         self.erase()
         return self.placer.place(list(enumerate(self.chunks(self.blocks))), loans, 0)
@@ -122,7 +123,7 @@ def near_pool(make_pool: Callable[..., Pool], request: pytest.FixtureRequest) ->
 def new_server(near_pool: Pool) -> Iterator[NewServer]:
     made: list[Server] = []
 
-    def make(*arguments: object, **options: object) -> Server:
+    def make(*arguments: Any, **options: Any) -> Server:
         made.append(Server(near_pool, *arguments, **options))
         return made[-1]
 

@@ -68,8 +68,9 @@ class Bench(contextlib.ExitStack):
             "device": Loader(self.cache, rings[1], Tally(), 30, self.placer),
         }
         saver = Saver(self.cache, rings[2], Tally(), 30)
-        for thread in (saver, *self.loaders.values()):
-            self.callback(thread.close)
+        self.callback(saver.close)
+        for loader in self.loaders.values():
+            self.callback(loader.close)
         saver.start(save := Save(0, self.chunks(self.source), [], Mark(DEVICE)))
         saver.wait_for(save)
 

@@ -35,7 +35,7 @@ class _Pages(NamedTuple):
 
     table: torch.Tensor
     address: int
-    count: int
+    layers: int
     shards: int
     blocks: int
     block_bytes: int  # Of one shard.
@@ -163,11 +163,11 @@ class Placer:
                 if chunk.blocks:
                     gpu.copy(lane, stored, in_ring, raw_bytes)
                 source = (1, stored, stored, raw_bytes, raw_bytes, 0, 0, 0, 0, 0, 0)
-            layers = (pages.address, pages.count, pages.block_bytes, pages.word_bytes, shard)
+            layers = (pages.address, pages.layers, pages.block_bytes, pages.word_bytes, shard)
             numbers_at = table + len(objects) * _OBJECT.size + 8 * len(numbers)
             records.append(_OBJECT.pack(*source, *layers, chunk.offset, len(chunk.blocks), numbers_at))
             numbers += chunk.blocks
-            page_count = max(page_count, pages.count * len(chunk.blocks))
+            page_count = max(page_count, pages.layers * len(chunk.blocks))
             stored, unpacked = stored + _room_for(raw_bytes), unpacked + _room_for(raw_bytes)
 
         written = b"".join(records) + struct.pack(f"<{len(numbers)}Q", *numbers)
@@ -192,9 +192,9 @@ def _room_for(size: int) -> int:
 def _pages_of(group: BlockGroup, device: torch.device) -> _Pages:
     rows, offset, word_bytes = [], 0, _WORD_BYTES
     for page in group.pages:
-        block_stride, shard_stride, *strides, _ = page.stride()
+        block_stride, shard_stride, *strides, byte_stride = page.stride()
         _, _, *shape = page.shape
-        if len(shape) != 4:
+        if len(shape) != 4 or (byte_stride != 1 and shape[-1] > 1):
             raise ValueError("a layer must be laid out by block, kernel's block, head, token and channel")
         rows.append([page.data_ptr(), block_stride, shard_stride, offset, *strides, *shape])
         word_bytes = math.gcd(word_bytes, page.data_ptr(), *page.stride()[:-1], shape[-1])
