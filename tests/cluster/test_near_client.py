@@ -1,6 +1,7 @@
 """A client's side of near copies (docs/near-copies.md), in a real pool."""
 
 import contextlib
+import ctypes
 import mmap
 import os
 import random
@@ -13,6 +14,7 @@ import kvtarn
 import numpy
 import pytest
 from harness import KIB, MIB, Pool, wait_until
+from kvtarn import _native
 
 COUNT, SIZE = 6, 1280 * KIB
 KEYS = [f"chunk-{n}" for n in range(COUNT)]
@@ -80,6 +82,31 @@ def test_every_byte_is_right_while_the_region_is_overwritten(near_pool: Pool, fo
         wait_until(has_met_many, "damaged copies")
     wait_until(lambda: near_bytes_of_a_restore(reader) == STATE.nbytes, "sound copies again")
     assert reader.counters()["guards_fired_under_lease"] == 0
+
+
+def test_a_restore_lends_only_its_hits_and_they_outlast_the_client(near_pool: Pool) -> None:
+    assert all(put.cached for put in near_pool.client(near_copies=False).publish(KEYS, STATE))
+    reader, lent = near_pool.client(local_node="store-a"), []
+
+    def read(loans: _native.Loans) -> list[bytes | None]:
+        places = map(loans.get, range(COUNT))
+        return [place and ctypes.string_at(place[0] + place[1], place[2]) for place in places]
+
+    def all_are_lent() -> _native.Loans | None:
+        loans, buffers = _native.Loans(), numpy.zeros_like(STATE)
+        assert reader.start_restore(KEYS, buffers, _loans=loans).result().count == COUNT
+        lent.append([slot is not None for slot in read(loans)])
+        for buffer, state, is_lent in zip(buffers, STATE, lent[-1], strict=True):
+            assert not buffer.any() if is_lent else numpy.array_equal(buffer, state)
+        return loans if read(loans) == [state.tobytes() for state in STATE] else None
+
+    loans = wait_until(all_are_lent, "loans")
+    assert not any(lent[0])
+    region = _native.Region(loans, 0)
+    reader.close()
+    assert all(read(loans))
+    del loans
+    assert region.limit_bytes() == 0
 
 
 def test_a_forked_child_keeps_none_of_the_regions_memory(near_pool: Pool) -> None:

@@ -1,4 +1,4 @@
-"""A processor as the placer's GPU: the real kernels, with one thread a block, and CUDA's rules on pins."""
+"""A processor as the placer's GPU: the real kernels, with five threads a block, and CUDA's rules on pins."""
 
 import ctypes
 import functools
@@ -8,21 +8,50 @@ import tempfile
 import torch
 from kvtarn.engines._cuda import KERNELS, Cuda, CudaError
 
+# Each thread runs alone up to its next barrier, so a missing one shows. Blocks differ in which goes first.
 _PROGRAM = """
+#include <ucontext.h>
 struct Index { unsigned x, y; };
-constexpr Index threadIdx = {0, 0}, blockDim = {1, 1};
-static thread_local Index blockIdx;
-static void __syncthreads() {}
+constexpr Index blockDim = {5, 1};
+static thread_local Index blockIdx, threadIdx;
+static thread_local ucontext_t launcher, threads[blockDim.x];
+static thread_local bool waits[blockDim.x];
+
+static void __syncthreads() {
+  waits[threadIdx.x] = true;
+  swapcontext(&threads[threadIdx.x], &launcher);
+}
 static void atomicAdd(unsigned long long* to, unsigned long long value) { *to += value; }
 static unsigned long long __umul64hi(unsigned __int128 a, unsigned long long b) { return a * b >> 64; }
 #define __device__ static
 #define __global__
-#define __shared__
+#define __shared__ static thread_local
 #include KERNELS
 
-extern "C" void Launch(void (*kernel)(void*, void*), unsigned width, unsigned objects, void* a, void* b) {
+static void RunBlock(void (*kernel)(), void* a, void* b) {
+  char stacks[blockDim.x][16 << 10];
+  for (unsigned i = 0; i < blockDim.x; ++i) {
+    threads[i].uc_stack.ss_sp = stacks[i];
+    threads[i].uc_stack.ss_size = sizeof stacks[i];
+    threads[i].uc_link = &launcher;
+    makecontext(&threads[i], kernel, 2, a, b);
+  }
+  for (unsigned waiting = blockDim.x; waiting > 0;) {
+    if (waiting != blockDim.x) __builtin_trap();  // Some have ended while others wait at a barrier.
+    waiting = 0;
+    for (unsigned i = 0; i < blockDim.x; ++i) {
+      threadIdx.x = (blockIdx.x + blockIdx.y) % 2 ? i : blockDim.x - 1 - i;
+      waits[threadIdx.x] = false;
+      swapcontext(&launcher, &threads[threadIdx.x]);
+      waiting += waits[threadIdx.x];
+    }
+  }
+}
+
+extern "C" void Launch(void (*kernel)(), unsigned width, unsigned objects, void* a, void* b) {
+  for (ucontext_t& thread : threads) getcontext(&thread);
   for (blockIdx.y = objects; blockIdx.y-- > 0;) {
-    for (blockIdx.x = width; blockIdx.x-- > 0;) kernel(a, b);
+    for (blockIdx.x = width; blockIdx.x-- > 0;) RunBlock(kernel, a, b);
   }
 }
 """

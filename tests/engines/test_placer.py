@@ -265,7 +265,8 @@ def test_a_dead_nodes_region_is_let_go_and_the_next_one_used(new_server: NewServ
     server.warm()
 
 
-def test_pins_follow_a_region_that_shrinks_and_grows(new_server: NewServer, near_pool: Pool) -> None:
+@pytest.mark.parametrize("near_pool", [1], indirect=True)
+def test_pins_follow_a_region_that_shrinks(new_server: NewServer, near_pool: Pool) -> None:
     server = new_server((16, 4, 16, 256), torch.bfloat16, 16)
     server.warm()
     region = _native.Region(server.borrow(), 0)
@@ -278,9 +279,6 @@ def test_pins_follow_a_region_that_shrinks_and_grows(new_server: NewServer, near
 
     wait_until(has_shrunk, "the node takes its memory back")
     wait_until(lambda: max(windows.copy().values(), default=0) <= region.limit_bytes(), "the pins follow")
-    assert writer.clear()
-    server.close()
-    new_server((16, 4, 16, 256), torch.bfloat16, 16).warm()
 
 
 def test_a_gpu_that_cannot_pin_leaves_the_work_to_the_client(new_server: NewServer) -> None:

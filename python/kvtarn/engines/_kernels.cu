@@ -1,8 +1,8 @@
 // Verifies objects as they lie on a GPU, unpacks them, and puts them in an engine's blocks (docs/gpu.md).
 // _placer.py launches the five kernels in the order in which they stand here. blockIdx.y names the object.
 //
-// Every loop strides by the number of threads, so one thread alone gives the same result. The tests run the
-// kernels in that way on a processor.
+// Any number of threads gives the same result, and they meet only at barriers. So the tests can run these
+// kernels on a processor.
 
 using u8 = unsigned char;
 using u16 = unsigned short;
