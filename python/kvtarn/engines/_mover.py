@@ -95,6 +95,7 @@ class Load:
     served_s: float = 0  # How long it has been first in line.
     borrows: bool = True  # Until a near copy has failed on the device. The client then verifies the rest.
     outcome: str | None = None  # "whole", or why not.
+    transfers: list[Transfer] = field(default_factory=list)
 
 
 @dataclass
@@ -102,6 +103,7 @@ class LoadResult:
     load: Load
     # For all loads since the last result, how long the loader was busy for each byte that arrived.
     seconds_per_byte: float | None
+    ended: float = field(default_factory=time.monotonic)
 
 
 @dataclass(eq=False)
@@ -206,6 +208,7 @@ class Loader(_Thread[Load, LoadResult]):
                     keys, buffers, wait=self._wait_s(load), shared=shared, _loans=loans
                 )
                 self._reads.append(_Read(load, transfer, waiting, loans))
+                load.transfers.append(transfer)
                 load.asked += len(chunks)
                 load.advanced = self._clock
             if load.asked < len(load.chunks) and self._clock - load.advanced < self.STALL_S:
