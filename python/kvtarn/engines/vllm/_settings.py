@@ -40,6 +40,10 @@ class VllmSettings(Settings):
     # itself for saves that have begun. Turn it on for servers that only prefill, if hand-offs are still
     # partial. It gained nothing in 20 hand-offs on a CPU: see journal/engines-late-and-warm.md.
     wait_for_saves: bool = False
+    # Has the GPU fetch, verify and unpack near hits, which spares the processor's copy. The bus would allow
+    # three times today's 16 GB/s; that gain was not measured. Off, since it has run only with a processor in
+    # the GPU's place, and pins memory that the node may want back. Turn it on once `./dev test gpu` passes on
+    # your GPU, and `./dev test gpu near` shows a gain. See docs/gpu.md and journal/gpu.md.
     verify_on_gpu: bool = False
     # Appends each prompt's hashes to this file, so that `kvtarn plan` can size a pool for real traffic. Off,
     # since the file grows by 20 bytes for each chunk of each prompt. Turn it on for a day before you size a
