@@ -41,6 +41,11 @@ class VllmSettings(Settings):
     # itself for saves that have begun. Turn it on for servers that only prefill, if hand-offs are still
     # partial. It gained nothing in 20 hand-offs on a CPU: see journal/engines-late-and-warm.md.
     wait_for_saves: bool = False
+    # Has the GPU fetch, verify and unpack near hits, which spares the processor's copy. The bus would allow
+    # three times today's 16 GB/s; that gain was not measured. Off, since it has run only with a processor in
+    # the GPU's place, and pins memory that the node may want back. Turn it on once `./dev test gpu` passes on
+    # your GPU, and `./dev test gpu near` shows a gain. See docs/gpu.md and journal/gpu.md.
+    verify_on_gpu: bool = False
     # Appends each prompt's hashes to this file, so that `kvtarn plan` can size a pool for real traffic. Off,
     # since the file grows by 20 bytes for each chunk of each prompt. Turn it on for a day before you size a
     # pool. See journal/explaining-a-request.md.
@@ -51,7 +56,7 @@ class VllmSettings(Settings):
         for name in ("chunk_tokens", "head_shards", "staging_mib"):
             if type(getattr(self, name)) is not int or getattr(self, name) < 1:
                 raise ValueError(f"kvtarn: {name} must be a whole number, at least 1")
-        for name in ("save_answers", "always_load", "wait_for_saves"):
+        for name in ("save_answers", "always_load", "wait_for_saves", "verify_on_gpu"):
             if type(getattr(self, name)) is not bool:
                 raise ValueError(f"kvtarn: {name} must be true or false")
         if self.trace_file is not None and not isinstance(self.trace_file, str):
