@@ -4,7 +4,7 @@ Fixed in 0.6.0. `old_etcd_splits_pool` failed once in CI: all its objects were h
 
 A server at one of the pool's addresses ran on another pool's etcd. A starting node sends heartbeats to all its addresses before it has chosen a pool, and servers took those as their own node's.
 So the stranger asked for an inventory. If that request came just after the node had joined the right pool, and before the stranger's map, the node opened the session. It then reported that server's epoch to its own pool,
-which took it for lost history, and held everything until `kvtarn release`. With the session open, the node would also have obeyed the stranger's verdicts, and a node's namesake in the other pool would have looked restarted.
+which took it for lost history, and held everything until `kvtarn release`. With the session open, the node would also have obeyed the stranger's verdicts.
 
 | Build | Runs with a hold |
 |---|--:|
@@ -15,5 +15,7 @@ which took it for lost history, and held everything until `kvtarn release`. With
 
 The last was only to find the cause: a new leader's request may rightly come before its map. Having each frame from a server name its pool was considered next. But lanes encode their own frames, and long ones are split.
 
-**The fix is at the server.** It answers a heartbeat that names no pool with its map, and nothing else. A node never names a pool that it has not joined, so no other pool learns of it. A starting node sends another heartbeat as soon as it has joined, so it attaches
+**The fix is at the server.** It asks no node for an inventory until that node's heartbeat names its pool. A node never names a pool that it has not joined, and sends a heartbeat as soon as it has, so it attaches
 no later. `Restarts.NoSessionIsOfferedToANodeThatMayYetJoinAnotherPool` forces the order.
+
+The first version ignored such heartbeats altogether. Seed 113 then gave up a restarted node whose heartbeats arrived, but which no map could reach. That breaks the promise that only silence loses a node, so they count again.

@@ -85,11 +85,7 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
   if (nodes_pool == record().id) replicator_.witnesses().Hear(now, from, message.heartbeat());
   if (message.has_heartbeat()) have_map_from_here_.insert(from);
   if (message.has_notebook()) replicator_.witnesses().Hear(message.notebook());
-  // A node that has no pool yet may be about to join another. It would still obey a request for its
-  // inventory.
-  const bool is_own =
-      nodes_pool == record().id || (nodes_pool == PoolId{} && KVTARN_MUTANT("undecided_node_is_admitted"));
-  if (is_own || !message.has_heartbeat()) PassToShards(now, from, message);
+  if (nodes_pool == PoolId{} || nodes_pool == record().id) PassToShards(now, from, message);
   if (message.has_map_request()) AnswerMapRequest(now, from, message.map_request());
   if (message.has_heartbeat() && !HasMap(Raw(nodes_pool), message.heartbeat().map_version(), record()))
     *outbox().To(from).mutable_map() = map(now);

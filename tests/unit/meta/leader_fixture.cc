@@ -82,6 +82,7 @@ void LeaderTest::Beat() {
     wire::Heartbeat& heartbeat = *message.mutable_heartbeat();
     message.set_sender_host(node.host);
     heartbeat.set_name(name);
+    heartbeat.set_pool(1);
     heartbeat.set_address(name);
     heartbeat.set_rack(node.rack);
     heartbeat.set_incarnation(node.incarnation);

@@ -162,6 +162,7 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   node.published_bytes = 0;
   node.lacked_room = false;
   node.unhurried = heartbeat.unhurried();
+  node.has_pool = heartbeat.pool() != 0;
   node.stamp = heartbeat.stamp();
   ++node.heartbeats;
   node.unattached_shards = static_cast<uint32_t>(heartbeat.unattached_shards_size());

@@ -54,6 +54,7 @@ struct alignas(64) Node {
   bool retired = false;          // An operator has called it dead, and it has not spoken since.
   bool gone_by_hearsay = false;  // That is good enough for the status, but not for dropping a session.
   bool unhurried = false;
+  bool has_pool = false;  // This one. Until then it may be about to join another.
   // These two belong to Stragglers.
   bool slow = false;
   bool congested = false;  // What it measures is its share of a full network, and not its link.

@@ -40,6 +40,11 @@ void Inventories::Review(NodeId node) {
 }
 
 void Inventories::Unattached(NodeId node) {
+  const auto taking = std::ranges::find(taking_, node, &Taking::node);
+  if (taking != taking_.end() && std::exchange(taking->awaits_pool, false)) {
+    taking->asks = 0;
+    taking->ask_at = {};
+  }
   if (!IsAttached(node)) return Review(node);
   if (leadership_.Admits(Leadership::Priority::kWorkUnderWay)) TellAttached(*sessions_.OpenOf(node));
 }
@@ -279,7 +284,9 @@ void Inventories::Ask(Slot slot, Taking& taking) {
   taking.ask_at = leadership_.now() + std::max(least, queued);
   ++taking.asks;
   const Node& node = sessions_.NodeOf(slot);
-  if (!node.present()) return;
+  // A node that has meanwhile joined another pool would still obey.
+  taking.awaits_pool = !node.has_pool && !KVTARN_MUTANT("undecided_node_is_admitted");
+  if (!node.present() || taking.awaits_pool) return;
   auto& request = sessions_.Tell<wire::InventoryRequest>(slot);
   request.set_incarnation(Raw(leadership_.index().session(slot).incarnation));
   request.set_page(taking.page);

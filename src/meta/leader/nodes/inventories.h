@@ -44,6 +44,7 @@ class Inventories {
     uint32_t page = 0;
     int asks = 0;  // For this page.
     Instant ask_at;
+    bool awaits_pool = false;  // The last request was not sent, since the node had none.
     uint32_t withheld = 0;
   };
 
