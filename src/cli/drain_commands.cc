@@ -15,6 +15,7 @@
 #include "launch/problems.h"
 #include "net/ask.h"
 #include "net/clock.h"
+#include "wire/incarnations.h"
 
 namespace kvtarn::cli {
 namespace {
@@ -146,8 +147,11 @@ absl::Status TellOfTooFewNodes(const wire::NodeStatus& node) {
   return absl::OkStatus();
 }
 
-absl::Status AwaitEnd(const AdminFlags& flags, Address address, Deadline& deadline) {
+// `departing` is given if the drain ends with that incarnation.
+absl::Status AwaitEnd(const AdminFlags& flags, Address address, std::optional<Incarnation> departing,
+                      Deadline& deadline) {
   wire::NodeStatus node;
+  bool is_back = false;
   Instant could_move_at = Now();
   const absl::Status ended = CountDown(flags, "replicas", [&]() -> std::optional<uint64_t> {
     const absl::StatusOr<wire::NodeStatus> answer = AskNodeItself(flags, address);
@@ -158,6 +162,9 @@ absl::Status AwaitEnd(const AdminFlags& flags, Address address, Deadline& deadli
       return std::nullopt;
     }
     node = *answer;
+    is_back = departing && !ServedThroughout(*departing, Incarnation{node.incarnation()}) &&
+              node.unattached_shards() == 0 && !node.draining();
+    if (is_back) return 0;
     deadline.NoteLeft(node.stats());
     const uint64_t replicas = node.stats().replicas();
     if (replicas == 0 || node.replicas_without_node() < replicas) could_move_at = Now();
@@ -169,6 +176,11 @@ absl::Status AwaitEnd(const AdminFlags& flags, Address address, Deadline& deadli
   });
   deadline.Cancel();
   KVTARN_TRY(ended);
+  if (is_back) {
+    return absl::FailedPreconditionError(
+        absl::StrCat(flags.name, " has started again, which has ended its drain. It has ",
+                     Count(node.stats().replicas(), "replica")));
+  }
   if (node.stats().replicas() > 0) return TellOfTooFewNodes(node);
   absl::PrintF("%s is empty, and can be stopped\n", flags.name);
   return absl::OkStatus();
@@ -185,13 +197,15 @@ absl::Status Drain(const AdminFlags& flags, const Survey& survey, Term term, Dea
                         absl::StrCat(flags.name, " cannot be drained: ", itself.status().message()));
   }
   deadline.NoteLeft(itself->stats());
+  std::optional<Incarnation> departing;
   if (term == Term::kUntilCancelled) {
     KVTARN_TRY(Order(flags, survey, wire::NodeOrder::DRAIN));
   } else if (!HasDrainOrder(flags, survey)) {  // An operator's own drain must outlast this one.
-    KVTARN_TRY(Order(flags, survey, wire::NodeOrder::DRAIN, Incarnation{itself->incarnation()}));
+    departing = Incarnation{itself->incarnation()};
+    KVTARN_TRY(Order(flags, survey, wire::NodeOrder::DRAIN, *departing));
   }
   deadline.NoteOrdered();
-  return AwaitEnd(flags, node->address(), deadline);
+  return AwaitEnd(flags, node->address(), departing, deadline);
 }
 
 // It asks no other node, since many may be leaving.

@@ -58,6 +58,20 @@ def test_a_drain_from_six_nodes_to_four_ends_and_one_to_three_is_refused(
     assert not missing(client, objects)
 
 
+def test_a_departure_says_that_its_node_has_started_again(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=1, nodes=2, replicas=2)
+    pool.wait_healthy()
+    save(pool.client(), "key", 3, MIB)
+    pool.kill("store-b", number=signal.SIGTERM)
+    pool.add_node("full", "--max-rate", "1KB")
+    depart = pool.start("depart", "store-a")
+    assert "replicas to move" in depart.stderr.readline()
+    pool.kill("store-a", number=signal.SIGTERM)
+    pool.restart("store-a")
+    assert "store-a has started again" in depart.stderr.read()
+    assert depart.wait() == 3
+
+
 def test_only_a_departure_ends_when_its_node_starts_again(make_pool: Callable[..., Pool]) -> None:
     pool = make_pool(meta=1, nodes=4, replicas=2)
     pool.wait_healthy()
