@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import KIB, MIB, Pool, free_address, missing, save, wait_until
+from harness.marks import marked, marks_in
 
 NODE = "node"
 DRIVE_BYTES = 320 * MIB
@@ -99,6 +100,19 @@ def test_a_full_drive_opens_as_an_earlier_release_left_it(
     pool.add_node(NODE, *flags, listen=listen, folder=folder)
     assert pool.node_status(NODE)["ssd_failed"] == 0
     assert not missing(client, objects)
+
+
+def test_a_full_drive_erases_what_is_cleared(drive: Path, make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=1, nodes=0, replicas=1, memory="8MiB")
+    pool.add_node(NODE, "--ssd=48MiB", "--keep-memory=0", folder=drive / "kvtarn")
+    stays, client = save(pool.client(), "stays", 4, MIB), pool.client(namespace="clear")
+    assert all(client.put(str(n), marked("clear", 256 * KIB)).cached for n in range(96))
+    assert marks_in(drive / "kvtarn") == {"clear"}
+    for _ in range(2):
+        fill_up(drive)
+    pool.run("clear", "clear")
+    wait_until(lambda: not marks_in(drive / "kvtarn"), "the bytes to go", 30)
+    assert not missing(pool.client(), stays)
 
 
 def test_a_space_after_a_comma_is_no_part_of_a_folders_name(

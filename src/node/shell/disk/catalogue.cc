@@ -225,6 +225,7 @@ bool Catalogue::deleted() const { return IsDeleted(file_); }
 
 absl::Status Catalogue::Connect(const std::filesystem::path& file, Progress* progress) {
   KVTARN_TRY(MakePrivate(file));
+  OverwriteInPlace(net::Fd(open(file.c_str(), O_RDONLY | O_CLOEXEC)));
   sqlite3* database = nullptr;
   const int opened = sqlite3_open_v2(
       file.c_str(), &database, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
@@ -242,8 +243,11 @@ absl::Status Catalogue::Connect(const std::filesystem::path& file, Progress* pro
           "PRAGMA journal_size_limit = 1073741824;"
           "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
           "PRAGMA cell_size_check = ON; PRAGMA secure_delete = OFF;"
-          "CREATE TABLE IF NOT EXISTS replicas (id INTEGER PRIMARY KEY, row BLOB, sum INTEGER)");
+          "SELECT 1 FROM sqlite_master");  // This opens the log.
   if (!ready) return LastError();
+  OverwriteInPlace(net::Fd(open(LogOf(file).c_str(), O_RDONLY | O_CLOEXEC)));
+  if (!Execute("CREATE TABLE IF NOT EXISTS replicas (id INTEGER PRIMARY KEY, row BLOB, sum INTEGER)"))
+    return LastError();
   file_ = net::Fd(open(file.c_str(), O_WRONLY | O_CLOEXEC));
   return file_.get() >= 0 ? absl::OkStatus() : FileError("open", file);
 }

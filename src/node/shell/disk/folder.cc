@@ -4,7 +4,9 @@
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -124,6 +126,16 @@ bool TakeLock(const net::Fd& folder) {
 }
 
 }  // namespace
+
+void OverwriteInPlace(const net::Fd& file) {
+  int flags = 0;
+  struct stat status = {};
+  if (fstat(file.get(), &status) != 0 || status.st_size > 0 ||
+      ioctl(file.get(), FS_IOC_GETFLAGS, &flags) != 0)
+    return;
+  flags |= FS_NOCOW_FL;
+  ioctl(file.get(), FS_IOC_SETFLAGS, &flags);
+}
 
 absl::Status FileError(std::string_view action, const std::filesystem::path& file, int error) {
   return {error == ENOSPC || error == EDQUOT ? absl::StatusCode::kResourceExhausted

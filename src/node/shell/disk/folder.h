@@ -75,6 +75,10 @@ std::string Fingerprint(const std::filesystem::path& folder,
 // Whether the file has lost its last name, so that it ends when it is closed.
 bool IsDeleted(const net::Fd& file);
 
+// btrfs would otherwise put every overwrite in new space, of which there may be none. It takes the flag only
+// from an empty file. Other file systems refuse it, and do not need it.
+void OverwriteInPlace(const net::Fd& file);
+
 // "cannot ACTION FILE: REASON". ResourceExhausted if the disk is full.
 absl::Status FileError(std::string_view action, const std::filesystem::path& file, int error = errno);
 

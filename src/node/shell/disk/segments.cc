@@ -2,8 +2,6 @@
 
 #include <absl/strings/str_format.h>
 #include <fcntl.h>
-#include <linux/fs.h>
-#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -54,19 +52,10 @@ uint64_t LengthFor(const fs::path& folder, uint64_t wanted_bytes, uint64_t used_
   return std::max(allowed, std::min(needed, length));
 }
 
-// btrfs would otherwise put every overwrite in new space, of which there is none beside the segments. It
-// takes the flag only from an empty file. Other file systems refuse it, and do not need it.
-void OverwriteInPlace(const net::Fd& empty_file) {
-  int flags = 0;
-  if (ioctl(empty_file.get(), FS_IOC_GETFLAGS, &flags) != 0) return;
-  flags |= FS_NOCOW_FL;
-  ioctl(empty_file.get(), FS_IOC_SETFLAGS, &flags);
-}
-
 // Space that cannot be allocated is no reason to do without the replicas. The file is then sparse, and a full
 // disk shows later, as failed writes.
 bool Resize(const net::Fd& file, const struct stat& before, off_t length) {
-  if (before.st_size == 0) OverwriteInPlace(file);
+  OverwriteInPlace(file);
   // XFS wants free space for all that it is asked to allocate, even if the file has it already.
   const off_t from = std::cmp_less(AllocatedBytes(before), before.st_size) ? 0 : before.st_size;
   if (from < length && fallocate(file.get(), 0, from, length - from) != 0) {
