@@ -74,6 +74,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
       copier_.Begin(now, order);
     }
   }
+  for (const auto& answer : message.lookup_answers()) near_questions_.Hear(answer);
   for (const auto& order : message.trial_orders()) examiner_.Begin(now, from, order);
   for (const auto& verdict : message.verdicts()) {
     if (sessions_.Accept(from, verdict.scope(), FromWire(verdict.key()))) OnVerdict(now, verdict);
@@ -377,7 +378,10 @@ Instant StorageNode::Poll(Instant now) {
     next = std::min(next, next_tick_);
   }
   if (rechecker_.Step(now) || taking_up()) next = now;
-  if (now >= next_heartbeat_) SendHeartbeats(now);
+  if (now >= next_heartbeat_) {
+    SendHeartbeats(now);
+    near_questions_.Send(now, leaders_, outbox());
+  }
   trials_.Poll(
       now, [&] { return ServersInTouch(now); }, outbox());
   next = std::min({next, next_heartbeat_, trials_.due(), leaders_.Poll(now, outbox())});

@@ -16,6 +16,7 @@
 #include "node/eviction/evictor.h"
 #include "node/eviction/headroom.h"
 #include "node/near/near_loan.h"
+#include "node/near/near_questions.h"
 #include "node/replicas/rechecker.h"
 #include "node/replicas/warm_restart.h"
 #include "node/rest.h"
@@ -91,6 +92,7 @@ class StorageNode final : public Actor, private Store {
   PoolId PoolOnceReady() const { return taking_up() ? PoolId{} : pool_; }
   bool pool_has_quotas() const { return leaders_.map().has_quotas(); }
   NearLoan& near_loan() { return near_loan_; }
+  NearQuestions& near_questions() { return near_questions_; }
   void NoteNearCopies(const NearCounts& counts) { near_counts_ = counts; }
 
   // A warm restart. Call the first before it joins a pool, with the bytes in place; and the second last of
@@ -199,6 +201,7 @@ class StorageNode final : public Actor, private Store {
   Drainer drainer_;
   Headroom headroom_;
   NearLoan near_loan_{table_, reservation_queue_, headroom_, ssd_, config_.seed};
+  NearQuestions near_questions_{Raw(incarnation_)};
   Rechecker rechecker_;
   Copier copier_;
   Vetting vetting_{ssd_};
