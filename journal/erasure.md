@@ -1,7 +1,7 @@
 # Erasing what was removed
 
 This was built for b32ecbc, which was never released, and the figures are of that. The wiping of drives and kept memory shipped in 0.6.0.
-Erasing one member of a run has not: it changes how a repair verifies a piece, and so would a second parity. `tests/bugs/removed_member_not_erased.py` is expected to fail until then.
+[Near copies, free memory and a full btrfs](erasing-copies.md) came later. Erasing one member of a run has not shipped, and `tests/bugs/removed_member_not_erased.py` is expected to fail.
 
 A minute and a restart after a Clear, the SSDs still had the bytes of 173 of 173 objects. A removed member of a run stayed until the whole run went.
 
@@ -29,6 +29,15 @@ Only the third was built. Kept memory turned out to have a leak of its own: it s
 | **Replace each replica by a copy in its own tier** | It needs room for one more replica. |
 
 The run's checksum then no longer adds up, so a repair checks each live member's instead. A replica states which members it lacks, because a rebuild forgets a Remove whose bar never reached etcd.
+
+It was left out twice, since it cannot be brought over in parts. In b32ecbc it consists of these:
+
+- The leader keeps a list of runs with dropped members, and orders a copy of each replica within its own tier (`CopyOrder.erases`). The copy is published before its source is freed, so no kill costs redundancy.
+- The catalogue's rows, kept memory and inventories say which members a replica lacks. That is a new stored format, since an older release would adopt the zeros as a live key.
+- Repairs and readers' complaints check the live members' sums, and not the run's. A run's pieces are not erased at one moment, so a rebuilt piece has rubbish in a dropped member's place until that is zeroed.
+- Runs that are held twice get half of the free space. Without that limit, erasing evicted from a pool with room.
+
+The second and third rewrite the very lines that a second parity was changing at the same time, and a mistake there loses live keys. Both parities work byte by byte within a stride, so the design should carry over. That has not been tried.
 
 ## What it costs
 

@@ -42,4 +42,3 @@ put the calendar ahead by its length, for good. That was found by reading.
 ## What is left
 
 - The calendar is not stored. If it has run ahead of the wall clocks, and all servers then restart, objects last longer by that lead.
-- Expiry frees space, and does not wipe it.

@@ -15,6 +15,9 @@ constexpr size_t kMostTried = 8;
 constexpr size_t kMostPins = 4 * kMostWants;
 // In one call, since no rank is answered meanwhile. It takes some milliseconds.
 constexpr uint64_t kMostMovedBytes = 64 << 20;
+constexpr uint64_t kMostWipedBytes = 2 << 20;
+// In one review, which bounds what the metadata servers are asked.
+constexpr size_t kMostDoubts = 4096;
 
 void Tell(const std::function<void(const Item&)>& hook, const Item& item) {
   if (hook) hook(item);
@@ -26,7 +29,7 @@ Keeper::Keeper(const Region& region, const Timing& timing, Hooks hooks)
     : memory_(region.slots), board_(region.board), patience_(Patience(timing)), hooks_(std::move(hooks)) {}
 
 void Keeper::Receive(Instant now, RankId rank, std::span<const Note> notes) {
-  ranks_[rank].heard_at = now;
+  heard_at_ = ranks_[rank].heard_at = now;
   ranks_[rank].silent = false;
   NoticeSilence(now);
   for (const Note& note : notes) {
@@ -109,7 +112,11 @@ void Keeper::Fill(RankId rank, const Note& want) {
     if (bytes > 0) Tell(hooks_.left, want.item);
     return Answer(rank, {Note::Kind::kNoSlot, want.want});
   }
-  slots_.emplace(*room, Slot{.item = want.item, .filler = PinId{rank, want.want}});
+  slots_.emplace(*room, Slot{.item = want.item, .vouched_at = heard_at_, .filler = PinId{rank, want.want}});
+  ReviewAt(*room, heard_at_ + kDoubtAfter);
+  // The filler overwrites the rest.
+  std::ranges::fill(memory_.subspan(*room, bytes).subspan(want.item.size_bytes), std::byte{});
+  unwiped_.Take(*room, *room + bytes);
   empty_.Take(*room, *room + bytes);
   used_bytes_ += bytes;
   filling_bytes += bytes;
@@ -179,19 +186,88 @@ void Keeper::NoticeSilence(Instant now) {
   const bool heard_nobody = now > std::exchange(watched_at_, now) + patience_;
   for (auto& [id, rank] : ranks_) {
     if (heard_nobody) rank.heard_at = std::max(rank.heard_at, now - patience_ / 2);
-    if (now < rank.heard_at + patience_ || std::exchange(rank.silent, true)) continue;
-    for (auto next = rank.pins.begin(); next != rank.pins.end();) {
-      const PinId pin{id, next->first};
-      Slot& slot = slots_.at((next++)->second.offset);
-      KVTARN_REACHED("keeper_did_without_a_silent_rank");
-      if (slot.filler == pin && !KVTARN_MUTANT("slot_reused_under_its_filler")) {
-        Unname(slot);
-      } else {
-        if (slot.filler) Answer(id, {Note::Kind::kNoSlot, pin.second});
-        Release(pin);
-      }
+    if (now >= rank.heard_at + patience_) DoWithout(id, rank);
+  }
+}
+
+void Keeper::DoWithout(RankId id, Rank& rank) {
+  if (std::exchange(rank.silent, true)) return;
+  for (auto next = rank.pins.begin(); next != rank.pins.end();) {
+    const PinId pin{id, next->first};
+    Slot& slot = slots_.at((next++)->second.offset);
+    KVTARN_REACHED("keeper_did_without_a_silent_rank");
+    if (slot.filler == pin && !KVTARN_MUTANT("slot_reused_under_its_filler")) {
+      Unname(slot);
+    } else {
+      if (slot.filler) Answer(id, {Note::Kind::kNoSlot, pin.second});
+      Release(pin);
     }
   }
+}
+
+// ---- Erasure ----
+
+std::vector<Item> Keeper::Review(Instant now) {
+  std::vector<Item> doubts;
+  bool pins_keep_bytes = false;
+  while (!reviews_.empty() && reviews_.begin()->first <= now) {
+    const Offset offset = reviews_.begin()->second;
+    const Slot& slot = slots_.at(offset);
+    const Instant lapses_at = slot.vouched_at + kLapseAfter;
+    if (slot.named && now < lapses_at) {
+      if (doubts.size() < kMostDoubts) doubts.push_back(slot.item);
+      ReviewAt(offset, std::min(now + kDoubtAgainAfter, lapses_at));
+    } else {
+      pins_keep_bytes |= slot.pins > 0;
+      ReviewAt(offset, now + kDoubtAgainAfter);
+      Drop(offset);
+    }
+  }
+  for (auto& [id, rank] : ranks_) {
+    if (pins_keep_bytes && now >= rank.heard_at + kDoubtAgainAfter) DoWithout(id, rank);
+  }
+  Finish();
+  return doubts;
+}
+
+void Keeper::Vouch(const Item& item, Instant as_of) {
+  const auto named = named_.find(item);
+  if (named == named_.end() || as_of <= slots_.at(named->second).vouched_at) return;
+  slots_.at(named->second).vouched_at = as_of;
+  ReviewAt(named->second, as_of + kDoubtAfter);
+}
+
+void Keeper::Discard(const Item& item) {
+  const auto named = named_.find(item);
+  if (named == named_.end()) return;
+  Drop(named->second);
+  Finish();
+}
+
+// One that is pinned goes with its last pin.
+void Keeper::Drop(Offset offset) {
+  Slot& slot = slots_.at(offset);
+  Unname(slot);
+  if (slot.pins > 0) return;
+  unpinned_.erase(slot.age);
+  Erase(offset);
+}
+
+void Keeper::ReviewAt(Offset offset, Instant when) {
+  reviews_.erase({std::exchange(slots_.at(offset).review_at, when), offset});
+  reviews_.emplace(when, offset);
+}
+
+// The host frees the pages beyond the limit, and a write would make them again.
+bool Keeper::Wipe() {
+  uint64_t left = kMostWipedBytes;
+  for (auto next = unwiped_.First(); next && next->first < limit_ && left > 0; next = unwiped_.First()) {
+    const uint64_t bytes = std::min(std::min(next->second, limit_) - next->first, left);
+    std::memset(&memory_[next->first], 0, bytes);
+    unwiped_.Take(next->first, next->first + bytes);
+    left -= bytes;
+  }
+  return left < kMostWipedBytes;
 }
 
 // ---- Room ----
@@ -253,6 +329,8 @@ void Keeper::Erase(Offset offset) {
   KVTARN_INVARIANT(slots_.at(offset).pins == 0 && !slots_.at(offset).named);
   const Offset end = EndOf(offset);
   empty_.GiveBack(offset, std::min(end, limit_));
+  unwiped_.GiveBack(offset, end);
+  reviews_.erase({slots_.at(offset).review_at, offset});
   used_bytes_ -= end - offset;
   slots_.erase(offset);
 }
@@ -290,11 +368,15 @@ void Keeper::MoveDown(std::vector<Offset> slots) {
       continue;
     }
     KVTARN_REACHED("keeper_moved_a_slot");
-    std::memcpy(&memory_[*to], &memory_[from], slot.item.size_bytes);
+    std::memcpy(&memory_[*to], &memory_[from], bytes);
     moved_bytes_ += bytes;
     slots_.erase(from);
     slots_.emplace(*to, slot);
     named_.at(slot.item) = unpinned_[slot.age] = *to;
+    reviews_.erase({slot.review_at, from});
+    reviews_.emplace(slot.review_at, *to);
+    unwiped_.Take(*to, *to + bytes);
+    unwiped_.GiveBack(from, from + bytes);
     empty_.Take(*to, *to + bytes);
     empty_.GiveBack(from, std::min(from + bytes, limit_));
   }

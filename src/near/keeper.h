@@ -3,6 +3,9 @@
 //
 // No answer is right because of the keeper: a rank verifies what it takes (spec/sharing.pml). Pins only keep
 // that from failing. So a silent rank loses its pins, except on the slots that it may yet write.
+//
+// Nobody tells it of a Remove. So a slot lasts only while its host vouches for it, and the room that a slot
+// has left is wiped (docs/erasure.md).
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -20,6 +23,17 @@ namespace kvtarn::near {
 
 // One connection of a rank to the keeper.
 enum class RankId : uint64_t {};
+
+// A slot is in doubt this long after it was made or last vouched for, and then again and again, until it
+// lapses.
+inline constexpr Duration kDoubtAfter = 15s;
+inline constexpr Duration kDoubtAgainAfter = 2s;
+inline constexpr Duration kLapseAfter = 25s;
+// Between two calls of Review.
+inline constexpr Duration kReviewPeriod = 250ms;
+// The promised 30 s leave time for the wipe, and a failover costs no slot.
+static_assert(kLapseAfter + kReviewPeriod < 30s - 4s);
+static_assert(kDoubtAfter + 4 * Timing().copy_silence + 2 * kDoubtAgainAfter < kLapseAfter);
 
 class Keeper {
  public:
@@ -40,6 +54,15 @@ class Keeper {
   // The rank has hung up or died.
   void Forget(RankId rank);
 
+  // Drops the slots that have lapsed, and returns the items of those that are in doubt.
+  std::vector<Item> Review(Instant now);
+  // The pool had the item at that time, or later.
+  void Vouch(const Item& item, Instant as_of);
+  // The pool no longer has it.
+  void Discard(const Item& item);
+  // Zeroes some of the room that slots have left. Returns false if there was none.
+  bool Wipe();
+
   // Slots are made only below this offset. Those that reach beyond it take the places of older ones, or go,
   // as soon as they are not pinned.
   void SetLimit(uint64_t bytes);
@@ -59,6 +82,8 @@ class Keeper {
   struct Slot {
     Item item;
     Age age = {};
+    Instant vouched_at{};
+    Instant review_at{};
     bool named = true;                 // Wants find it.
     std::optional<PinId> filler = {};  // Without one, a slot that is named is ready.
     std::vector<PinId> waiters = {};   // For the filler.
@@ -84,6 +109,7 @@ class Keeper {
   void Filled(PinId pin);
   void Release(PinId pin, bool damaged = false);
   void NoticeSilence(Instant now);
+  void DoWithout(RankId id, Rank& rank);
   void Answer(RankId rank, const Note& note) { ranks_.at(rank).unsent.push_back(note); }
   void Finish();
 
@@ -97,6 +123,8 @@ class Keeper {
   void Evict(Offset offset);
   void Unname(Slot& slot);
   void Erase(Offset offset);
+  void Drop(Offset offset);
+  void ReviewAt(Offset offset, Instant when);
   Offset EndOf(Offset offset) const { return offset + SlotBytes(slots_.at(offset).item.size_bytes); }
 
   const std::span<std::byte> memory_;
@@ -110,12 +138,15 @@ class Keeper {
   uint64_t moved_bytes_ = 0;  // In this call of its host's.
   std::map<Offset, Slot> slots_;
   absl::flat_hash_map<Item, Offset> named_;
-  absl::btree_map<Age, Offset> unpinned_;  // All are ready, and below the limit.
-  Stretches empty_;                        // Below the limit, where there is no slot,
-  Stretches unheld_;                       // and where there is none that is pinned.
+  absl::btree_map<Age, Offset> unpinned_;                // All are ready, and below the limit.
+  Stretches empty_;                                      // Below the limit, where there is no slot,
+  Stretches unheld_;                                     // and where there is none that is pinned.
+  Stretches unwiped_;                                    // Anywhere, where a slot has been.
+  absl::btree_set<std::pair<Instant, Offset>> reviews_;  // One for each slot.
   std::map<RankId, Rank> ranks_;
   std::vector<PinId> orphans_;  // The wants that have just lost their filler.
   uint64_t clock_ = 0;          // For ages.
+  Instant heard_at_{};          // From any rank.
   Instant watched_at_ = Instant::min();
 };
 

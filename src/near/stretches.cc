@@ -14,6 +14,11 @@ std::optional<uint64_t> Stretches::FitAround(uint64_t offset, uint64_t bytes) co
   return std::min(offset, around->first - bytes);
 }
 
+std::optional<std::pair<uint64_t, uint64_t>> Stretches::First() const {
+  if (begin_by_end_.empty()) return std::nullopt;
+  return std::pair(begin_by_end_.begin()->second, begin_by_end_.begin()->first);
+}
+
 void Stretches::Take(uint64_t begin, uint64_t end) {
   while (begin < end) {
     const auto next = begin_by_end_.upper_bound(begin);
@@ -33,6 +38,11 @@ void Stretches::GiveBack(uint64_t begin, uint64_t end) {
     Erase(end);
   }
   Insert(begin, end);
+}
+
+void Stretches::Include(uint64_t begin, uint64_t end) {
+  Take(begin, end);
+  GiveBack(begin, end);
 }
 
 void Stretches::Insert(uint64_t from, uint64_t to) {

@@ -71,6 +71,7 @@ class GroupKeeper::Impl {
     keeper_.emplace(memory_->region(), timing, near::Keeper::Hooks{send});
     keeper_->SetLimit(size_bytes);
     net::Spawn(io_, Accept());
+    net::Spawn(io_, Erase());
 
     for (uint64_t offset = 0; offset < memory_->region().slots.size();) {
       if (const absl::Status room = SharedMemory::CheckRoom(size_bytes, memory_->taken_bytes()); !room.ok()) {
@@ -84,6 +85,15 @@ class GroupKeeper::Impl {
       } else {
         co_await net::Sleep(kMemoryPause);
       }
+    }
+  }
+
+  // It vouches for nothing, since its slots are for the restores under way.
+  net::Task<void> Erase() {
+    while (keeper_) {
+      keeper_->Review(Now());
+      while (keeper_ && keeper_->Wipe()) co_await net::Yield();
+      co_await net::Sleep(near::kReviewPeriod);
     }
   }
 

@@ -54,15 +54,20 @@ bool ExtentAllocator::ClaimRagged(const Extents& extents) {
   return true;
 }
 
-std::optional<Extent> ExtentAllocator::ClaimWithin(Extent range, uint64_t most_bytes) {
+std::optional<Extent> ExtentAllocator::FreeWithin(Extent range, uint64_t most_bytes) const {
   auto hole = length_by_offset_.upper_bound(range.offset);
   if (hole != length_by_offset_.begin() && std::prev(hole)->first + std::prev(hole)->second > range.offset)
     --hole;
   const uint64_t end = range.offset + range.length;
   if (hole == length_by_offset_.end() || hole->first >= end) return std::nullopt;
   const uint64_t begin = std::max(hole->first, range.offset);
-  const Extent free{begin, std::min({hole->first + hole->second, end, begin + most_bytes}) - begin};
-  const bool claimed = Claim({free});
+  return Extent{begin, std::min({hole->first + hole->second, end, begin + most_bytes}) - begin};
+}
+
+std::optional<Extent> ExtentAllocator::ClaimWithin(Extent range, uint64_t most_bytes) {
+  const std::optional<Extent> free = FreeWithin(range, most_bytes);
+  if (!free) return std::nullopt;
+  const bool claimed = Claim({*free});
   KVTARN_CHECK(claimed);
   return free;
 }

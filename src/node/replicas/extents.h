@@ -31,7 +31,9 @@ class ExtentAllocator {
   bool Claim(const Extents& extents);
   // The same for extents that were given out in a finer granule. Later ones may then be ragged too.
   bool ClaimRagged(const Extents& extents);
-  // Takes the first free stretch of the range, or `most_bytes` of it. Both must be whole granules.
+  // The first free stretch of the range, or `most_bytes` of it.
+  std::optional<Extent> FreeWithin(Extent range, uint64_t most_bytes) const;
+  // Takes that. Both must be whole granules.
   std::optional<Extent> ClaimWithin(Extent range, uint64_t most_bytes);
   void Free(const Extents& extents);
   // So much of what has been allocated can be had back at short notice, and counts as free. But `ceded_bytes`

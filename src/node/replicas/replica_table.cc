@@ -92,6 +92,7 @@ bool ReplicaTable::Reserve(Replica& replica) {
   replica.extents = *std::move(extents);
   replica.state = ReplicaState::kReserved;
   reserved_bytes_ += replica.object.piece_bytes();
+  if (replica.tier == wire::MEMORY) memory_taken_(replica);
   return true;
 }
 
@@ -135,6 +136,7 @@ void ReplicaTable::Erase(Replica& replica) {
     for (const Extent& extent : replica.extents) replace_(memory_.subspan(extent.offset, extent.length));
   }
   if (!FreesUnderPins(replica)) SpaceOf(replica).Free(replica.extents);
+  if (replica.tier == wire::MEMORY) memory_freed_(replica);
   by_shard_[ShardIndexOf(replica.object.key)].erase(PositionOf(replica));
   owners_.EraseReplica(replica.object.key.name_space);
   replicas_.erase(ReplicaId{replica.id});

@@ -166,6 +166,12 @@ class ReplicaTable {
   void OnExposedSpaceFreed(std::function<void(std::span<std::byte>)> replace) {
     replace_ = std::move(replace);
   }
+  // Told of each replica that has been given memory, and of each that has given it up.
+  using MemoryHook = std::function<void(const Replica&)>;
+  void OnMemory(MemoryHook taken, MemoryHook freed) {
+    memory_taken_ = std::move(taken);
+    memory_freed_ = std::move(freed);
+  }
   // Told whether any memory is on loan, before the first is lent and after the last is back.
   void OnLending(std::function<void(bool)> lending) { lending_ = std::move(lending); }
   // Called once, before InShard.
@@ -213,6 +219,8 @@ class ReplicaTable {
   std::span<std::byte> memory_;
   std::function<void(std::span<std::byte>)> replace_;
   std::function<void(bool)> lending_ = [](bool) {};
+  MemoryHook memory_taken_ = [](const Replica&) {};
+  MemoryHook memory_freed_ = [](const Replica&) {};
   ExtentAllocator allocator_;
   absl::btree_map<ReplicaId, std::unique_ptr<Replica>> replicas_;
   std::vector<ShardIndex> by_shard_{1};

@@ -29,7 +29,8 @@ Instant SharedNode::Poll(Instant now) {
   for (const SocketCarrier::Event& report : carrier_.TakeReports()) report(Now());
   const Instant next = node_.Poll(Now());
   std::swap(outbox(), node_.outbox());
-  return std::min(next, chore_done_at_ + period * 5 / 4);
+  const Instant wipe_at = node_.PoolOnceReady() == PoolId{} ? kNever : wiper_.Poll(Now());
+  return std::min({next, wipe_at, chore_done_at_ + period * 5 / 4});
 }
 
 }  // namespace kvtarn::node

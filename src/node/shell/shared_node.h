@@ -3,6 +3,7 @@
 #pragma once
 
 #include "net/clock.h"
+#include "node/replicas/memory_wiper.h"
 #include "node/storage_node.h"
 #include "peer/sockets/socket_carrier.h"
 
@@ -15,7 +16,8 @@ class SharedNode final : public Actor {
              const std::vector<Disk*>& disks)
       : address_(config.address),
         carrier_(carrier),
-        node_(std::move(config), memory, carrier.endpoint(), disks) {}
+        node_(std::move(config), memory, carrier.endpoint(), disks),
+        wiper_(node_.table(), memory, Timing()) {}
 
   // From any thread: calls `action(node, now)` under the lock, and then has the node polled if need be.
   template <typename Action>
@@ -42,6 +44,7 @@ class SharedNode final : public Actor {
   std::function<void()> chore_;
   Instant chore_done_at_{};
   StorageNode node_;
+  MemoryWiper wiper_;
 };
 
 }  // namespace kvtarn::node

@@ -126,6 +126,64 @@ TEST_F(KeeperTest, ARankFillsHalfOfTheRoomAtMost) {
   for (uint64_t key = 1; key <= 5; ++key) EXPECT_EQ(Want(ItemOf(key)).kind, key <= 4 ? kFill : kNoSlot);
 }
 
+TEST_F(KeeperTest, ASlotLastsForAsLongAsItIsVouchedFor) {
+  for (uint64_t key = 1; key <= 3; ++key) Restore(ItemOf(key));
+  EXPECT_TRUE(keeper_.Review(now_ + kDoubtAfter - 1ms).empty());
+  EXPECT_EQ(keeper_.Review(now_ + kDoubtAfter).size(), 3);
+  keeper_.Vouch(ItemOf(1), now_ + kDoubtAfter);
+  keeper_.Discard(ItemOf(2));
+  EXPECT_EQ(keeper_.Review(now_ + kLapseAfter - 1ms), std::vector{ItemOf(3)});
+  EXPECT_TRUE(keeper_.Review(now_ + kLapseAfter).empty());
+  EXPECT_EQ(keeper_.slot_count(), 1);
+  EXPECT_TRUE(left_.empty());  // More room would not have saved them.
+
+  now_ += kLapseAfter;
+  for (const Instant end = now_ + 1h; now_ < end; now_ += kReviewPeriod) {
+    for (const Item& item : keeper_.Review(now_)) keeper_.Vouch(item, now_);
+  }
+  EXPECT_TRUE(Restore(ItemOf(1)));
+}
+
+TEST_F(KeeperTest, APausedReaderDoesNotKeepADiscardedSlot) {
+  Restore(ItemOf(1));
+  memory_[Want(ItemOf(1)).offset] = std::byte{1};
+  keeper_.Discard(ItemOf(1));
+  EXPECT_FALSE(keeper_.Wipe());
+  keeper_.Review(now_ + kDoubtAfter);
+  EXPECT_TRUE(keeper_.Wipe());
+  EXPECT_EQ(memory_[0], std::byte{});
+}
+
+TEST_F(KeeperTest, AWipeLeavesExactlyTheBytesOfTheSlotsThatStay) {
+  Random random(1);
+  const auto item_of = [](uint64_t key) {
+    Item item = ItemOf(key, 1 + key % 3);
+    item.size_bytes -= key * 7;
+    return item;
+  };
+  for (int step = 0; step < 5'000; ++step) {
+    const uint64_t key = 1 + random.Below(30);
+    const Note answer = Want(item_of(key));
+    if (answer.kind == kFill)
+      std::fill_n(&memory_[answer.offset], item_of(key).size_bytes, static_cast<std::byte>(key));
+    if (random.Chance(0.1)) keeper_.Discard(item_of(1 + random.Below(30)));
+    if (random.Chance(0.05)) keeper_.SetLimit((1 + random.Below(24)) * kPage);
+    if (random.Chance(0.9)) Tell({kFilled, answer.want});
+    Tell({kRelease, answer.want});
+    for (const Item& item : keeper_.Review(now_ += 500ms)) {
+      if (random.Chance(0.2)) keeper_.Vouch(item, now_);
+    }
+    if (random.Chance(0.7)) continue;
+    while (keeper_.Wipe()) continue;
+    std::array<uint64_t, 31> counts{};
+    for (const std::byte byte : std::span(memory_).first(keeper_.limit_bytes()))
+      ++counts.at(std::to_integer<size_t>(byte));
+    for (uint64_t each = 1; each <= 30; ++each)
+      ASSERT_EQ(counts.at(each), region_.board.Shows(item_of(each).key) ? item_of(each).size_bytes : 0)
+          << step;
+  }
+}
+
 TEST_F(KeeperTest, NoNotesMakeItGiveOutBytesThatAnotherMayWriteOrLoseRoom) {
   Random random(1);
   std::map<std::pair<RankId, WantId>, uint64_t> sizes;                         // Of the wants that are open.

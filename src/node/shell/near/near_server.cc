@@ -118,7 +118,8 @@ class NearServer::Impl {
   net::Task<void> Balance() {
     while (true) {
       asio::error_code error;
-      pause_.expires_after(regions_.Balance());
+      const Duration until_erase = regions_.Erase();
+      pause_.expires_after(std::min(until_erase, regions_.Balance()));
       co_await pause_.async_wait(asio::redirect_error(asio::use_awaitable, error));
     }
   }

@@ -21,7 +21,7 @@ constexpr uint64_t kSlotRecordBytes = 512;
 // In each step, between which the keepers get a turn.
 constexpr uint64_t kPagesFreedAtOnce = 8;
 
-constexpr Duration kReviewPeriod = 250ms;
+constexpr Duration kPlanPeriod = 250ms;
 constexpr Duration kIdlePeriod = 1h;  // Until the first client comes.
 // Writers may be waiting for a page that is pinned. Its reader then finds that its bytes do not verify.
 constexpr Duration kLongestRecall = 250ms;
@@ -248,6 +248,24 @@ void Regions::BalanceNow() {
   while (Balance() == 0s && Now() < until) continue;
 }
 
+Duration Regions::Erase() {
+  if (last_rank_ == 0) return kIdlePeriod;
+  if (const Instant now = Now(); now >= next_review_) {
+    next_review_ = now + near::kReviewPeriod;
+    const std::vector<NearQuestions::Answer> answers =
+        node_.With([](StorageNode& node, Instant) { return node.near_questions().TakeAnswers(); });
+    for (const auto& region : regions_) {
+      for (const auto& [item, as_of, is_live] : answers)
+        is_live ? region->keeper->Vouch(item, as_of) : region->keeper->Discard(item);
+      if (std::vector<near::Item> doubts = region->keeper->Review(now); !doubts.empty())
+        node_.With([&](StorageNode& node, Instant) { node.near_questions().Ask(now, std::move(doubts)); });
+    }
+  }
+  bool wiped = false;
+  for (const auto& region : regions_) wiped |= region->keeper->Wipe();
+  return wiped ? 0s : next_review_ - Now();
+}
+
 Duration Regions::Balance() {
   if (last_rank_ == 0) return kIdlePeriod;
   const Instant now = Now();
@@ -264,7 +282,7 @@ Duration Regions::Balance() {
     const uint64_t end = region->pages * kLoanBytes, size = region->memory->region().slots.size();
     if (end < size) region->memory->GiveBack(end, size - end);
   }
-  return recalling ? kRecallPause : kReviewPeriod;
+  return recalling ? kRecallPause : kPlanPeriod;
 }
 
 }  // namespace kvtarn::node

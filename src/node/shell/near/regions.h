@@ -27,6 +27,8 @@ class Regions {
   // Closes the regions of the other tokens. Returns whether there were any.
   bool KeepOnly(const std::vector<std::string>& pool_tokens);
 
+  // Drops the copies of what the pool no longer has, and wipes a little. Returns how soon to call it again.
+  Duration Erase();
   // Moves a few pages to where they belong. Returns how soon to call it again.
   Duration Balance();
 
@@ -49,6 +51,7 @@ class Regions {
   uint64_t empty_pages_ = 0;  // Borrowed for the keepers' records.
   uint64_t due_empty_pages_ = 0;
   uint64_t last_rank_ = 0;
+  Instant next_review_{};
   NearCounts counts_;
 };
 
