@@ -100,6 +100,7 @@ void KeeperHost::Hear(Instant now, RankId rank, const std::vector<Note>& notes) 
   keeper_->Receive(now, rank, std::span(notes).first(cut));
   disturbed_ |= silences() > before;
   if (cut < notes.size()) keeper_->Receive(now, rank, std::span(notes).subspan(cut));
+  while (keeper_->Wipe()) continue;
 }
 
 void KeeperHost::Answer(RankId rank, std::span<const Note> notes) {
