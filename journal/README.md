@@ -177,3 +177,5 @@ If you read only three, read the first of each of the first three tables.
 - [What the connector turned off in vLLM](engines-do-no-harm.md)
 - [Where a metadata server's turns go at the full load](full-turns.md)
 - [1,820 nodes in twenty-six racks](twenty-six-racks.md)
+- [Near hits verified and unpacked on the GPU](gpu.md)
+- [Erasing near copies, relays' copies and free memory](erasing-copies.md)
