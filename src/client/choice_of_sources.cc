@@ -10,8 +10,10 @@ namespace kvtarn::client {
 ChunkRead::Standing ChunkRead::StandingOf(Instant now, const Source* source) const {
   if (source == nullptr) return {true, kNever, true, sources_.size()};
   const bool relay = source->location.relay();
-  // A relay may merely be waiting for its own source.
-  const bool late = relay ? source->node->unreachable : context_.nodes.IsLate(now, *source->node);
+  // A relay may merely be waiting for its own source. A holder that this read has left stays late for it,
+  // since its node may be forgiven sooner than a second one is found out.
+  const bool late =
+      relay ? source->node->unreachable : source->was_left || context_.nodes.IsLate(now, *source->node);
   const bool spared = given_relays_ && !relay && !source->location.local();
   const Instant late_at = late ? source->node->late_at : Instant::min();
   return {now < source->rest_until, source->in_doubt ? kNever : late_at, spared, source - sources_.data()};

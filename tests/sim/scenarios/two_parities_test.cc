@@ -86,6 +86,23 @@ TEST_F(TwoParities, AReaderWaitsForNeitherOfTwoSilentNodes) {
   EXPECT_EQ(world().Get(client(), item, kTiming.node_absent / 2), StopReason::kNone);
 }
 
+// Such a reader has no pace to go by, and gives each node half a second. That is longer than a node stays late.
+TEST_F(TwoParities, ANewReaderDoesNotGoBackToASilentNode) {
+  BootWith({.parities = 2, .most_data_pieces = 2}, 5);
+  const Item item = Saved();
+  for (uint32_t first = 0; first < 4; ++first) {
+    for (uint32_t second = 0; second < first; ++second) {
+      client().Kill();
+      client().Start();
+      RunFor(1s);
+      for (const uint32_t piece : {first, second}) HolderOf(item, piece).Pause();
+      EXPECT_EQ(world().Get(client(), item, 1300ms), StopReason::kNone) << first << " and " << second;
+      for (const uint32_t piece : {first, second}) HolderOf(item, piece).Resume();
+      ASSERT_TRUE(AwaitReady());
+    }
+  }
+}
+
 TEST_F(TwoParities, TwoRottenPiecesAreReadAroundAndRebuilt) {
   BootWith(kEightAndTwo, 11);
   const Item item = Saved();
