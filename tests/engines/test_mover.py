@@ -10,6 +10,7 @@ from kvtarn.engines._cache import Cache, Settings
 from kvtarn.engines._metrics import Tally
 from kvtarn.engines._mover import Load, Loader, Save, Saver
 from kvtarn.engines._paged import BlockGroup, Chunk, Mark, Ring
+from kvtarn.engines._race import Race
 
 DEVICE = torch.device(os.environ.get("KVTARN_TEST_DEVICE", "cpu"))
 LAYERS, BLOCKS, HEADS, TOKENS, WIDTH = 3, 256, 4, 16, 64
@@ -56,8 +57,8 @@ class Engine:
     def save(self, prompt: str, blocks) -> None:
         assert self.start_save(prompt, blocks).ended.wait(PATIENCE_S)
 
-    def start_load(self, prompt: str, blocks, recompute_s=None) -> None:
-        self.loader.start(Load(prompt, chunks_of(prompt, blocks), Mark(DEVICE), recompute_s))
+    def start_load(self, prompt: str, blocks, race=None) -> None:
+        self.loader.start(Load(prompt, chunks_of(prompt, blocks), Mark(DEVICE), race))
 
     def loaded(self, count: int = 1) -> list[tuple[str, str, int]]:
         """The next loads to end: the prompt, the outcome and the number of chunks in place."""
@@ -187,7 +188,7 @@ def test_a_load_that_falls_behind_recomputing_is_given_up(new_engine, valved):
     engine.save("prompt", range(64))
     before = engine.contents(range(64, 128))
     valve.hold(received=0)
-    engine.start_load("prompt", range(64, 128), recompute_s=1)
+    engine.start_load("prompt", range(64, 128), race=Race(recompute_s=1))
     assert engine.loaded() == [("prompt", "slower", 0)]
     valve.release()
     engine.start_load("prompt", range(128, 192))

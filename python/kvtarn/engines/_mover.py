@@ -17,6 +17,7 @@ import torch
 from kvtarn.engines._cache import Cache, Transfer
 from kvtarn.engines._metrics import Tally
 from kvtarn.engines._paged import Chunk, Mark, Ring
+from kvtarn.engines._race import MARGIN_S, Race
 
 Job = TypeVar("Job")
 Result = TypeVar("Result")
@@ -77,8 +78,7 @@ class Load:
     chunks: list[Chunk]
     # Steps that were queued before this mark may still write the blocks, for an earlier owner.
     blocks_free: Mark
-    # How long the engine would take to compute the chunks instead, if it can.
-    recompute_s: float | None = None
+    race: Race | None = None  # If the engine may compute the chunks instead.
 
     # The rest is the loader's.
     began: float = field(default_factory=time.monotonic)
@@ -117,10 +117,6 @@ class Loader(_Thread[Load, LoadResult]):
     are kept. A load that has waited for `patience_s` is passed no more.
     """
 
-    # A load is given up once it is this far behind the engine's recomputing it: a share of the time that
-    # would take, or some seconds if that is more, since even a fast pool may hesitate.
-    LAG_SHARE = 0.05
-    LAG_S = 0.1
     STALL_S = 0.25
 
     def __init__(self, cache: Cache, ring: Ring, tally: Tally, patience_s: float) -> None:
@@ -193,7 +189,7 @@ class Loader(_Thread[Load, LoadResult]):
 
     def _wait_s(self, load: Load) -> float:
         """One object of a chunk stood for the rest in its lookup, and those may still be on their way."""
-        return self._patience_s if load.recompute_s is None else min(load.recompute_s, self.LAG_S / 2)
+        return self._patience_s if load.race is None else min(load.race.recompute_s, MARGIN_S / 2)
 
     def _place_next(self, load: Load) -> bool:
         read = next((read for read in self._reads if read.load is load), None)
@@ -221,11 +217,23 @@ class Loader(_Thread[Load, LoadResult]):
     def _has_ended(self, load: Load) -> bool:
         if load.placed == len(load.chunks):
             load.outcome = "whole"
-        elif load.outcome is None and load.recompute_s is not None:
-            lag_s = load.served_s - load.recompute_s * (1 - load.bytes_left / load.total_bytes)
-            if lag_s > max(self.LAG_S, self.LAG_SHARE * load.recompute_s):
+        elif load.outcome is None and load.race is not None:
+            placed = 1 - load.bytes_left / load.total_bytes
+            load.race.note_arrived(placed + self._bytes_of_next(load) / load.total_bytes, load.served_s)
+            if load.race.is_lost(placed, load.served_s):
                 load.outcome = "slower"
         return load.outcome is not None
+
+    def _bytes_of_next(self, load: Load) -> float:
+        """What has arrived of the first chunk that is not in place."""
+        read, chunk = (
+            next((read for read in self._reads if read.load is load), None),
+            load.chunks[load.placed],
+        )
+        if read is None:
+            return 0
+        lacking = max(0, read.waiting[0][1] - read.transfer.call.ready())
+        return self._ring.size_of(chunk) * (1 - lacking / len(self._ring.keys(chunk)))
 
     def _withdraw(self, load: Load) -> None:
         """Cancels the load's calls, latest first so that none of them is served meanwhile."""

@@ -23,6 +23,7 @@ from kvtarn.engines._metrics import Tally
 from kvtarn.engines._mover import Load, Loader, Save, Saver
 from kvtarn.engines._paged import BlockGroup, Chunk, Mark, Ring
 from kvtarn.engines._parts import Group, Keeps, chunk_tokens
+from kvtarn.engines._race import Race
 from kvtarn.engines._steps import Steps
 from kvtarn.engines.vllm._adapters import LoadedAdapters, confine_adapters
 from kvtarn.engines.vllm._checksums import copied_weights
@@ -50,6 +51,8 @@ class Worker:
         if self._device.type not in ("cpu", "cuda"):
             refuse(f"its cache on a device of type {self._device.type}")
         self._keeps_all = all(group.keeps is Keeps.ALL for group in groups) and len(groups) == 1
+        self._block_tokens = [group.block_tokens for group in groups]
+        self._chunk_tokens = chunk_tokens(groups, settings.chunk_tokens)
 
         modules = config.compilation_config.static_forward_context
         ranks = config.parallel_config.tensor_parallel_size
@@ -83,7 +86,7 @@ class Worker:
             if not layers:
                 continue
             self._groups[-1].layout = as_kernels_keep_it(self._groups[-1].layout)
-            chunk_blocks = chunk_tokens(groups, settings.chunk_tokens) // group.block_tokens
+            chunk_blocks = self._chunk_tokens // group.block_tokens
             size = self._groups[-1].block_bytes * (1 if group.keeps is Keeps.STATE else chunk_blocks)
             if size // len(tags) > MAX_OBJECT_BYTES:
                 raise ValueError(f"kvtarn: an object would be {size // len(tags)} bytes; lower chunk_tokens")
@@ -150,7 +153,8 @@ class Worker:
             self.drop_unconfirmed()
         for load in plan.loads:
             if chunks := [chunk for chunk in load.chunks if self._groups[chunk.group]]:
-                self._loader.start(Load(load.request, chunks, Mark(self._device), load.recompute_s))
+                race = None if load.recompute_s is None else Race(load.recompute_s, self._keeps_all)
+                self._loader.start(Load(load.request, chunks, Mark(self._device), race))
                 self._loading |= {load.request} - {None}
             elif load.request is not None:
                 self._ended.add(load.request)
@@ -247,7 +251,9 @@ class Worker:
     def _collect_loads(self) -> None:
         for result in self._loader.take_results() if self._cache else ():
             load = result.load
-            if result.seconds_per_byte is not None:
+            # A tail alone takes a round trip, however fast the link is.
+            tokens = sum(chunk.stored_blocks * self._block_tokens[chunk.group] for chunk in load.chunks)
+            if result.seconds_per_byte is not None and (tokens >= self._chunk_tokens or load.request is None):
                 self._report.load_speeds.append((result.seconds_per_byte, load.outcome != "whole"))
             if load.request is None:
                 continue
