@@ -20,7 +20,18 @@ from harness import Pool, scrape, wait_until
 from kvtarn.engines._search import FRESH_S
 from stepped_engine import SteppedEngine
 from test_vllm_accepted import NGRAM
-from vllm_server import AS_ON_A_GPU, CHUNK, Answer, Server, agree, connector, new_prompt, plug_in, running
+from vllm_server import (
+    AS_ON_A_GPU,
+    BLOCK,
+    CHUNK,
+    Answer,
+    Server,
+    agree,
+    connector,
+    new_prompt,
+    plug_in,
+    running,
+)
 
 IS_OLD = vllm.__version__.startswith("0.32.")
 HEADS = 2
@@ -42,8 +53,11 @@ class Trio:
     ) -> Answer:
         objects = self.pool.status()["objects"] + chunks * HEADS
         answer = server.ask(prompt, length, **options)
-        wait_until(lambda: self.pool.status()["objects"] == objects, f"{chunks} chunks are saved")
+        self.wait_for_objects(objects)
         return answer
+
+    def wait_for_objects(self, count: int) -> None:
+        wait_until(lambda: self.pool.status()["objects"] == count, f"the pool has {count} objects")
 
     def stepped(self, **options: object) -> SteppedEngine:
         return SteppedEngine(
@@ -101,6 +115,20 @@ class TestThreeServers:
         )
         assert 0 < taken < guessed or not IS_OLD
 
+    @pytest.mark.parametrize("past_the_block", [0, 1, 2, 3])
+    def test_a_tail_has_the_answer_and_no_rejected_draft(self, trio: Trio, past_the_block: int) -> None:
+        for saver, loader in [(trio.first, trio.second), (trio.second, trio.first)]:
+            words, blocks = [5, 6, 7, 8], 1 if past_the_block else 0
+            history = random.Random(f"tail {saver.log.name} {past_the_block}").choices(words, k=CHUNK + 9)
+            length, allowed = BLOCK - 9 + past_the_block, words if IS_OLD else None
+            objects = trio.pool.status()["objects"]
+            history += trio.save(saver, history, 1 + blocks, length, allowed_token_ids=allowed).tokens
+            restored = loader.ask(prompt := history + new_prompt(3, "next turn"))
+            assert restored.cached_tokens == CHUNK + blocks * BLOCK and agree(
+                restored, trio.plain.ask(prompt)
+            )
+            trio.wait_for_objects(objects + 2 * HEADS)  # If the saver had no such block, the loader has now.
+
     def test_answers_can_be_left_unsaved(self, trio: Trio) -> None:
         objects = trio.pool.status()["objects"]
         prompts_only = connector(trio.pool.address, save_answers=False, wait_for_saves=True, staging_mib=64)
@@ -108,7 +136,8 @@ class TestThreeServers:
             engine.add(new_prompt(2 * CHUNK - 3, "unsaved"), max_tokens=9)
             engine.idle()
             engine.ask(new_prompt(CHUNK, "its save comes after any of the answer"))
-        assert trio.pool.status()["objects"] == objects + 2 * HEADS
+        # A chunk and the prompt's tail, and the second prompt.
+        assert trio.pool.status()["objects"] == objects + 3 * HEADS
 
     def test_a_chunk_costs_one_lookup_and_then_one_for_each_object_that_is_loaded(self, trio: Trio) -> None:
         def lookups() -> float:
@@ -182,10 +211,13 @@ class TestThreeServers:
 
 def test_a_pretrained_model_chats_through_a_fleet_as_on_one_server(tmp_path: Path, shared_pool: Pool) -> None:
     chat = conversations.chat("why the sky is blue")
-    chat.messages, chat.longest_answer, chunk = chat.messages[:4], 90, 64
+    chat.messages, chat.longest_answer, chunk = chat.messages[:5], 90, 128
     with conversations.sticky_and_fleet(tmp_path, shared_pool.address, chunk) as servers:
         sticky, fleet = (conversations.converse(chat, some) for some in (servers[:1], servers[1:]))
     assert [turn.answer for turn in fleet] == [turn.answer for turn in sticky]
     # An answer's text may come back as other tokens than were generated, and then no cache has it.
-    assert [turn.cached_tokens for turn in fleet] == [turn.cached_tokens // chunk * chunk for turn in sticky]
+    assert [turn.cached_tokens for turn in fleet] == [
+        turn.cached_tokens if turn.cached_tokens >= chunk else 0 for turn in sticky
+    ]
+    assert any(turn.cached_tokens % chunk for turn in fleet)
     assert any(turn.cached_tokens > earlier.prompt_tokens for earlier, turn in itertools.pairwise(fleet))

@@ -9,7 +9,7 @@ import restore_prefix as example
 import tiny_models
 import vllm
 from harness import wait_until
-from vllm_server import CHUNK, Answer, Server, agree, connector, new_prompt, running
+from vllm_server import BLOCK, CHUNK, Answer, Server, agree, connector, new_prompt, running
 
 # The tests count the pool's objects, so it must evict none. Together they put over 500 MiB on each node.
 NODE_MEMORY = "1GiB"
@@ -30,6 +30,10 @@ class Case:
     hit: int
     first_flags: tuple[str, ...] = ()
     second_flags: tuple[str, ...] = ()
+
+    @property
+    def has_tails(self) -> bool:
+        return self.model in ("llama", "deepseek_v2")
 
 
 CASES = {
@@ -55,8 +59,8 @@ class Fleet:
     second: Server
     damage: object
 
-    def afresh(self, prompt: list[int]) -> Answer:
-        answer = self.second.ask(prompt, cache_salt="computed afresh")
+    def afresh(self, prompt: list[int], salt: str = "computed afresh") -> Answer:
+        answer = self.second.ask(prompt, cache_salt=salt)
         assert answer.cached_tokens == 0
         return answer
 
@@ -96,6 +100,19 @@ class TestEachModel:
         assert restored.cached_tokens == fleet.case.hit
         assert fleet.agree(restored, fleet.afresh(prompt))
 
+    def test_a_hit_ends_with_the_last_whole_block_unless_it_needs_a_checkpoint(self, fleet: Fleet) -> None:
+        """The second turn continues the first one's tail, and the third fills its chunk."""
+        prompt = new_prompt(1400, seed="tails")
+        for length, server, hit in [
+            (905, fleet.first, 0),
+            (1010, fleet.second, 896),
+            (1400, fleet.first, 896),
+        ]:
+            answer = server.ask(prompt[:length], max_tokens=2)
+            if fleet.case.has_tails:
+                assert hit <= answer.cached_tokens < hit + BLOCK
+            assert fleet.agree(answer, fleet.afresh(prompt[:length], salt=f"afresh {length}"))
+
     def test_damage_to_any_group_changes_the_tokens(self, fleet):
         for group in range(fleet.case.groups):
             prompt = new_prompt(fleet.case.hit + 2, seed=f"damage {group}")
@@ -116,7 +133,7 @@ class TestEachModel:
         ]:
             answer = server.ask(prompt[:length])
             hits.append(answer.cached_tokens)
-        assert hits[0] == 0 and hits[1] >= CHUNK and hits[2:] == [768, 1536]
+        assert hits[0] == 0 and hits[1] >= CHUNK and hits[2:] == [896 if fleet.case.has_tails else 768, 1536]
         assert fleet.agree(answer, fleet.afresh(prompt))
 
     def test_an_answer_is_restored_unless_the_model_is_recurrent(self, fleet):
@@ -124,7 +141,8 @@ class TestEachModel:
         history += fleet.first.ask(history, max_tokens=200).tokens + new_prompt(9, seed="next turn")
         fleet.first.wait_for_saves()
         restored = fleet.second.ask(history)
-        assert restored.cached_tokens == (384 if fleet.case.model == "qwen3_next" else 3 * CHUNK)
+        hit = 3 * CHUNK + BLOCK * fleet.case.has_tails
+        assert restored.cached_tokens == (384 if fleet.case.model == "qwen3_next" else hit)
         assert fleet.agree(restored, fleet.afresh(history))
 
     def test_a_shared_prefix_hits_once_two_prompts_have_shown_where_it_ends(self, fleet):

@@ -51,7 +51,7 @@ class Prompt:
         assert all(self.cache.save(listed, [b"state"] * len(listed)).result())
 
     def search(self, chunks: int) -> Search:
-        return Search(self.cache, self.layout, self.keys, chunks, chunks)
+        return Search(self.cache, self.layout, self.keys, chunks * CHUNK, chunks)
 
 
 def hit_of(search: Search, local_chunks: int = 0) -> int:
@@ -163,3 +163,50 @@ def test_a_chunks_objects_are_asked_for_in_turn(cache: Cache) -> None:
     prompt.save(prompt.keys_for(1)[1:])
     for _ in range(3):
         assert sum(hit_of(prompt.search(1)) for _ in range(HEADS)) == HEADS - 1
+
+
+def save_tail(prompt: Prompt, first_token: int, end_token: int) -> None:
+    prompt.save(key for part in prompt.layout.tail(first_token, end_token) for key in prompt.keys(part))
+
+
+def tokens_hit(prompt: Prompt, tokens: int, local_tokens: int = 0) -> int:
+    search = Search(prompt.cache, prompt.layout, prompt.keys, tokens, tokens // CHUNK)
+    wait_until(lambda: search.is_answered(local_tokens, time.monotonic() + 1), "the pool answers")
+    return search.hit_tokens(local_tokens)
+
+
+@pytest.mark.parametrize("layers", [[FULL], [FULL, (Group(Keeps.ALL, 8, {}), FULL[1])]])
+def test_a_hit_goes_on_through_a_tail_as_far_as_the_prompt_does(cache: Cache, layers: list[Layers]) -> None:
+    prompt, chunks = Prompt(cache, layers), 3 * CHUNK
+    prompt.save(prompt.keys_for(3))
+    save_tail(prompt, chunks, chunks + 5 * 16 + 3)
+    assert tokens_hit(prompt, 9 * CHUNK) == tokens_hit(prompt, chunks + 200) == chunks + 5 * 16
+    assert tokens_hit(prompt, chunks + 2 * 16 + 15) == chunks + 2 * 16
+    assert tokens_hit(prompt, 9 * CHUNK, local_tokens=chunks + 16) == chunks + 5 * 16
+
+
+def test_a_tail_counts_only_behind_all_that_comes_before_it(cache: Cache) -> None:
+    prompt, chunks = Prompt(cache, [FULL]), 3 * CHUNK
+    prompt.save(prompt.keys_for(2))
+    save_tail(prompt, chunks, chunks + 16)
+    save_tail(prompt, chunks + 32, chunks + 64)
+    assert tokens_hit(prompt, 9 * CHUNK) == 2 * CHUNK
+    assert tokens_hit(prompt, 9 * CHUNK, local_tokens=chunks) == chunks + 16
+    assert tokens_hit(prompt, 9 * CHUNK, local_tokens=chunks + 32) == chunks + 64
+
+
+def test_only_a_hit_that_needs_no_checkpoint_and_has_a_chunk_asks_for_a_tail(prompt: Prompt) -> None:
+    assert not prompt.layout.tail(0, 9 * CHUNK)
+    assert len(prompt.layout.tail(CHUNK, 9 * CHUNK)) == (0 if prompt.layout.has_checkpoints else 15)
+
+
+def test_a_request_may_go_on_without_its_tail(cache: Cache, shared_pool: Pool) -> None:
+    prompt = Prompt(cache, [FULL])
+    prompt.save(prompt.keys_for(1))
+    save_tail(prompt, CHUNK, CHUNK + 16)
+    search = prompt.search(2)
+    wait_until(search._lookups[0].done, "the chunks have been looked up")
+    with all_paused(shared_pool):
+        assert not search.is_answered(0, time.monotonic())
+        assert search.is_answered(0, time.monotonic(), awaits_tail=False) and search.hit_tokens(0) == CHUNK
+    assert hit_of(search) == 1 and search.hit_tokens(0) == CHUNK + 16

@@ -2,6 +2,9 @@
 
 vLLM divides a model's layers into groups, each with its own table of blocks. We cut a prompt into chunks of
 whole blocks, and store each group's part of each chunk by itself, since the groups need different chunks.
+
+The blocks after the last whole chunk are the *tail*. Each is stored by itself, under its own hash, so a tail
+that grows saves only its new blocks, and no key ever changes its bytes.
 """
 
 import enum
@@ -39,7 +42,8 @@ def chunk_tokens(groups: list[Group], wanted: int) -> int:
 class Part(NamedTuple):
     """One group's blocks of one chunk, from `first` up to `end`, counted from the start of the prompt.
 
-    It is the whole chunk, unless a window begins inside it. vLLM may have freed the blocks before that.
+    It is the whole chunk, unless a window begins inside it, since vLLM may have freed the blocks before that,
+    or it is one block of a tail.
     """
 
     chunk: int
@@ -78,6 +82,29 @@ class Layout:
     def whole(self, group: int, chunk: int) -> Part:
         size = self.chunk_tokens // self.groups[group].block_tokens
         return Part(chunk, group, chunk * size, (chunk + 1) * size)
+
+    def tail(self, first_token: int, end_token: int) -> list[Part]:
+        """In order, the blocks among these tokens that a tail could have in the chunk of the first.
+
+        A hit that needs a checkpoint ends with a chunk. So does one that is shorter than a chunk: short
+        prompts and misses are many, and would each cost the pool a call.
+        """
+        chunk, size = first_token // self.chunk_tokens, self.block_tokens
+        if self.has_checkpoints or chunk == 0:
+            return []
+        last = min(end_token, (chunk + 1) * self.chunk_tokens - 1) // size
+        widths = {group: size // self.groups[group].block_tokens for group in self.keeping(Keeps.ALL)}
+        return [
+            Part(chunk, group, block * width, (block + 1) * width)
+            for block in range(first_token // size, last)
+            for group, width in widths.items()
+        ]
+
+    def is_in_tail(self, part: Part) -> bool:
+        return not self.has_checkpoints and part != self.whole(part.group, part.chunk)
+
+    def end_token(self, part: Part) -> int:
+        return part.end * self.groups[part.group].block_tokens
 
     def needed(self, group: int, chunks: int, local_tokens: int = 0) -> Iterator[Part]:
         """What a group needs to go on after so many chunks, beyond what the engine has. The last part

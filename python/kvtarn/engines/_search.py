@@ -1,7 +1,8 @@
 """Finds how much of a prompt the pool has, with about one lookup for a chunk.
 
 A chunk's objects are saved and read together, so one of them stands for the rest. If another is missing all
-the same, the load stops there, and the engine computes the chunk and saves it again.
+the same, the load stops there, and the engine computes the chunk and saves it again. Once it is known
+with which chunk the hit ends, the blocks of the next one are asked for, since a tail may have them.
 
 A prompt that keeps hitting in the engine's own cache is never read, so only lookups keep it warm in the pool.
 The objects therefore take turns to be asked for, and now and then all of them are.
@@ -41,10 +42,11 @@ class Search:
     """One request's lookups. The first begins at once."""
 
     def __init__(
-        self, cache: Cache, layout: Layout, keys_of: Callable[[Part], list[bytes]], chunks: int, last: int
+        self, cache: Cache, layout: Layout, keys_of: Callable[[Part], list[bytes]], tokens: int, last: int
     ) -> None:
-        """A hit may have up to `chunks` chunks, and up to `last` if it needs a checkpoint."""
+        """A hit may have up to `tokens` tokens, and up to `last` chunks if it needs a checkpoint."""
         self._cache, self._layout, self._keys_of = cache, layout, keys_of
+        self._tokens, chunks = tokens, tokens // layout.chunk_tokens
         self._longest = last if layout.has_checkpoints else chunks
         self._full = layout.keeping(Keeps.ALL)
         self._others = [group for group in layout.alike if group not in self._full]
@@ -64,11 +66,13 @@ class Search:
         covered = {part.chunk for part in checkpoint}
         self._ask(checkpoint + self._wholes(chunk for chunk in range(chunks) if chunk not in covered))
 
-    def is_answered(self, local_tokens: int, wait_until: float) -> bool:
+    def is_answered(self, local_tokens: int, wait_until: float, *, awaits_tail: bool = True) -> bool:
         """Takes the search as far as it gets by then. The engine has `local_tokens` itself."""
         began = time.monotonic()
         while True:
             if not self._has_ended(min(wait_until, self._asked_at + GRACE_S)):
+                if not awaits_tail and all(map(self._layout.is_in_tail, self._asking)):
+                    return True
                 # A request that waited for every check could be passed by new ones for ever.
                 return self._is_recheck and self._rechecks > 1
             self._take_answers()
@@ -87,7 +91,11 @@ class Search:
         `worth_s(first, end)` is how long a wait those chunks are worth.
         """
         now, hit = time.monotonic(), self.reach(local_tokens).hit
-        coming = sorted(part for part in self._coming - self.found if hit <= part.chunk < self._longest)
+        coming = sorted(
+            part
+            for part in self._coming - self.found
+            if hit <= part.chunk and (part.chunk < self._longest or self._layout.is_in_tail(part))
+        )
         if not coming or self.trouble is not None:
             return False
         began, first = self._awaited_from = self._awaited_from or (now, hit)
@@ -102,7 +110,8 @@ class Search:
         """For so many leading chunks, which the request will not read."""
         now, keys = time.monotonic(), []
         for part in sorted(self.found):
-            if part.chunk < chunks and part.group in (*self._full[:1], *self._others):
+            stands_for_rest = part.group in (*self._full[:1], *self._others)
+            if part.chunk < chunks and stands_for_rest and not self._layout.is_in_tail(part):
                 warmth = _warmth(self._keys_of(part)[0])
                 if now - warmth.all_asked_at >= WARM_S:
                     warmth.all_asked_at = now
@@ -121,6 +130,18 @@ class Search:
             self._reaches[local_tokens] = Reach(hit, shared)
         return self._reaches[local_tokens]
 
+    def hit_tokens(self, local_tokens: int) -> int:
+        """Where the hit ends, with its tail."""
+        layout, tokens = self._layout, self.reach(local_tokens).hit * self._layout.chunk_tokens
+        for part in self._tail(max(tokens, local_tokens)):
+            if part not in self.found:
+                break
+            tokens = layout.end_token(part)
+        return tokens
+
+    def _tail(self, first_token: int) -> list[Part]:
+        return [part for part in self._layout.tail(first_token, self._tokens) if part.group == self._full[0]]
+
     def _wholes(self, chunks: Iterable[int]) -> list[Part]:
         return [self._layout.whole(group, chunk) for group in self._full[:1] for chunk in chunks]
 
@@ -133,6 +154,10 @@ class Search:
         rest = range(shared, self._longest)
         if self._asked.issuperset(self._wholes(rest[:1])):
             parts = [part for end in range(hit, shared) for part in self._checkpoint(end + 1, local_tokens)]
+            # Those that the engine has need not be saved if the pool has them too. But if the prompt fills
+            # their chunk they will not be, and a lookup would only keep them from being evicted.
+            first = hit * self._layout.chunk_tokens
+            parts += self._tail(max(first, local_tokens) if hit < self._longest else first)
         else:
             parts = self._wholes(rest)
         return sorted(set(parts) - self._asked - self.found)
@@ -162,6 +187,9 @@ class Search:
 
     def _like(self, part: Part) -> list[Part]:
         """The parts that are saved whenever this one is, and are of its kind."""
+        if self._layout.is_in_tail(part):
+            end = self._layout.end_token(part)
+            return self._layout.tail(end - 1, end)
         if part.group in self._full:
             return [self._layout.whole(group, part.chunk) for group in self._full]
         return [part._replace(group=group) for group in self._layout.alike[part.group]]
@@ -174,7 +202,9 @@ class Search:
     def _take_answers(self) -> None:
         outcomes = [outcome for lookup in self._lookups for outcome in lookup.outcomes()]
         for part in itertools.compress(self._asking, (outcome == "found" for outcome in outcomes)):
-            self.found.update(self._like(part), *map(self._like, self._wholes([part.chunk])))
+            self.found.update(self._like(part))
+            if not self._layout.is_in_tail(part):
+                self.found.update(*map(self._like, self._wholes([part.chunk])))
             self._reaches.clear()
         writing = [flag for lookup in self._lookups for flag in lookup.being_written()]
         self._coming.difference_update(self._asking[: len(writing)])

@@ -16,6 +16,7 @@ from vllm.v1.core import kv_cache_utils
 from vllm.v1.request import Request
 
 from kvtarn import group_keys
+from kvtarn._keys import GROUP_HEAD_BYTES
 from kvtarn.engines import _weights
 from kvtarn.engines._cache import log
 from kvtarn.engines._ledger import Ledger, Weights
@@ -44,22 +45,30 @@ class Names:
         """If not, the request's weights have been replaced, and it must neither load nor save."""
         return Ledger.is_true(self._weights)
 
-    def chunks_in(self, tokens: int) -> int:
-        """Names the whole chunks among so many of the request's tokens, and counts them."""
+    def name_up_to(self, tokens: int) -> int:
+        """Names the parts among so many of the request's tokens. Gives as many of those as are hashed."""
         layout = self._namer.layout
         self._hashed.update_block_hashes()
-        step, hashes = layout.chunk_tokens // layout.hash_tokens, self._hashed.block_hashes
-        chunks = min(tokens // layout.chunk_tokens, len(hashes) // step)
-        if chunks > len(self._chunks):
-            keys = hashes[step - 1 : chunks * step : step]
-            if self._name_of_weights:
-                keys = [_digest(self._name_of_weights, key) for key in keys]
-            self._chunks = group_keys(keys)
-        return chunks
+        tokens = min(tokens, len(self._hashed.block_hashes) * layout.hash_tokens)
+        if tokens // layout.chunk_tokens > len(self._chunks):
+            ends = range(layout.chunk_tokens, tokens + 1, layout.chunk_tokens)
+            self._chunks = group_keys([self._hash_of(end) for end in ends])
+        return tokens
+
+    def _hash_of(self, tokens: int) -> bytes:
+        hashes, rest = divmod(tokens, self._namer.layout.hash_tokens)
+        assert rest == 0
+        of_tokens: bytes = self._hashed.block_hashes[hashes - 1]
+        return _digest(self._name_of_weights, of_tokens) if self._name_of_weights else of_tokens
 
     def name(self, part: Part) -> bytes:
         """A key is this, and then the tag of a worker's shard."""
-        return self._chunks[part.chunk] + _label(part)
+        layout = self._namer.layout
+        if not layout.is_in_tail(part):
+            return self._chunks[part.chunk] + _label(part)
+        # It joins the group of the chunk before it, since that of its own may not be known yet.
+        group = self._chunks[part.chunk - 1][:GROUP_HEAD_BYTES]
+        return group + self._hash_of(layout.end_token(part)) + _label(part)
 
     def keys(self, part: Part) -> list[bytes]:
         name = self.name(part)

@@ -23,6 +23,9 @@ from kvtarn.engines.vllm._visit import Visit
 # is.
 _PROBE_INTERVAL_S = 2.0
 _PROBE_CHUNKS = 4
+# A request that waits for the pool misses a step, which on a GPU takes about this long. It does not wait for
+# a tail that would save less.
+_STEP_S = 0.01
 
 
 class Planner:
@@ -69,15 +72,19 @@ class Planner:
 
     def _begin(self, request: Request, names: Names) -> Visit:
         """Chunks that the engine has itself are asked for too, to keep a prompt's head warm in the pool."""
-        chunks = names.chunks_in(request.num_tokens if self._saves_answers else request.num_prompt_tokens)
-        if chunks:
+        tokens = names.name_up_to(request.num_tokens if self._saves_answers else request.num_prompt_tokens)
+        if chunks := tokens // self._layout.chunk_tokens:
             log.debug(
                 "kvtarn: the first key of request %s is %s", request.request_id, names.prefix(1)[0].hex()
             )
         last = min(chunks, self._longest_hit(request) // self._layout.chunk_tokens)
-        search = Search(self._cache, self._layout, names.keys, chunks, last)
+        search = Search(self._cache, self._layout, names.keys, tokens, last)
         stay = request.num_preemptions, request.num_prompt_tokens
-        return Visit(request, names, *stay, chunks, search, self._saves_answers)
+        # A server that only prefills has another waiting for it.
+        is_prompt_all = not self._saves_answers or self._settings.wait_for_saves or request.max_tokens == 1
+        return Visit(
+            request, names, *stay, chunks, search, self._saves_answers, owes_prompts_tail=is_prompt_all
+        )
 
     def forget(self, request: Request) -> None:
         """It has finished, and still has its blocks."""
@@ -124,12 +131,17 @@ class Planner:
         visit.search.keep_warm(unread)
         if tokens_to_load > 0:
             self._load(visit, blocks, visit.local_tokens + tokens_to_load)
-        elif visit.declined and time.monotonic() >= self._next_probe:
+        elif (
+            visit.declined
+            and visit.hit_chunks > visit.local_tokens // self._layout.chunk_tokens
+            and time.monotonic() >= self._next_probe
+        ):
             self._probe(visit)
 
     def _load(self, visit: Visit, blocks: tuple[list[int], ...], hit_tokens: int) -> None:
         # The scheduler may take less than was offered, which only a model that keeps every token survives.
         assert hit_tokens == visit.hit_tokens or not self._layout.has_checkpoints
+        assert hit_tokens % self._layout.block_tokens == 0
         visit.hit_tokens = hit_tokens
         parts, name = self._parts_to_load(visit), visit.request.request_id
         self._loading[name] = self._size_of(parts)
@@ -147,7 +159,10 @@ class Planner:
     def _is_answered(self, visit: Visit) -> bool:
         now = time.monotonic()
         visit.waited_from, self._wait_until = visit.waited_from or now, self._wait_until or now + GRACE_S
-        if not visit.search.is_answered(visit.local_tokens, self._wait_until):
+        awaits_tail = self._is_worth_a_step(
+            visit.local_tokens, visit.local_tokens + self._layout.chunk_tokens
+        )
+        if not visit.search.is_answered(visit.local_tokens, self._wait_until, awaits_tail=awaits_tail):
             return False
         may_wait = self._may_load and not takes_remote_state(visit.request)
         if may_wait and visit.search.awaits_saves(visit.local_tokens, self._worth_waiting_s):
@@ -156,6 +171,10 @@ class Planner:
             self._tally.add("wait_seconds", "lookup", time.monotonic() - visit.waited_from)
         visit.is_answered = True
         return True
+
+    def _is_worth_a_step(self, first_token: int, end_token: int) -> bool:
+        compute_s = self._costs.compute_s(first_token, end_token)
+        return self._settings.always_load or compute_s is None or compute_s > _STEP_S
 
     def _worth_waiting_s(self, first: int, end: int) -> float:
         """The time that loading these chunks would save over computing them, up to half of the timeout."""
@@ -181,10 +200,14 @@ class Planner:
             request.shared_prefix_boundary = max(request.shared_prefix_boundary, shared * chunk_tokens)
         if end >= min(visit.chunks, limit // chunk_tokens):
             visit.outcome = "whole"
-        return min(end * chunk_tokens, limit)
+        visit.hit_chunks = end
+        return min(search.hit_tokens(visit.local_tokens), limit)
 
     def _parts_to_load(self, visit: Visit) -> list[Part]:
-        return self._parts_after(visit.local_tokens, -(-visit.hit_tokens // self._layout.chunk_tokens))
+        layout, local = self._layout, visit.local_tokens
+        chunks = min(visit.hit_chunks, -(-visit.hit_tokens // layout.chunk_tokens))
+        tail = layout.tail(max(local, visit.hit_chunks * layout.chunk_tokens), visit.hit_tokens)
+        return self._parts_after(local, chunks) + tail
 
     def _parts_after(self, local_tokens: int, chunks: int) -> list[Part]:
         groups = range(len(self._layout.groups))
@@ -212,7 +235,12 @@ class Planner:
         )
 
     def _load_beats_recomputing(self, visit: Visit) -> bool:
-        size = self._size_of(self._parts_to_load(visit))
+        parts = self._parts_to_load(visit)
+        if self._layout.is_in_tail(parts[0]) and not self._is_worth_a_step(
+            visit.local_tokens, visit.hit_tokens
+        ):
+            return False
+        size = self._size_of(parts)
         # The loads in flight that are shorter than this one go before it.
         load_s = self._costs.load_s(size + sum(other for other in self._loading.values() if other <= size))
         recompute_s = self._recompute_s(visit)

@@ -42,24 +42,34 @@ class Saves:
             if rest == 0 and chunks <= visit.chunks and (spanned or tokens == visit.scheduled_tokens):
                 (part,) = layout.needed(group, chunks)
                 states[part] = [block]
-        self._save(visit, min(visit.scheduled_tokens, request.num_tokens), states)
+        tokens = min(visit.scheduled_tokens, request.num_tokens)
+        with_tail = visit.owes_prompts_tail and tokens >= visit.prompt_tokens
+        visit.owes_prompts_tail &= not with_tail
+        self._save(visit, tokens, states, with_tail=with_tail)
 
     def save_rest(self, visit: Visit) -> None:
         """For a request that has finished, whose last steps were planned before their tokens were known.
 
         Its very last token has been through no step, and that place may hold a rejected draft.
         """
-        self._save(visit, min(visit.scheduled_tokens, visit.request.num_tokens - 1), {})
+        self._save(visit, min(visit.scheduled_tokens, visit.request.num_tokens - 1), {}, with_tail=True)
 
-    def _save(self, visit: Visit, final_tokens: int, states: dict[Part, list[int]]) -> None:
+    def _save(
+        self, visit: Visit, final_tokens: int, states: dict[Part, list[int]], *, with_tail: bool
+    ) -> None:
         """Plans to save the parts that the pool lacks, and holds their blocks until they are copied."""
         tokens = final_tokens if visit.saves_answer else min(final_tokens, visit.prompt_tokens)
-        if tokens // self._layout.chunk_tokens <= visit.next_save and not states:
+        chunk_tokens = self._layout.chunk_tokens
+        if tokens // chunk_tokens <= visit.next_save and not states and not with_tail:
             return
-        chunks = range(visit.next_save, visit.names.chunks_in(tokens))
+        tokens = visit.names.name_up_to(tokens)
+        chunks = range(visit.next_save, tokens // chunk_tokens)
         visit.next_save = max(chunks.start, chunks.stop)
         tables = self._manager.get_block_ids(visit.request.request_id)
         wanted = self._attention_in(visit, chunks, {part.chunk + 1 for part in states})
+        if with_tail:
+            tail = self._layout.tail(chunks.stop * chunk_tokens, tokens)
+            wanted += [one for one in tail if self._layout.whole(one.group, one.chunk) not in visit.in_pool]
         parts = states | {part: tables[part.group][part.first : part.end] for part in wanted}
         # A window that lies within the engine's own hit may have been freed already.
         null = self.block_pool.null_block.block_id

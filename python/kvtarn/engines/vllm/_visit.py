@@ -26,6 +26,7 @@ class Visit:
     outcome: str = "miss"  # What ended the hit.
     local_tokens: int = 0
     hit_tokens: int = 0  # Where the pool's hit ends, whether or not it is loaded.
+    hit_chunks: int = 0  # The whole chunks that it draws on. The rest is a tail.
     declined: bool = False  # The hit is faster to recompute.
     admitted: bool = False
     loaded: bool = False  # By this connector. Under MultiConnector, another's hit may have been taken.
@@ -35,6 +36,9 @@ class Visit:
     in_pool: set[Part] = field(default_factory=set)  # The parts that the pool has, or has been offered.
     scheduled_tokens: int = 0  # Where its last step ends, with any draft tokens.
     next_save: int = 0  # The chunks before this one have been considered for saving.
+    # The prompt's tail is yet to be saved, as soon as it is computed. Otherwise a tail waits for the
+    # request's end, since the answer may fill its chunk.
+    owes_prompts_tail: bool = False
 
     def is_over(self) -> bool:
         request = self.request
