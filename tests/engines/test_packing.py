@@ -84,15 +84,20 @@ def test_a_pretrained_models_state_takes_under_092_bytes_a_byte_with_parity(
 
 
 @pytest.mark.skipif(not torch.cpu._is_amx_tile_supported(), reason="other CPUs' kernels have no one layout")
-def test_vllm_packs_by_default_and_answers_as_it_did(make_pool: Callable[..., Pool], tmp_path: Path) -> None:
+@pytest.mark.parametrize(("block_tokens", "length", "hit"), [(128, 1100, 1024), (32, 490, 480)])
+def test_vllm_packs_by_default_and_answers_as_it_did(
+    block_tokens: int, length: int, hit: int, make_pool: Callable[..., Pool], tmp_path: Path
+) -> None:
+    """Nearly half of the second prompt is a tail."""
     model, pool = Path(os.environ["PRETRAINED_MODEL"]), make_pool(meta=1, nodes=6)
-    prompt = AutoTokenizer.from_pretrained(model)((DOCS / "promises.md").read_text()).input_ids[:1100]
+    prompt = AutoTokenizer.from_pretrained(model)((DOCS / "promises.md").read_text()).input_ids[:length]
     settings = connector(pool.address, wait_for_saves=True, staging_mib=64, timeout=60, lookup_timeout=30)
-    with running(Server(model, tmp_path / "log", settings, "--dtype=bfloat16", **AS_ON_A_GPU)) as (server,):
+    flags = "--dtype=bfloat16", f"--block-size={block_tokens}"
+    with running(Server(model, tmp_path / "log", settings, *flags, **AS_ON_A_GPU)) as (server,):
         server.ask(prompt)
         from_its_own_cache = server.ask(prompt)
         server.forget()
         assert server.ask(prompt) == from_its_own_cache
-        assert from_its_own_cache.cached_tokens == 1024
+        assert from_its_own_cache.cached_tokens == hit
         raw_bytes = server.metric("kvtarn_bytes_total", "loaded")
     assert 0.89 < pool.total("memory_used_bytes") / raw_bytes < 0.95

@@ -77,11 +77,11 @@ class TestTwoServers:
 
     def test_a_hit_continues_a_local_one_from_the_middle_of_a_chunk(self, servers, shared_pool, model):
         prompt = new_prompt(900, seed="middle")
-        ask_and_wait_for_saves(servers[0], shared_pool, prompt, chunks=3)
+        ask_and_wait_for_saves(servers[0], shared_pool, prompt, chunks=4)  # The last is a tail of one block.
         servers[1].ask(prompt[: BLOCK + 1])
         before = servers[1].metric("external_prefix_cache_hits_total")
         check(model, prompt, servers[1].ask(prompt))
-        assert servers[1].metric("external_prefix_cache_hits_total") == before + 3 * CHUNK - BLOCK
+        assert servers[1].metric("external_prefix_cache_hits_total") == before + 3 * CHUNK
 
     def test_a_next_turn_saves_only_what_is_new(self, servers, shared_pool, model):
         prompt = new_prompt(1100, seed="turns")

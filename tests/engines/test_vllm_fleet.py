@@ -103,13 +103,15 @@ class TestThreeServers:
     ) -> None:
         """With four words, drafts are often right and often wrong. An answer's last token has no state."""
         for saver, loader in [(trio.first, trio.second), (trio.second, trio.first)]:
-            words, chunks = [5, 6, 7, 8], 2 if past_the_chunk else 1
+            words, hit = [5, 6, 7, 8], 2 * CHUNK if past_the_chunk else CHUNK + BLOCK
             history = random.Random(f"{saver.log.name} {past_the_chunk}").choices(words, k=CHUNK - 9)
             length = 2 * CHUNK + past_the_chunk - len(history)
             allowed = words if IS_OLD else None  # The kernels of 0.32 cannot do this for a later version.
-            history += trio.save(saver, history, chunks, length, allowed_token_ids=allowed).tokens
+            objects = trio.pool.status()["objects"]
+            history += trio.save(saver, history, 2, length, allowed_token_ids=allowed).tokens
             restored = loader.ask(prompt := history + new_prompt(3, "next turn"))
-            assert restored.cached_tokens == chunks * CHUNK and agree(restored, trio.plain.ask(prompt))
+            assert restored.cached_tokens == hit and agree(restored, trio.plain.ask(prompt))
+            trio.wait_for_objects(objects + (2 if past_the_chunk else 3) * HEADS)
         guessed, taken = (
             trio.second.metric(f"spec_decode_num_{x}_tokens_total") for x in ("draft", "accepted")
         )

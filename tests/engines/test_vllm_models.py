@@ -108,7 +108,7 @@ class TestEachModel:
             (1010, fleet.second, 896),
             (1400, fleet.first, 896),
         ]:
-            answer = server.ask(prompt[:length], max_tokens=2)
+            answer = server.ask(prompt[:length])
             if fleet.case.has_tails:
                 assert hit <= answer.cached_tokens < hit + BLOCK
             assert fleet.agree(answer, fleet.afresh(prompt[:length], salt=f"afresh {length}"))

@@ -48,7 +48,7 @@ class BlockGroup:
         self._stacks = _stacked([page.view(word) for page in pages])
         self._widths = [stack[0, 0].numel() for stack in self._stacks]
         self.block_bytes = sum(self._widths) * word.itemsize * len(tags)
-        self.layout = layout_of(
+        self.layout = self.layout_of_one_block = layout_of(
             (t.dtype, (t.shape[1], t.shape[2] // len(tags), *t.shape[3:])) for t in layers
         )
 
@@ -136,7 +136,8 @@ class Ring:
         return self._groups[chunk.group].is_shared
 
     def layout(self, chunks: Sequence[Chunk]) -> Layout | None:
-        return commonest(self._groups[chunk.group].layout for chunk in chunks)
+        groups = ((self._groups[chunk.group], chunk.stored_blocks) for chunk in chunks)
+        return commonest(group.layout if blocks > 1 else group.layout_of_one_block for group, blocks in groups)
 
     def size_of(self, chunk: Chunk) -> int:
         return self._groups[chunk.group].block_bytes * chunk.stored_blocks

@@ -74,9 +74,12 @@ class Saves:
         # A window that lies within the engine's own hit may have been freed already.
         null = self.block_pool.null_block.block_id
         new = sorted(part for part in parts.keys() - visit.in_pool if null not in parts[part])
-        if not new:
-            return
-        visit.in_pool.update(new)
+        # A tail is published apart, since it may pack with another layout.
+        for _, alike in itertools.groupby(new, self._layout.is_in_tail):
+            self._plan(visit, {part: parts[part] for part in alike})
+
+    def _plan(self, visit: Visit, parts: dict[Part, list[int]]) -> None:
+        visit.in_pool.update(new := list(parts))
         number = next(self._numbers)
         self._held[number] = [block for part in new for block in parts[part]]
         self.block_pool.touch([self.block_pool.blocks[block] for block in self._held[number]])

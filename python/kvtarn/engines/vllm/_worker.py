@@ -85,7 +85,8 @@ class Worker:
             )
             if not layers:
                 continue
-            self._groups[-1].layout = as_kernels_keep_it(self._groups[-1].layout)
+            made = self._groups[-1]
+            made.layout, made.layout_of_one_block = as_kernels_keep_it(made.layout)
             chunk_blocks = self._chunk_tokens // group.block_tokens
             size = self._groups[-1].block_bytes * (1 if group.keeps is Keeps.STATE else chunk_blocks)
             if size // len(tags) > MAX_OBJECT_BYTES:
@@ -295,14 +296,20 @@ def watched_steps(config: VllmConfig) -> Steps:
     return steps
 
 
-def as_kernels_keep_it(layout: Layout | None) -> Layout | None:
-    """With AMX, a head's page has its keys and then its values, and the keys of 16 tokens are interleaved."""
+def as_kernels_keep_it(layout: Layout | None) -> tuple[Layout | None, Layout | None]:
+    """With AMX, a head's page has its keys and then its values, and the keys of 16 tokens are interleaved.
+
+    The second layout is for a block by itself. If that has only two such rows, their bases would take all
+    that packing saves. So it goes by the tiles of its values, which suits the keys less well.
+    """
     has_amx = current_platform.is_cpu() and torch.cpu._is_amx_tile_supported()
     if layout is None or not has_amx or layout.block_tokens % 32 != 0:
-        return layout
-    return dataclasses.replace(
+        return layout, layout
+    by_keys = dataclasses.replace(
         layout, planes=2 * layout.planes, block_tokens=layout.block_tokens // 16, row=8 * layout.row
     )
+    by_values = dataclasses.replace(layout, planes=layout.planes * layout.row // 16, block_tokens=16, row=32)
+    return by_keys, by_values if layout.block_tokens == 32 else by_keys
 
 
 def hardware() -> list[Any]:
