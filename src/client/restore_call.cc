@@ -31,10 +31,11 @@ RestoreCall::RestoreCall(Context& context, Instant now, Instant deadline, Restor
       wait_until_(now + std::min(request.wait, (deadline - now) / 2)),
       buffer_bytes_(request.buffer_bytes),
       past_gaps_(request.past_gaps),
+      only_to_near_(request.only_to_near),
       done_(std::move(done)),
       on_ready_(std::move(request.on_ready)),
       lookups_(request.keys.size()),
-      reads_(context, chunk_reads_, job_,
+      reads_(context, chunk_reads_, job_, stopwatch_,
              [this](size_t chunk) {
                agenda_.Add(chunk);
                Wake();
@@ -86,6 +87,7 @@ Instant RestoreCall::Advance(Instant now) {
     Report(now);
     return kNever;
   }
+  stopwatch_.WaitsFor(now, Holdup());
   if (next_lookup_ < failed_from_) return now;
   return std::min({agenda_.next_at(), renew_at_, reads_.watch_at(), slots_at});
 }
@@ -104,7 +106,7 @@ void RestoreCall::ReviewOne(Instant now, size_t chunk) {
   ReleaseSlotIfDone(chunk);
   if (const std::optional<StopReason> outcome = chunks_[chunk].outcome) {
     context_.pending_requests.Withdraw(lookup.unanswered);
-    if (chunks_[chunk].undelivered) return Deliver(chunk);
+    if (chunks_[chunk].undelivered) return only_to_near_ ? LeaveInSlot(chunk) : Deliver(chunk);
     if (outcome != StopReason::kNone && !past_gaps_) FailFrom(chunk, *outcome);
   } else if (lookup.route == Route::kToRead || lookup.route == Route::kCounting) {
     Read(now, chunk);
@@ -127,6 +129,16 @@ void RestoreCall::Deliver(size_t chunk) {
                                 [this, chunk](Instant, Delivered result) { OnDelivered(chunk, result); });
 }
 
+// The restore that takes it from there verifies it, under its own lookup.
+void RestoreCall::LeaveInSlot(size_t chunk) {
+  Chunk& each = chunks_[chunk];
+  if (lookups_[chunk].route != Route::kSlotWanted) context_.counters.bytes_prefetched += each.slot.size();
+  if (!each.slot.empty()) slots_->Filled(chunk);
+  each.staging.reset();
+  each.undelivered = false;
+  ReleaseSlotIfDone(chunk);
+}
+
 void RestoreCall::OnDelivered(size_t chunk, Delivered result) {
   Chunk& each = chunks_[chunk];
   deliveries_.erase(chunk);
@@ -141,6 +153,7 @@ void RestoreCall::OnDelivered(size_t chunk, Delivered result) {
     if (lookups_[chunk].route == Route::kSlotWanted) {
       KVTARN_REACHED("restore_hit_a_near_copy");
       context_.counters.bytes_from_near_copies += SizeOf(each.buffer);
+      stopwatch_.CountNear(each.slot.size());
     }
     if (in_step_ && !each.slot.empty()) context_.counters.bytes_from_shared_buffers += SizeOf(each.buffer);
   } else if (chunk >= failed_from_) {
@@ -230,6 +243,12 @@ void RestoreCall::OnSlot(size_t chunk, NearSlots::Answer answer, std::span<std::
 // A leader that has not counted this reader has named no relay either. It is asked again first.
 void RestoreCall::Read(Instant now, size_t chunk) {
   Lookup& lookup = lookups_[chunk];
+  if (only_to_near_ && chunks_[chunk].slot.empty()) {
+    const bool never_near = ReadOf(chunk).object().member_bytes() < context_.settings.least_near_bytes;
+    ReadOf(chunk).Fail(chunks_[chunk], never_near ? StopReason::kNone : StopReason::kOverloaded);
+    agenda_.Add(lookup.read);
+    return Wake();
+  }
   if (lookup.route == Route::kToRead && !lookup.counted && !KVTARN_MUTANT("filler_is_not_counted")) {
     KVTARN_REACHED("reader_is_counted_late");
     lookup.route = Route::kCounting;
@@ -255,14 +274,30 @@ void RestoreCall::ReleaseSlotIfDone(size_t chunk) {
   if (each.outcome ? !written : !wanted && each.slot.empty()) slots_->Release(chunk);
 }
 
+// What the first chunk that is not settled waits for.
+Stopwatch::Cause RestoreCall::Holdup() const {
+  if (settled_ == chunks_.size()) return Stopwatch::kTransfers;
+  const Chunk& chunk = chunks_[settled_];
+  const Lookup& lookup = lookups_[settled_];
+  if (!chunk.found) return lookup.awaited ? &RestoreReport::writers : &RestoreReport::lookup;
+  if (lookup.route == Route::kSlotWanted)
+    return !chunk.undelivered && slots_->awaited_bytes() > 0 ? &RestoreReport::queue : &RestoreReport::near;
+  if (!reads_.idle()) return Stopwatch::kTransfers;
+  if (chunk.undelivered) return &RestoreReport::copying;
+  return lookup.unanswered != Tag{} ? &RestoreReport::lookup : Stopwatch::kTransfers;
+}
+
 void RestoreCall::Report(Instant now) {
   KVTARN_INVARIANT(std::ranges::count(lookups_, Tag{}, &Lookup::unanswered) == std::ssize(lookups_));
   std::vector<StopReason> outcomes;
   outcomes.reserve(chunks_.size());
   for (const Chunk& chunk : chunks_) outcomes.push_back(*chunk.outcome);
   ReadResult result = Summarise(outcomes);
-  ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
-  context_.counters.restore_microseconds += ToMicros(now - started_at_);
+  result.report = stopwatch_.Stop(now);
+  if (!only_to_near_) {
+    ++context_.counters.restores[static_cast<size_t>(result.stopped_by)];
+    context_.counters.restore_microseconds += ToMicros(now - started_at_);
+  }
   slots_.reset();
   End();
   done_(std::move(result));
