@@ -137,7 +137,9 @@ class Ring:
 
     def layout(self, chunks: Sequence[Chunk]) -> Layout | None:
         groups = ((self._groups[chunk.group], chunk.stored_blocks) for chunk in chunks)
-        return commonest(group.layout if blocks > 1 else group.layout_of_one_block for group, blocks in groups)
+        return commonest(
+            group.layout if blocks > 1 else group.layout_of_one_block for group, blocks in groups
+        )
 
     def size_of(self, chunk: Chunk) -> int:
         return self._groups[chunk.group].block_bytes * chunk.stored_blocks
