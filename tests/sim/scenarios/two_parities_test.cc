@@ -86,7 +86,8 @@ TEST_F(TwoParities, AReaderWaitsForNeitherOfTwoSilentNodes) {
   EXPECT_EQ(world().Get(client(), item, kTiming.node_absent / 2), StopReason::kNone);
 }
 
-// Such a reader has no pace to go by, and gives each node half a second. That is longer than a node stays late.
+// Such a reader has no pace to go by, and gives each node half a second. That is longer than a node stays
+// late.
 TEST_F(TwoParities, ANewReaderDoesNotGoBackToASilentNode) {
   BootWith({.parities = 2, .most_data_pieces = 2}, 5);
   const Item item = Saved();
