@@ -59,6 +59,9 @@ Nearly all of that is for Puts that wait, so it grows as the pool slows. Leases 
 3. For 5 s after a ping was answered late, a caller waits half a second longer before a detour.
 4. A detour that fails is tried ever less often, down to once in 4 s.
 
+The last two apply only where a server has 500 callers, as these had. At first they applied to all. The fault suite then found nodes absent, and keys unavailable, when a partition followed another fault.
+A small pool cannot be swamped by its detours, so it would pay that for nothing. The threshold itself has not run on many machines.
+
 With the first three, at 50%, no server ran short of descriptors, and the packets fell to the idle rate within 20 s of the load's end. What each gains by itself was not measured.
 Sound nodes were still given up there, since no server had heard them for 13.5 s.
 

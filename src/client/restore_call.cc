@@ -251,6 +251,7 @@ void RestoreCall::Read(Instant now, size_t chunk) {
   if (only_to_near_ && chunks_[chunk].slot.empty()) {
     const bool never_near = ReadOf(chunk).object().member_bytes() < context_.settings.least_near_bytes;
     ReadOf(chunk).Fail(chunks_[chunk], never_near ? StopReason::kNone : StopReason::kOverloaded);
+    context_.pending_requests.Withdraw(lookup.unanswered);  // The call may end before its next review.
     agenda_.Add(lookup.read);
     return Wake();
   }

@@ -12,6 +12,8 @@ namespace {
 
 // For so long after a caller last used its detour, the status counts it.
 constexpr Duration kDetourShown = 2s;
+// With fewer, the detours that they try on a lossy network are no load to speak of (peer/routes.h).
+constexpr size_t kCrowdOfCallers = 500;
 
 bool HasMap(uint64_t pool, uint64_t version, const PoolRecord& record) {
   return PoolId{pool} == record.id && version >= record.version;
@@ -78,7 +80,11 @@ void MetaServer::Receive(Instant now, const Address& from, const wire::Message& 
     return;
   }
 
-  if (message.ping()) replicator_.ListPeersInTouch(*outbox().To(from).mutable_pong());
+  if (message.ping()) {
+    wire::Pong& pong = *outbox().To(from).mutable_pong();
+    replicator_.ListPeersInTouch(pong);
+    pong.set_crowded(have_map_from_here_.size() >= kCrowdOfCallers);
+  }
   if (message.detoured()) detoured_at_[from] = now;
   const PoolId nodes_pool{message.heartbeat().pool()};
   if (nodes_pool == record().id) rivals_.HearOwnNode();

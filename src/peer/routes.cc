@@ -27,6 +27,7 @@ Address Routes::Receive(const Address& from, const wire::Message& message) {
     }
     if (relay == server.relay) server.unanswered_since = server.pinged_since = std::nullopt;
   }
+  if (message.has_pong()) crowded_ = message.pong().crowded();
   for (const Address& heard : message.pong().hears()) {
     const auto found = servers_.find(heard);
     if (relay.empty() && found != servers_.end() && WantsDetour(found->second))

@@ -13,9 +13,9 @@
 //      meant for it goes that way.
 //   4. The direct way is still pinged, and is taken again as soon as a pong comes back on it.
 //
-// A network that drops packets silences ways too, and detours would add to its load just then. So for a while
-// after a direct way has answered a ping late, step 2 waits two periods more. And detours that fail are tried
-// ever less often, since each try costs two servers a connection.
+// A network that drops packets silences ways too. Each try costs two servers a connection, so thousands of
+// callers could then keep them swamped. If a server says that it has so many, step 2 waits two periods more
+// for a while after a ping was answered late, and detours that fail are tried ever less often.
 //
 // The rest of the logic knows nothing of this. It addresses servers, and is told which server spoke.
 #pragma once
@@ -72,11 +72,11 @@ class Routes {
   bool Late(Since since) const { return Silence(since) > period() / 2; }
   bool Silent(Since since) const { return Silence(since) > period() * 3 / 2; }
   bool Silent(const Server& server) const {
-    const bool lossy = late_answer_at_ && Silence(late_answer_at_) < 20 * period();
+    const bool lossy = crowded_ && late_answer_at_ && Silence(late_answer_at_) < 20 * period();
     return Silent(server.unanswered_since) && Silence(server.pinged_since) > period() * (lossy ? 5 : 1) / 2;
   }
   bool WantsDetour(const Server& server) const {
-    return Silent(server) && (!server.tried_at || Silence(server.tried_at) >= server.rest);
+    return Silent(server) && (!crowded_ || !server.tried_at || Silence(server.tried_at) >= server.rest);
   }
   void NoteTry(Server& server) const;
   Duration period() const { return timing_.node_heartbeat; }
@@ -86,6 +86,7 @@ class Routes {
   absl::btree_map<Address, Server> servers_;
   Since unanswered_since_;  // By any server.
   Since late_answer_at_;
+  bool crowded_ = false;  // As in the latest pong.
   // A clock that leaves out long gaps between turns, so that a process which was paused blames nobody.
   Duration awake_{};
   Instant last_turn_ = kNever;

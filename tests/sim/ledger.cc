@@ -88,8 +88,9 @@ void Ledger::MakeState(PutFacts& put, const Layout& layout) {
   by_header_[{put.packed.begin(), put.packed.begin() + pack::kHeaderBytes}] = &put;
 }
 
+// One of many pieces may be shorter than the header. The rest of that follows it in the writer's staging.
 PutFacts* Ledger::PackerOf(const ConstPieces& bytes) {
-  const auto found = by_header_.find(Gather(Slice(bytes, 0, pack::kHeaderBytes)));
+  const auto found = by_header_.find({bytes.front().data(), bytes.front().data() + pack::kHeaderBytes});
   return found == by_header_.end() ? nullptr : found->second;
 }
 

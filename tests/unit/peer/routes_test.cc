@@ -33,11 +33,13 @@ class RoutesTest : public testing::Test {
   void Pong(const Address& from) {
     wire::Message message;
     message.mutable_pong()->add_hears(from == "b" ? "a" : "b");
+    message.mutable_pong()->set_crowded(crowded_);
     routes_.Receive(from, message);
   }
 
   const std::vector<Address> servers_{"a", "b"};
   Instant now_ = Instant{} + 1h;
+  bool crowded_ = true;
   Random random_{1};
   Routes routes_{kTiming, random_};
   Outbox outbox_;
@@ -57,6 +59,21 @@ TEST_F(RoutesTest, OneThatWorksEndsThat) {
   EXPECT_TRUE(routes_.TakeNewDetour());
   Pong("a");
   EXPECT_EQ(Pass(1s).at(0), 500ms);
+}
+
+TEST_F(RoutesTest, AfterALateAnswerTheFirstTryWaitsLonger) {
+  Pass(500ms);
+  Pong("b");
+  Pass(250ms);
+  Pong("a");
+  EXPECT_EQ(Pass(2s).at(0), 1s);
+}
+
+TEST_F(RoutesTest, NeitherHoldsUpACallerOfServersThatHaveFew) {
+  crowded_ = false;
+  EXPECT_EQ(Pass(1min).size(), 238);
+  Pong("a");
+  EXPECT_EQ(Pass(2s).at(0), 500ms);
 }
 
 TEST(LeadersTest, ALastingDoubtIsRaisedEverLessOften) {
