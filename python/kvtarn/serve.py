@@ -36,6 +36,18 @@ class _Question(NamedTuple):
     chunks: list[list[bytes]]  # The keys of each. One stands for the rest in a probe.
 
 
+def _check(keys: VllmKeys, cache_salt: object) -> None:
+    """Each of these would give keys that no server has, and look like a miss."""
+    if keys.algorithm not in ("sha256", "sha256_cbor"):
+        raise ValueError('algorithm must be "sha256" or "sha256_cbor"')
+    if not 0 < keys.hash_tokens <= keys.chunk_tokens or keys.chunk_tokens % keys.hash_tokens:
+        raise ValueError("hash_tokens must be positive, and chunk_tokens a multiple of it")
+    if not isinstance(keys.suffixes, list) or not keys.suffixes:
+        raise ValueError("suffixes must be a list of at least one")
+    if not isinstance(cache_salt, str | None):
+        raise TypeError("cache_salt must be a string")
+
+
 def _parse(body: bytes) -> _Question:
     try:
         fields = json.loads(body)
@@ -47,6 +59,7 @@ def _parse(body: bytes) -> _Question:
             tokens, keys = fields["tokens"], VllmKeys(**fields["vllm"])
             if not isinstance(tokens, list) or not all(type(token) is int for token in tokens):
                 raise TypeError("tokens must be a list of whole numbers")
+            _check(keys, fields.get("cache_salt"))
             if len(tokens) // keys.chunk_tokens * len(keys.suffixes) > 64 * MAX_KEYS_PER_CALL:
                 raise ValueError("the prompt has too many keys")
             return _Question(keys.namespace, keys.of_prompt(tokens, fields.get("cache_salt")))

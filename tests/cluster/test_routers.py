@@ -151,6 +151,11 @@ def test_http_takes_a_prompts_tokens_and_names_what_it_cannot_read(make_pool: Ma
             (about([b"a"] * (kvtarn.MAX_KEYS_PER_CALL + 1)), "at most"),
             (prompt | {"tokens": [1.5]}, "whole numbers"),
             (prompt | {"vllm": {}}, "chunk_tokens"),
+            (prompt | {"vllm": dataclasses.asdict(keys) | {"algorithm": "xxhash"}}, "sha256"),
+            (prompt | {"vllm": dataclasses.asdict(keys) | {"chunk_tokens": 40}}, "multiple"),
+            (prompt | {"vllm": dataclasses.asdict(keys) | {"hash_tokens": -16}}, "positive"),
+            (prompt | {"vllm": dataclasses.asdict(keys) | {"suffixes": []}}, "suffixes"),
+            (prompt | {"cache_salt": 5}, "cache_salt"),
         ]:
             status, answer = post("/probe", body)
             assert status == 400 and words in answer["error"], answer
