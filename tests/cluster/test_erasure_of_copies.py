@@ -122,3 +122,15 @@ def test_a_relays_copy_goes_too(make_pool: MakePool) -> None:
     assert marks_in_memory(relay.pid) == {"hot"}
     pool.run("clear", "default")
     wait_until(lambda: not marks_in_memory(relay.pid) | marks_in_memory(holder.pid), "the bytes to go")
+
+
+def test_memory_that_near_copies_borrow_before_it_is_wiped_keeps_nothing(make_pool: MakePool) -> None:
+    """A small node's objects share pages, so the room that one has left is not made of whole ones."""
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="16MiB", near_copies=True)
+    far = {name: pool.client(namespace=name, near_copies=False) for name in ("gone", "stays")}
+    for n in range(36):
+        assert all(client.put(str(n), marked(name, SIZE)).cached for name, client in far.items())
+    assert far["gone"].clear()
+    wait_until(lambda: pool.total("replicas") <= 36, "the room to be free")
+    store_near(pool.client(), named("stays"))
+    wait_until(lambda: marks_in_memory(pool["store-a"].pid) == {"stays"}, "the bytes to go", PROMISED_S)

@@ -217,7 +217,7 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Driv
   shared = &node;
   Joiner joiner(keeper, node, hooks.stop);
   node.With([&](StorageNode& logic, Instant) {
-    logic.table().OnExposedSpaceFreed(Arena::ReplacePages);
+    logic.table().OnExposedSpaceFreed(Arena::Erase);
     logic.table().OnLending(std::bind_front(&Arena::KeepHoles, &keeper.arena()));
     logic.RestoreMemory(std::move(kept));
     logic.AskBeforeJoining(std::bind_front(&Joiner::MayJoin, &joiner));

@@ -59,6 +59,14 @@ void Arena::ReplacePages(std::span<std::byte> bytes) {
   KVTARN_CHECK(madvise(pages.data(), pages.size(), MADV_DONTNEED) == 0 || pages.empty());
 }
 
+void Arena::Erase(std::span<std::byte> bytes) {
+  const auto pages = net::WholePages(bytes);
+  const size_t head_bytes = pages.data() - bytes.data();
+  std::ranges::fill(bytes.first(head_bytes), std::byte{});
+  std::ranges::fill(bytes.subspan(head_bytes + pages.size()), std::byte{});
+  ReplacePages(bytes);
+}
+
 Arena::~Arena() { munmap(mapping_.data(), mapping_.size()); }
 
 }  // namespace kvtarn::node

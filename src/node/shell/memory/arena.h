@@ -24,6 +24,8 @@ class Arena {
   void KeepHoles(bool keep);
   // Discards the whole pages among these bytes. Fresh ones appear when they are next written.
   static void ReplacePages(std::span<std::byte> bytes);
+  // The same, and zeroes the bytes around those pages. The wiper passes over memory that is on loan.
+  static void Erase(std::span<std::byte> bytes);
 
  private:
   Arena(std::span<std::byte> mapping, std::span<std::byte> bytes) : mapping_(mapping), bytes_(bytes) {}
