@@ -179,3 +179,5 @@ If you read only three, read the first of each of the first three tables.
 - [1,820 nodes in twenty-six racks](twenty-six-racks.md)
 - [Near hits verified and unpacked on the GPU](gpu.md)
 - [Erasing near copies, relays' copies and free memory](erasing-copies.md)
+- [Hits that end with a block](engines-tails.md)
+- [When to give a load up](engines-giving-up.md)
