@@ -181,3 +181,4 @@ If you read only three, read the first of each of the first three tables.
 - [Erasing near copies, relays' copies and free memory](erasing-copies.md)
 - [Hits that end with a block](engines-tails.md)
 - [When to give a load up](engines-giving-up.md)
+- [A check of erasure in memory, and of routers](check-of-erasure-and-routers.md)
