@@ -49,7 +49,8 @@ One server was cut off from all nodes and from the client, whose restores had 5 
 | 10% of packets lost | 0.79 and 0.88 | 0.80 and 0.82 |
 | The server heard nobody for 8 s | 0.84 and 1.67 | 0.82 and 0.92 |
 
-So the wait that spares a lossy network costs a client three quarters of a second, where half a second was meant. After etcd and a leader had been paused for 15 s and for 30 s, reads resumed
+So the wait that spares a lossy network cost a client three quarters of a second. It has since been confined to servers with 500 callers or more, and a cut after a pause then took 0.82 s.
+After etcd and a leader had been paused for 15 s and for 30 s, reads resumed
 0.28 s and 0.42 s after etcd did. `old_etcd_splits_pool` passed 30 times of 30, ten side by side.
 
 ## Stored formats
