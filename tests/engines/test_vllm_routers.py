@@ -105,3 +105,32 @@ def test_a_router_follows_the_near_copies_and_the_log_explains_each_request(
     assert [len(line["hash_ids"]) for line in lines] == [3, 5, 3]
     assert lines[0]["hash_ids"] == lines[1]["hash_ids"][:3] == lines[2]["hash_ids"]
     assert lines[0]["chunk_bytes"] == chunk_bytes
+
+
+def test_blocks_that_two_chunks_share_stay_announced_until_both_are_gone(
+    tmp_path: Path, make_pool: Callable[..., Pool]
+) -> None:
+    """The prompts part inside their second chunk, as they do after most system prompts."""
+    pool = make_pool(meta=1, nodes=3, memory="64MiB", near_copies=True)
+    folder = tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    settings = connector(pool.address, staging_mib=64, local_node="store-a")
+    address = f"ipc://@kvtarn-events-{uuid.uuid4().hex}"
+    events = json.dumps({"enable_kv_cache_events": True, "endpoint": address, "topic": "kv@pod@model"})
+    router = Subscriber(address)
+    server = Server(folder, tmp_path / "log", settings, "--dtype=float32", "--kv-events-config", events)
+
+    def await_near(tokens: int) -> None:
+        wait_until(lambda: len(router.near()) == tokens // BLOCK, f"{tokens} tokens to be near")
+        assert all(parent is None or parent in router.near() for parent, *_ in list(router.near().values()))
+
+    with running(server):
+        server.ask(new_prompt(9, "short"))
+        prompts = [new_prompt(CHUNK + BLOCK, "system") + new_prompt(CHUNK + BLOCK + 9, n) for n in range(2)]
+        for prompt, tokens in zip(prompts, (3 * CHUNK, 4 * CHUNK + BLOCK), strict=True):
+            server.ask(prompt)
+            await_near(tokens)
+        keys = VllmKeys.from_log(server.log.read_text())
+        other = pool.client(namespace=keys.namespace)
+        for prompt, tokens in zip(prompts, (3 * CHUNK, CHUNK), strict=True):
+            assert other.remove(keys.of_prompt(prompt)[1][0])
+            await_near(tokens)

@@ -4,6 +4,7 @@ vLLM asks a connector for events only after a step. But a save ends later than t
 near copies too. So a thread hands them to vLLM's publisher, whose queue any thread may use.
 """
 
+import collections
 import copy
 import functools
 import queue
@@ -35,6 +36,8 @@ class Events:
         self._chunk_blocks = layout.chunk_tokens // self._block_tokens
         self._manager = scheduler.kv_cache_manager
         self._watch: NearWatch[Hashes] = NearWatch(cache.probe, self._withdraw)
+        # How many announced chunks have each block. Those of prompts that part inside a chunk begin alike.
+        self._chunks_with: collections.Counter[Any] = collections.Counter()
         self._inbox: queue.SimpleQueue[Prompt[Hashes] | AllBlocksCleared | None] = queue.SimpleQueue()
         self._publish = scheduler.kv_event_publisher.publish
         scheduler.kv_event_publisher.publish = self._publish_vllms
@@ -86,18 +89,30 @@ class Events:
         pool.kv_event_queue = []
         pool.emit_cached_block_events(request, end, size, self._group)
         (whole,) = pool.kv_event_queue
+        hashes = whole.block_hashes
+        labels = [hashes[block : block + step] for block in range(first, end, step)]
+        known = sum(block in self._chunks_with for block in hashes[first:])
+        self._chunks_with.update(hashes[first:])
+        if (first := first + known) == end:
+            return labels
         by_block = ("block_hashes", "extra_keys", "lookahead_token_ids")
         event = msgspec.structs.replace(
             whole,
             **{name: getattr(whole, name)[first:] for name in by_block if getattr(whole, name, None)},
-            parent_block_hash=whole.block_hashes[first - 1] if first else None,
+            parent_block_hash=hashes[first - 1] if first else None,
             token_ids=whole.token_ids[first * size :],
             medium=_MEDIUM,
             kv_cache_spec_kind=self._manager.kv_cache_event_metadata[self._group][0],
         )
         self._publish(KVEventBatch(time.time(), [event]))
-        return [whole.block_hashes[block : block + step] for block in range(first, end, step)]
+        return labels
 
     def _withdraw(self, chunks: list[Hashes]) -> None:
-        hashes = [block for chunk in chunks for block in reversed(chunk)]
-        self._publish(KVEventBatch(time.time(), [BlockRemoved(hashes, _MEDIUM, self._group)]))
+        hashes = []
+        for block in (block for chunk in chunks for block in reversed(chunk)):
+            self._chunks_with[block] -= 1
+            if self._chunks_with[block] == 0:
+                del self._chunks_with[block]
+                hashes.append(block)
+        if hashes:
+            self._publish(KVEventBatch(time.time(), [BlockRemoved(hashes, _MEDIUM, self._group)]))
