@@ -65,6 +65,7 @@ def test_a_departure_says_that_its_node_has_started_again(make_pool: Callable[..
     pool.kill("store-b", number=signal.SIGTERM)
     pool.add_node("full", "--max-rate", "1KB")
     depart = pool.start("depart", "store-a")
+    assert depart.stderr is not None
     assert "replicas to move" in depart.stderr.readline()
     pool.kill("store-a", number=signal.SIGTERM)
     pool.restart("store-a")
