@@ -182,3 +182,5 @@ If you read only three, read the first of each of the first three tables.
 - [Hits that end with a block](engines-tails.md)
 - [When to give a load up](engines-giving-up.md)
 - [A check of erasure in memory, and of routers](check-of-erasure-and-routers.md)
+- [An outside check of tails, KV events and SGLang's bursts](check-of-tails-and-bursts.md)
+- [Two parities and detours, checked from outside](two-parities-checked.md)
