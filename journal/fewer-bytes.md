@@ -23,6 +23,18 @@ The benchmark slows links and not memory, which flatters near copies. The local 
 
 **Mooncake Store 0.3.15 gave no result.** One of the benchmark's processes ended while getting ready, perhaps for lack of memory. That was not traced.
 
+## Alternately with 0.5.0
+
+The sticky case, with de3db906, which also has two parities and the wiping of memory. All six runs were valid, with no wrong byte or failed restore. The host was busy during seed 1.
+
+| Seed | p50, ms: 0.5.0; de3db906 | p99 | Mean | Hits, % | CPU s/GB |
+|--:|--:|--:|--:|--:|--:|
+| 1 | 233; 6.8 | 2,175; 619 | 376; 50 | 93.7; 95.9 | 4.2; 1.7 |
+| 2 | 187; 6.4 | 2,370; 678 | 350; 50 | 92.6; 95.3 | 3.7; 1.8 |
+| 3 | 204; 6.6 | 2,066; 610 | 339; 49 | 93.3; 95.6 | 3.9; 1.7 |
+
+So the p99 is 0.28 to 0.30 of what it was, and the mean 0.13 to 0.14.
+
 ## Fast links
 
 One run each at 5e9c0f75, on the same kind of machine, idle. `./dev measure packed --gbit 100 --rounds 5`:
