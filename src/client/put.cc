@@ -77,6 +77,7 @@ void Put::AskForClaim(Instant now, bool renewal) {
     claim.set_parities(context_.settings.parities);
     if (!renewal) ListFailedNodes(claim);
     claim.set_group(Raw(*group_));
+    claim.set_machine(context_.settings.machine);
     claim.set_renewal(renewal);
     if (in_doubt_) *claim.mutable_in_doubt() = *in_doubt_;
   };

@@ -97,7 +97,8 @@ void Lane::Decide(const Task& task, const wire::Abandon& item) {
 
 void Lane::Decide(const Task& task, const wire::Claim& item) {
   const Priority priority = item.renewal() ? Priority::kWorkUnderWay : Priority::kNewPut;
-  if (Leader* leader = Admit(task, priority, item.tag())) leader->claims.Claim(task.sender->peer, item);
+  if (Leader* leader = Admit(task, priority, item.tag()))
+    leader->claims.Claim(task.sender->peer, item, task.sender->message.sender_host());
 }
 
 void Lane::Decide(const Task& task, const wire::GroupRequest& item) {

@@ -234,6 +234,7 @@ wire::ClaimAnswer LeaderTest::Claim(uint64_t key, uint64_t writer, uint32_t repl
   claim.set_size_bytes(object_bytes_);
   claim.set_replicas(replicas);
   claim.set_group(group_);
+  message.set_sender_host(writers_host_);
   claim.mutable_avoid_nodes()->Assign(avoided_.begin(), avoided_.end());
   claim.set_renewal(renewal);
   return *Send("writer-" + std::to_string(writer), message).claim_answers().rbegin();

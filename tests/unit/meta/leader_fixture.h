@@ -96,7 +96,8 @@ class LeaderTest : public testing::Test, private ShardLog {
 
   Timing timing_;
   uint32_t object_bytes_ = 100;
-  NamespaceId name_space_{};          // Of every key.
+  NamespaceId name_space_{};  // Of every key.
+  uint64_t writers_host_ = 0;
   uint32_t group_ = 0;                // That claims name.
   std::vector<std::string> avoided_;  // Likewise.
   Instant now_ = Instant{} + 100s;

@@ -447,6 +447,37 @@ TEST_F(PiecesTest, PiecesGoByRoomWhateverTheNodesAges) {
   EXPECT_NEAR(pieces["2"], pieces["1"], 0.1 * pieces["1"]);
 }
 
+TEST_F(PiecesTest, AWritersNodeTakesADataPieceButInTheLongRunOnlyItsShare) {
+  MakePool(8);
+  nodes_["0"].host = 7;
+  Pass(1s);
+  const auto held_of = [&](int puts) {
+    int held = 0;
+    for (int i = 0; i < puts; ++i) {
+      held += std::ranges::count(Put(++last_key_), "0", &wire::Target::node) > 0 ? 1 : 0;
+      Pass(250ms);
+    }
+    return held;
+  };
+  writers_host_ = 7;
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(Put(++last_key_)[0].node(), "0");
+  held_of(400);
+  EXPECT_NEAR(held_of(400), 250, 10);
+}
+
+TEST_F(PiecesTest, AWritersNodeOutsideTheGroupTakesNothing) {
+  MakePool(24);
+  uint64_t hosts = 0;
+  for (auto& [name, node] : nodes_) node.host = ++hosts;
+  Pass(1s);
+  group_ = 7;
+  std::set<std::string> holders;
+  for (writers_host_ = 1; writers_host_ <= hosts; ++writers_host_) {
+    for (const wire::Target& target : Put(++last_key_)) holders.insert(target.node());
+  }
+  EXPECT_LE(holders.size(), 8);
+}
+
 TEST_F(PiecesTest, AConversationIsFollowedAndASystemPromptIsNot) {
   MakePool(8);
   group_ = 7;

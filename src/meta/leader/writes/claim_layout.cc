@@ -166,7 +166,7 @@ std::optional<Placement::Layout> Claims::Place(const Writer& writer, GroupId gro
   const auto among = [&](Placement::Filter nodes) {
     return leadership_.shared_state().placement.Place(
         group, writer.wanted.size_bytes, writer.replicas,
-        [&](NodeId node) { return nodes(node) && admits(node); }, writer.parities);
+        [&](NodeId node) { return nodes(node) && admits(node); }, writer.parities, writer.own_node);
   };
   std::optional<Placement::Layout> layout;
   if (!writer.unreachable_nodes.empty() && !KVTARN_MUTANT("unreachable_rack_used"))

@@ -38,7 +38,7 @@ Claims::~Claims() {
   for (const Key& key : vacated_) leadership_.namespaces().Unpin(key.name_space);
 }
 
-void Claims::Claim(const Address& from, const wire::Claim& request) {
+void Claims::Claim(const Address& from, const wire::Claim& request, uint64_t sender_host) {
   const Key key = FromWire(request.key());
   Caller caller{from, request.tag()};
   const auto live = claims_.find(key);
@@ -63,6 +63,7 @@ void Claims::Claim(const Address& from, const wire::Claim& request) {
           .replicas = has_wish ? request.replicas() : leadership_.shared_state().default_replicas,
           .parities = request.parities(),
           .group = GroupId{request.group()},
+          .own_node = leadership_.fleet().FindOn(sender_host, request.machine()),
           .avoid_nodes = NodesAt(leadership_.fleet(), request.avoid_nodes()),
           .unreachable_nodes = NodesAt(leadership_.fleet(), request.unreachable_nodes()),
           .in_doubt = request.has_in_doubt() ? std::optional(FromWire(request.in_doubt())) : std::nullopt,

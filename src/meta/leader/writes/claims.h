@@ -40,7 +40,7 @@ class Claims {
 
   ~Claims();
 
-  void Claim(const Address& from, const wire::Claim& request);
+  void Claim(const Address& from, const wire::Claim& request, uint64_t sender_host);
   void Abandon(const wire::Abandon& request);
   // The quota for which this writer was waiting has room, and it is the first in line.
   void CallUp(const Key& key, uint64_t attempt);

@@ -23,6 +23,8 @@ constexpr double kTurnsForRoom = 20;
 constexpr double kLeastShare = 1.0 / 8;
 // Nodes that are emptier than this count as equal, so that their links share the Puts evenly.
 constexpr double kLeastFill = 0.75;
+// One server lets a node take so much of its capacity out of turn.
+constexpr double kMostOutOfTurn = 1.0 / 32;
 // So that a node which is one large object behind does not get the next thousand small ones.
 constexpr uint32_t kLeastTurnBytes = 1 << 20;
 constexpr double kNeverEvicts = std::numeric_limits<double>::infinity();
@@ -48,6 +50,7 @@ size_t Placement::WidthFor(size_t replicas, size_t nodes) {
 void Placement::Hear(NodeId id) {
   if (Raw(id) >= members_.size()) members_.resize(Raw(id) + 1);
   due_.resize(members_.size());
+  owed_bytes_.resize(members_.size());
   Member& member = members_[Raw(id)];
   const Node& node = fleet_[id];
   if (member.name == 0) {
@@ -69,7 +72,8 @@ void Placement::Forget(NodeId id) {
 }
 
 std::optional<Placement::Layout> Placement::Place(GroupId group, uint32_t size_bytes, uint32_t copies,
-                                                  Filter suits, uint32_t parities) {
+                                                  Filter suits, uint32_t parities,
+                                                  std::optional<NodeId> writers_node) {
   const Shape shape{parities > 0 ? parities : shape_.parities, shape_.most_data_pieces};
   const uint32_t most_data_pieces = shape.DataPieces(size_bytes / least_piece_bytes_);
   const size_t most = copies > 0 ? copies : most_data_pieces + shape.parities;
@@ -91,15 +95,20 @@ std::optional<Placement::Layout> Placement::Place(GroupId group, uint32_t size_b
       replicas = layout.data_pieces + shape.parities;
     }
     const uint32_t piece_bytes = PieceBytes(size_bytes, layout.data_pieces);
+    if (layout.data_pieces > 1 && std::ranges::count(members, writers_node) > 0 &&
+        TakeOutOfTurn(*writers_node, piece_bytes))
+      layout.nodes.push_back(*writers_node);
     TakeTurns(ranking, members, copies == 1 ? ByAge(ranking, members) : ByFill(members), replicas,
               piece_bytes, layout.nodes);
     return true;
   });
   if (!placed) return std::nullopt;
-  // Parity is seldom read, so no node should get more than its share of it.
+  // Parity is seldom read, so no node should get more than its share of it. A prompt's next turn mostly comes
+  // back to its writer, which therefore keeps data.
+  const size_t first = layout.data_pieces > 1 && layout.nodes.front() == writers_node ? 1 : 0;
   const std::lock_guard lock(mutex_);
   for (size_t i = 0, left = layout.nodes.size(); i < (copies > 0 ? 1 : shape.parities); ++i, --left)
-    std::swap(layout.nodes[left - 1], layout.nodes[random_.Below(left)]);
+    std::swap(layout.nodes[left - 1], layout.nodes[first + random_.Below(left - first)]);
   return layout;
 }
 
@@ -257,6 +266,15 @@ size_t Placement::CountBeside(NodeId node, std::span<const NodeId> others) const
   return std::ranges::count_if(others, [&](NodeId other) { return ShareRack(node, other); });
 }
 
+bool Placement::TakeOutOfTurn(NodeId node, uint32_t size_bytes) {
+  if (Raw(node) >= members_.size()) return false;
+  const std::lock_guard lock(mutex_);
+  double& owed_bytes = owed_bytes_[Raw(node)];
+  if (owed_bytes + size_bytes > kMostOutOfTurn * members_[Raw(node)].capacity) return false;
+  owed_bytes += size_bytes;
+  return true;
+}
+
 // A ticket's bytes may take seconds to arrive, so they count from the start, or the shares would swing. They
 // count twice, since the other servers have tickets of their own.
 double Placement::FillOf(NodeId node) const {
@@ -302,6 +320,7 @@ void Placement::TakeTurns(const Ranking& ranking, const NodeList& group, const S
   double longest = 0;
   const std::lock_guard lock(mutex_);
   for (size_t i = 0; i < group.size(); ++i) {
+    if (std::ranges::count(chosen, group[i]) > 0) continue;
     const Member& member = members_[Raw(group[i])];
     // A larger node is in more groups, until it is in all of them. Only from there on does it need more
     // turns.
@@ -311,11 +330,14 @@ void Placement::TakeTurns(const Ranking& ranking, const NodeList& group, const S
     latest = std::max(latest, due_[Raw(group[i])]);
     longest = std::max(longest, turns.back().length);
   }
-  for (const Turn& turn : turns) {
-    double& due = due_[Raw(turn.node)];
+  for (const auto& [id, length] : turns) {
+    double& due = due_[Raw(id)];
     // A node that has been idle is owed two or three turns at most, or it would get the whole of the next
     // prompt.
     if (due < latest - 3 * longest) due = latest - (2 + random_.Fraction()) * longest;
+    const double sat_out = std::min(owed_bytes_[Raw(id)] / size_bytes, (latest - due) / length);
+    owed_bytes_[Raw(id)] -= sat_out * size_bytes;
+    due += sat_out * length;
   }
 
   while (chosen.size() < count) {

@@ -51,8 +51,9 @@ class Placement {
   // Nodes that `suits` accepts for a new object: for so many whole `copies` or, if that is zero, for as many
   // pieces as its size and the pool allow. Nothing if more than one replica is wanted and the object could
   // not outlive the loss of any one rack, or of a node for each parity. Zero `parities` are the pool's.
+  // The `writers_node` takes a piece if it is in the group, and that piece then crosses no link.
   std::optional<Layout> Place(GroupId group, uint32_t size_bytes, uint32_t copies, Filter suits,
-                              uint32_t parities = 0);
+                              uint32_t parities = 0, std::optional<NodeId> writers_node = {});
 
   // One more node for an object, other than its `holders` and, if there is one, in a rack that none of them
   // is in, or else in one that it would still outlive. Any node with room comes before a full one of the
@@ -112,11 +113,13 @@ class Placement {
   // How many of the nodes can be used, if no more than `per_rack` may share a rack.
   size_t CountPlaces(std::span<const NodeId> nodes, size_t per_rack) const;
   size_t CountBeside(NodeId node, std::span<const NodeId> others) const;
+  // False if the node is too far ahead of its share already.
+  bool TakeOutOfTurn(NodeId node, uint32_t size_bytes);
   double FillOf(NodeId node) const;
   // How many times its share each node of the group is to get.
   Shares ByFill(const NodeList& group) const;
   Shares ByAge(const Ranking& ranking, const NodeList& group) const;
-  // Puts `count` nodes into `chosen`.
+  // Adds to `chosen` until that has `count` nodes.
   void TakeTurns(const Ranking& ranking, const NodeList& group, const Shares& shares, size_t count,
                  uint32_t size_bytes, NodeList& chosen);
 
@@ -130,6 +133,7 @@ class Placement {
   BriefMutex mutex_;  // For the rest.
   Random& random_;
   std::vector<double> due_;         // By node: when its next turn is, in bytes for each unit of weight.
+  std::vector<double> owed_bytes_;  // By node: taken out of turn. It sits out as many.
   std::array<Ranking, 64> recent_;  // A prompt's chunks come together.
 };
 

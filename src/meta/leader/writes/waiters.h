@@ -22,6 +22,7 @@ struct Writer {
   uint32_t replicas;      // Whole copies, or zero for pieces.
   uint32_t parities = 0;  // Of those. Zero for the pool's default.
   GroupId group;
+  std::optional<NodeId> own_node;
   std::vector<NodeId> avoid_nodes;
   std::vector<NodeId> unreachable_nodes;
   std::optional<Object> in_doubt;
