@@ -145,7 +145,7 @@ A second reader confirmed that the refusals were right. Two of those histories a
 - **The mutant `copies_count_as_puts` survived** once the simulator's worlds drew their numbers differently. Only 5 of its scenario's first 120 shapes of pool catch it, and the scenario tried 12. It now tries 120.
 - **`cluster.holds`** failed at 6028a78c with "the pool is down", just after `up` had returned. The system: a metadata server that outlives etcd's members says that it is ready until its next call, up to 0.9 s later, and exits then if their disks went back.
   Eighteen plain repeats passed. The test now stops those servers' threads for etcd, and so failed every time. `up` now waits until each has gone through etcd's log.
-- **`pod_has_no_node write`** failed in the same run: the writer's own node took a piece of 19 Puts of 20. The cause was not found. That rule of placement [has since gone](conversation-in-its-group.md), and the test with it.
+- **`pod_has_no_node write`** failed in the same run: the writer's own node took a piece of 19 Puts of 20. The cause was not found. That rule of placement [went](conversation-in-its-group.md), and the test with it. The rule is back within a group, with only its unit tests.
 - **`cluster.bench`** failed at 9b462e01: four restores waited less than their links allow. The test was wrong. One of them was the writer's own, which now comes from near copies, and busy cores had hidden that in an earlier run. It now turns them off, and its limits are the same.
 - **`cluster.fan_out`** had no read through a copy in one of four runs on busy cores. Its two readers on each node used to get a relay for their server. Since that has gone they need a crowd, and so a holder with 1.5 times the mean load.
   Eight holders among ten nodes can all be under that, by the luck of placement. That cause is an inference: 30 more runs passed, with 268 to 420 such reads. The test now has 16 nodes and the same readers, and 60 runs had 358 to 444.
