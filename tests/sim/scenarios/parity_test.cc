@@ -53,6 +53,26 @@ TEST_F(Parity, AWholeRackLosesPower) {
   for (const Item& item : items) EXPECT_EQ(Get(item), StopReason::kNone);
 }
 
+TEST_F(Parity, SoundNodesAreGivenUpWhileARackDiesAndBringBackEveryObject) {
+  Boot({.nodes = 18, .racks = 6, .shards = 3, .replicas = 0, .memory_bytes = 1'000'000});
+  std::vector<Item> items;
+  for (int i = 0; i < 60; ++i) items.push_back(Saved());
+  const auto count = [&](StopReason reason) {
+    return std::ranges::count_if(items, [&](const Item& item) { return Get(item) == reason; });
+  };
+  auto& nodes = world().nodes;
+  for (const size_t node : {0, 6, 12}) nodes[node].CutPower();
+  Separate({&nodes[1], &nodes[2], &nodes[9], &nodes[16]}, Metas());
+  RunFor(10 * kUntilGone);
+  ASSERT_GT(count(StopReason::kMiss), 0);
+
+  world().network.MendAll();
+  ASSERT_TRUE(AwaitRepair());
+  EXPECT_EQ(count(StopReason::kNone), std::ssize(items));
+  for (const size_t node : {1, 7, 13}) nodes[node].CutPower();
+  EXPECT_EQ(count(StopReason::kNone), std::ssize(items));
+}
+
 TEST_F(Parity, RebuildHearsOnePieceTooFewUntilAfterItsGracePeriod) {
   Boot({.nodes = 6, .racks = 0, .replicas = 0});
   const Item item = Saved();
