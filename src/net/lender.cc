@@ -1,5 +1,6 @@
 #include "net/lender.h"
 
+#include <absl/container/inlined_vector.h>
 #include <fcntl.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
@@ -11,6 +12,7 @@ namespace kvtarn::net {
 namespace {
 
 constexpr int kPipeBytes = 1 << 20;
+constexpr size_t kUsualPieces = 64;
 
 }  // namespace
 
@@ -39,7 +41,7 @@ void Lender::EmptyPipe() {
   if (std::cmp_not_equal(dropped, std::exchange(piped_bytes_, 0))) *this = {};
 }
 
-ssize_t Lender::Offer(int socket, std::span<const std::span<const std::byte>> pieces, bool more) {
+ssize_t Lender::Offer(int socket, Pieces pieces, bool more) {
   ssize_t taken = 0;
   for (const std::span<const std::byte>& piece : pieces) {
     for (std::span rest = piece; !rest.empty();) {
@@ -55,21 +57,38 @@ ssize_t Lender::Offer(int socket, std::span<const std::span<const std::byte>> pi
   return taken;
 }
 
+ssize_t Lender::OfferAll(int socket, Pieces pieces, bool more) {
+  const std::optional<ssize_t> sent = Lend(socket, pieces, more);
+  if (piped_bytes_ > 0) EmptyPipe();
+  return sent ? *sent : Offer(socket, pieces, more);
+}
+
+std::optional<ssize_t> Lender::Lend(int socket, Pieces pieces, bool more) {
+  if (forbidden_ || !Open()) return std::nullopt;
+  absl::InlinedVector<iovec, kUsualPieces> vectors;
+  size_t bytes = 0;
+  for (const std::span<const std::byte> piece : pieces) {
+    vectors.push_back({const_cast<std::byte*>(piece.data()), piece.size()});
+    bytes += piece.size();
+  }
+  if (piped_bytes_ == 0)
+    piped_bytes_ =
+        std::max<ssize_t>(vmsplice(write_end_.get(), vectors.data(), vectors.size(), SPLICE_F_NONBLOCK), 0);
+  if (piped_bytes_ == 0) return std::nullopt;
+  const ssize_t sent = splice(read_end_.get(), nullptr, socket, nullptr, piped_bytes_,
+                              SPLICE_F_NONBLOCK | (more || piped_bytes_ < bytes ? SPLICE_F_MORE : 0));
+  if (sent > 0) piped_bytes_ -= sent;
+  if (sent >= 0) return sent;
+  if (errno != EPERM && errno != EACCES && errno != ENOSYS) return -errno;
+  *this = {};
+  forbidden_ = true;
+  return std::nullopt;
+}
+
 ssize_t Lender::SendSome(int socket, std::span<const std::byte> bytes, bool more) {
   const auto pages = WholePages(bytes);
-  if (piped_bytes_ == 0 && !pages.empty() && pages.data() == bytes.data() && !forbidden_ && Open()) {
-    const iovec vector{const_cast<std::byte*>(pages.data()), pages.size()};
-    piped_bytes_ = std::max<ssize_t>(vmsplice(write_end_.get(), &vector, 1, SPLICE_F_NONBLOCK), 0);
-  }
-  if (piped_bytes_ > 0) {
-    const ssize_t sent =
-        splice(read_end_.get(), nullptr, socket, nullptr, piped_bytes_,
-               SPLICE_F_NONBLOCK | (more || piped_bytes_ < bytes.size() ? SPLICE_F_MORE : 0));
-    if (sent > 0) piped_bytes_ -= sent;
-    if (sent >= 0) return sent;
-    if (errno != EPERM && errno != EACCES && errno != ENOSYS) return -errno;
-    *this = {};
-    forbidden_ = true;
+  if (piped_bytes_ > 0 || (!pages.empty() && pages.data() == bytes.data())) {
+    if (const auto sent = Lend(socket, {&pages, 1}, more || pages.size() < bytes.size())) return *sent;
   }
   const size_t count =
       !pages.empty() && pages.data() != bytes.data() ? pages.data() - bytes.data() : bytes.size();

@@ -20,13 +20,17 @@ namespace kvtarn {
 
 enum class ConnectionId : uint64_t {};
 
+// Which of some bytes the kernel may go on reading after they have been sent (net/lender.h). A node ends a
+// loan by replacing pages, so it lends only whole ones.
+enum class Lending : uint8_t { kNone, kWholePages, kAll };
+
 // One frame and its payload, on their way out. One thread at a time may use it, without the lock.
 class Parcel {
  public:
   struct Bytes {
     std::span<const std::span<const std::byte>> pieces;
-    bool lendable = false;  // The kernel may go on reading their whole pages afterwards (net/lender.h).
-    bool more = false;      // They are not the parcel's last.
+    Lending lending = Lending::kNone;
+    bool more = false;  // They are not the parcel's last.
   };
   // Takes some leading bytes without blocking. Returns how many, or minus an error.
   using Sink = absl::FunctionRef<ssize_t(const Bytes&)>;

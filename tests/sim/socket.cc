@@ -104,7 +104,8 @@ void Socket::Pump(Instant now) {
     }
     for (std::span<const std::byte> piece : offered.pieces) {
       piece = piece.first(std::min({piece.size(), room, header_left_ + payload_room}));
-      if (offered.lendable && !piece.empty()) segment_->loans.emplace_back(segment_->bytes.size(), piece);
+      if (offered.lending != Lending::kNone && !piece.empty())
+        segment_->loans.emplace_back(segment_->bytes.size(), piece);
       segment_->bytes.append(reinterpret_cast<const char*>(piece.data()), piece.size());
       const uint64_t payload = piece.size() - std::min(piece.size(), header_left_);
       header_left_ -= piece.size() - payload;

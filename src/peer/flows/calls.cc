@@ -245,8 +245,8 @@ void WriteCall::OnGrant(Instant now, uint64_t until) {
   if (framed() == 0) PrepareSums();
   const uint64_t bytes = until - framed();
   ConstPieces slice = Slice(part_.write().from, framed(), bytes);
-  const bool lent = !is_parity_ && hub().WorthLending(bytes / slice.size());  // Each piece is a loan.
-  Send(now, {.bytes = std::move(slice), .lent = lent, .supply = supply_});
+  const bool lent = !is_parity_ && hub().WorthLending(bytes, slice.size());
+  Send(now, {.bytes = std::move(slice), .lending = lent ? Lending::kAll : Lending::kNone, .supply = supply_});
   if (framed() == size() && makes_sum()) connection()->Out().WakeWhenSent(id());
   SendSumIfKnown(now);
 }

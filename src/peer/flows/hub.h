@@ -27,8 +27,12 @@ struct Hub {
     return made;
   }
 
-  // Fewer bytes cost less to copy than a loan's system calls do.
-  bool WorthLending(uint64_t bytes) const { return bytes >= 2 * settings.link.least_range_bytes; }
+  // Fewer bytes cost less to copy than a loan's system calls do, and a short piece less than finding its
+  // pages.
+  bool WorthLending(uint64_t bytes, size_t pieces = 1) const {
+    const uint64_t least = settings.link.least_range_bytes;
+    return bytes >= 2 * least && bytes / pieces >= least / 4;
+  }
 
   // How often a connection that is in use is reviewed.
   Duration review_period() const {

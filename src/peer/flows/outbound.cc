@@ -29,7 +29,7 @@ wire::Data& Outbound::AddData(const Range& range, Cargo cargo, std::shared_ptr<S
   data.set_flow(range.number);
   data.set_length(range.bytes);
   next_.payload_bytes += range.bytes;
-  if (hold && cargo.lent) {
+  if (hold && cargo.lending != Lending::kNone) {
     data.set_wants_receipt(true);
     if (!KVTARN_MUTANT("loan_ends_when_sent"))
       loans_.emplace(std::pair(range.number, range.until), Loan{hold, sent_bytes_ + next_.payload_bytes});

@@ -27,7 +27,8 @@ FrameParcel::FrameParcel(std::string header, std::vector<Cargo> cargo)
   runs_.push_back({.bytes = std::as_bytes(std::span(header_))});
   for (const Cargo& entry : cargo_) {
     for (const auto piece : entry.bytes) {
-      if (!piece.empty()) runs_.push_back({.bytes = piece, .lent = entry.lent, .supply = entry.supply.get()});
+      if (!piece.empty())
+        runs_.push_back({.bytes = piece, .lending = entry.lending, .supply = entry.supply.get()});
       left_ += piece.size();
     }
   }
@@ -72,14 +73,15 @@ void FrameParcel::Settle(Run& run, uint64_t taken) {
 
 ssize_t FrameParcel::SendSome(Sink sink) {
   KVTARN_CHECK(left_ > 0);
-  const bool lent = runs_[next_].lent;
+  const Lending lending = runs_[next_].lending;
+  const bool lent = lending != Lending::kNone;
   const uint64_t most = lent ? kMostLentBytes : kMostCopiedBytes + (next_ == 0 ? header_.size() : 0);
   std::array<std::span<const std::byte>, kMostPieces> pieces;
   size_t count = 0;
   uint64_t offered = 0;
   bool has_parity = false;
   for (const Run& run : std::span(runs_).subspan(next_)) {
-    if (run.lent != lent || count == kMostPieces || offered >= most) break;
+    if (run.lending != lending || count == kMostPieces || offered >= most) break;
     // More parity would overwrite that which has been offered.
     if (has_parity && run.parity.empty()) break;
     const auto piece = Offer(std::span(runs_).subspan(next_ + count), most - offered);
@@ -90,7 +92,7 @@ ssize_t FrameParcel::SendSome(Sink sink) {
   }
 
   const ssize_t result =
-      sink({.pieces = std::span(pieces).first(count), .lendable = lent, .more = offered < left_});
+      sink({.pieces = std::span(pieces).first(count), .lending = lending, .more = offered < left_});
 
   uint64_t taken = std::max<ssize_t>(result, 0);
   KVTARN_CHECK(taken <= offered);

@@ -22,7 +22,7 @@ struct Supply {
 // The bytes of one Data entry.
 struct Cargo {
   ConstPieces bytes;  // For parity, those of the first data piece.
-  bool lent = false;
+  Lending lending = Lending::kNone;
   std::shared_ptr<Supply> supply = {};
 };
 
@@ -37,7 +37,7 @@ class FrameParcel final : public Parcel {
   // What is left of one contiguous piece of the header or the cargo.
   struct Run {
     std::span<const std::byte> bytes;
-    bool lent = false;
+    Lending lending = Lending::kNone;
     Supply* supply = nullptr;
     std::span<const std::byte> parity = {};  // Made of its leading bytes, and yet to be taken.
     bool entered = false;                    // Its supply's gate.

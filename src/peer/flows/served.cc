@@ -84,8 +84,8 @@ bool ServedRead::MayLend(uint64_t bytes) const {
 void ServedRead::SendSlice(Instant now, Store::Source::Slice slice) {
   const uint64_t bytes = SizeOf(slice.bytes);
   const bool first = framed() == 0;
-  wire::Data& data = Send(now, {.bytes = std::move(slice.bytes), .lent = slice.lendable && MayLend(bytes)},
-                          std::move(slice.hold));
+  const Lending lending = slice.lendable && MayLend(bytes) ? Lending::kWholePages : Lending::kNone;
+  wire::Data& data = Send(now, {.bytes = std::move(slice.bytes), .lending = lending}, std::move(slice.hold));
   data.set_scarce(slice.scarce && data.wants_receipt());
   if (first) ToWire(slice.stored_sum, data.mutable_stored_sum());
   if (!trial_) visit_.store().CountPayload(bytes, 0);

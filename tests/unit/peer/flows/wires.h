@@ -67,7 +67,7 @@ class Side final : private Carrier {
         (plug.far != nullptr ? plug.far->input : plug.output)
             .append(reinterpret_cast<const char*>(piece.data()), piece.size());
       plug.may_send -= SizeOf(taken);
-      if (bytes.lendable) plug.lent_bytes += SizeOf(taken);
+      if (bytes.lending != Lending::kNone) plug.lent_bytes += SizeOf(taken);
       return static_cast<ssize_t>(SizeOf(taken));
     });
     if (plug.parcels.front()->left() > 0) return true;

@@ -41,17 +41,21 @@ struct Transcript final : FrameReader::Listener {
 // Offers whatever `source` then views, as a parcel does whose flow may be stopped.
 class Loan final : public Parcel {
  public:
-  explicit Loan(const std::string_view& source) : source_(source), left_(source.size()) {}
+  Loan(const std::string_view& source, Lending lending)
+      : source_(source), lending_(lending), left_(source.size()) {}
   uint64_t left() const override { return left_; }
   ssize_t SendSome(Sink sink) override {
     const std::span<const std::byte> rest = std::as_bytes(std::span(source_)).last(left_);
-    const ssize_t sent = sink({.pieces = {&rest, 1}, .lendable = true});
+    const size_t head = std::min<size_t>(rest.size(), 10'001);
+    const std::array pieces{rest.first(head), rest.subspan(head)};
+    const ssize_t sent = sink({.pieces = pieces, .lending = lending_});
     left_ -= std::max<ssize_t>(sent, 0);
     return sent;
   }
 
  private:
   const std::string_view& source_;
+  Lending lending_;
   uint64_t left_;
 };
 
@@ -115,21 +119,24 @@ TEST_F(ChannelTest, EndsAtTheLengthOfAHeaderThatIsTooLong) {
 }
 
 TEST_F(ChannelTest, SendsNoByteThatAFullSocketRefusedAndTheParcelThenWithdrew) {
-  const std::string before(4 << 20, 'a');
-  const std::string after(before.size(), 'b');
-  std::string_view source = before;
   net::Lender lender;
-  channel_.writer.Add(std::make_unique<Loan>(source));
-  const size_t taken = channel_.writer.WriteSome(*channel_.stream, &lender, UINT64_MAX);
-  ASSERT_LT(taken, before.size());
-  EXPECT_NE(channel_.writer.stalled_since(), kNever);
+  for (const Lending lending : {Lending::kWholePages, Lending::kAll, Lending::kWholePages}) {
+    std::string before(4 << 20, 0);
+    for (size_t i = 0; i < before.size(); ++i) before[i] = static_cast<char>(i % 97);
+    const std::string after(before.size(), 'b');
+    std::string_view source = before;
+    channel_.writer.Add(std::make_unique<Loan>(source, lending));
+    const size_t taken = channel_.writer.WriteSome(*channel_.stream, &lender, UINT64_MAX);
+    ASSERT_LT(taken, before.size());
+    EXPECT_NE(channel_.writer.stalled_since(), kNever);
 
-  source = after;
-  std::string arrived = Drain();
-  while (channel_.writer.WriteSome(*channel_.stream, &lender, UINT64_MAX) > 0) arrived += Drain();
-  EXPECT_TRUE(arrived == before.substr(0, taken) + after.substr(taken));
-  EXPECT_EQ(channel_.writer.TakeSent().size(), 1);
-  EXPECT_EQ(channel_.writer.stalled_since(), kNever);
+    source = after;
+    std::string arrived = Drain();
+    while (channel_.writer.WriteSome(*channel_.stream, &lender, UINT64_MAX) > 0) arrived += Drain();
+    EXPECT_TRUE(arrived == before.substr(0, taken) + after.substr(taken));
+    EXPECT_EQ(channel_.writer.TakeSent().size(), 1);
+    EXPECT_EQ(channel_.writer.stalled_since(), kNever);
+  }
 }
 
 }  // namespace
