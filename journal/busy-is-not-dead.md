@@ -113,7 +113,7 @@ and had also shown that a busy connection cannot afford it. The way out was to s
 
 `tools/measure-congestion CASE --seconds 600`, at 4eea2a5, with three metadata servers and five nodes. The six cases ran side by side,
 once each, in network namespaces on one machine with 32 cores (AMD EPYC) and Linux 6.18. They kept its cores busy, so the waits in
-[the results](../docs/results/liveness.jsonl) say little.
+[the results](results/liveness.jsonl) say little.
 
 | Ten minutes of | Failovers | Absences | Called silent, in about 500 runs of `status` | Shards copied again | Of 24,000 restores, failed | Of as many Puts, not `stored` |
 |---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # The Python client and the engine adapters
 
-Figures are in [docs/results/python-and-engines.md](../docs/results/python-and-engines.md). Unless a number is given, an
+Figures are in [results/python-and-engines.md](results/python-and-engines.md). Unless a number is given, an
 option below was judged by reading the engine's or Python's source, not by building it.
 
 ## The client's threads never take the GIL

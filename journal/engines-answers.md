@@ -5,7 +5,7 @@ each turn recomputed the last answer, and the part of a chunk before it.
 
 ## What each choice gains
 
-Prompt tokens computed, over those of the sticky server (1,355 in chat and 3,599 for agents). [The results](../docs/results/python-and-engines.md#conversations-on-a-fleet)
+Prompt tokens computed, over those of the sticky server (1,355 in chat and 3,599 for agents). [The results](results/python-and-engines.md#conversations-on-a-fleet)
 give the method. A calculation from the requests' tokens gave each measured count exactly, so the other rows were only calculated.
 
 | Saved | Chunk | Chat | Agents | Chunks stored | |

@@ -13,7 +13,7 @@ bytes, and little else could be said for it. Running it with today's models show
 | Copies ran on the engine's thread and stream | Up to 2 GiB in a step |
 
 [engine-adapters.md](engine-adapters.md#our-own-connector-or-a-tier-under-vllms) says why we mended our own connector, and did not
-move under vLLM's. [The results](../docs/results/python-and-engines.md) have the figures in full. An option below that has no
+move under vLLM's. [The results](results/python-and-engines.md) have the figures in full. An option below that has no
 number was judged by reading, and was not built.
 
 ## What an object is

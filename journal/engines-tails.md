@@ -2,7 +2,7 @@
 
 **Shipped.** On four real vLLM servers, kvtarn computed 25,710 tokens behind a sticky router and 28,589 behind a random one. Mooncake Store computed 18,117 and 18,374.
 Nothing had been evicted. All of the gap was that a hit ended with a chunk of 256 tokens, while vLLM's blocks had 32. `./dev test engines fleet` is that comparison, and
-[its results](../docs/results/python-and-engines.md#beside-offloading-and-mooncake-store) are kept apart.
+[its results](results/python-and-engines.md#beside-offloading-and-mooncake-store) are kept apart.
 
 ## The options
 

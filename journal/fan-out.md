@@ -17,7 +17,7 @@ kvtarn bench fanout --address META --parts 100 --part N --start-at T --local-nod
 ```
 
 The table gives the slowest reader's wait over a lone reader's, which was 0.67 s for one chunk and 2.0-2.1 s for sixteen. There
-was one run for each figure, and no wrong byte in any. The reports are in `docs/results/fan-out-100-machines.json`.
+was one run for each figure, and no wrong byte in any. The reports are in `results/fan-out-100-machines.json`.
 
 | | 1 x 40 MB, 100 readers | 900 readers | 16 x 8 MB, 100 readers | 900 readers |
 |---|---|---|---|---|

@@ -3,7 +3,7 @@
 Shipped in 0.6.0 as `verify_on_gpu`, **off by default. It has never run on a GPU, and the aim of 40 GB/s is not shown.** [docs/gpu.md](../docs/gpu.md) describes it.
 No GPU could be had on the day that it was written, in six tries.
 
-A restore from the same machine reached an H200 at [16 to 18 GB/s](../docs/results/python-and-engines.md#on-a-gpu), over loopback and before there were near copies. vLLM publishes 50 for its own offloading.
+A restore from the same machine reached an H200 at [16 to 18 GB/s](results/python-and-engines.md#on-a-gpu), over loopback and before there were near copies. vLLM publishes 50 for its own offloading.
 A near hit is copied by the processor into the pinned ring, and crosses the bus raw. So host memory is passed over three times, and the mover waits for the GPU once for each chunk.
 
 ## The roofline

@@ -54,4 +54,4 @@ So that build had four lanes, shared every turn, and took no stint back. **An or
 - A lane's thread first waited with `sched_yield`. Beside other work that gives the core away for a whole time slice, so it now only spins. Its gain was not measured by itself.
 - Lanes first copied only a message that was on no arena. The simulator's are on one, and are freed at once. The fix for that then [missed a copy that the server makes itself](bugs/lane-reads-freed-frame.md).
 - The fleet takes a turn's heartbeats before any item is decided. So a lane must review the nodes that have arrived first, or it counts a restarted node as a holder. That is the mutant `tasks_before_arrivals`.
-- Two runs at 30 million objects were given 150 s (a rack) and 230 s (four kills and a ramp). Neither had ended, and so neither gave a figure. They had the bug above, but the limits alone were too short: [loading takes 75 s, and each kill a minute more](../docs/results/metadata.md#three-servers-with-30-million-objects).
+- Two runs at 30 million objects were given 150 s (a rack) and 230 s (four kills and a ramp). Neither had ended, and so neither gave a figure. They had the bug above, but the limits alone were too short: [loading takes 75 s, and each kill a minute more](results/metadata.md#three-servers-with-30-million-objects).

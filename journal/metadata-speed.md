@@ -106,7 +106,7 @@ then put each object on five nodes. At the target the three servers now receive 
 | Several deciding threads | Not built. Leaders share the fleet, placement, namespaces and quotas, and each would have to be divided or locked. |
 
 The profile is flat: no function has more than 4%, and the allocator has 14% in all. Three servers saturate at about one and a half times the
-target, which is just what the survivors of a failure are given. [So the target takes six.](../docs/results/metadata.md)
+target, which is just what the survivors of a failure are given. [So the target takes six.](results/metadata.md)
 
 What is left to try: several deciding threads; one tombstone for an evicted object, where there are now four; and one order for all
 the pieces of a promotion or of a fan-out copy.

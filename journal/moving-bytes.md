@@ -19,7 +19,7 @@ little better, at 1.2 to 1.3 CPU-seconds and four to seven floors. So the limit 
 `perf` on a plain-socket loop put half of the sender's time in zeroing fresh socket pages and the other half in copying to them.
 
 Its final figures, on three seeds of mixed traffic: p99 of 818, 467 and 807 ms, or 5.6, 6.2 and 9.1 floors; 1.4 CPU-seconds per GB;
-and a hit rate 5 to 8 points under an ideal LRU's, so that no run was valid. [docs/performance.md](../docs/performance.md) sets the
+and a hit rate 5 to 8 points under an ideal LRU's, so that no run was valid. [The results](results/release-0-5.md) sets the
 present code beside it.
 
 ## Options

@@ -106,7 +106,7 @@ them for reading pieces.
 
 The table of Puts' shares was measured while long restores could still pass for short ones. With that mended, chat came to 1.14 to 1.33.
 Its slowest restores come in bursts that ask more than all eight links can send, and the link limit counts only the receiver's link.
-Puts still do not fill a link. [The final figures](../docs/performance.md) are of three seeds.
+Puts still do not fill a link. [The final figures](results/release-0-5.md) are of three seeds.
 
 ## Notices that lie
 

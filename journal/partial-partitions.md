@@ -67,5 +67,5 @@ each round of discoveries. So once a call has met one silent node, it gives the 
 
 `tests/faults/partitions.py` cuts two of five nodes off for 15 s, in network namespaces on a busy machine. With pieces and with two whole
 copies alike, one publish took 1.5 s, no other took over 1 s, and none of about 850 Puts failed. `status` named the rack, and Puts used it
-again within 0.6 s of the healing ([results](../docs/results/partitions.jsonl)). Before, with whole copies, four of five publishes took over a
+again within 0.6 s of the healing ([results](results/partitions.jsonl)). Before, with whole copies, four of five publishes took over a
 second, up to 4.6 s, and `status` named nothing.

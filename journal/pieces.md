@@ -7,7 +7,7 @@ and used half of each drive's writes. In a pool of twelve machines at 371d929, c
 Each chunk was also placed by itself, so a long prompt depended on nearly every node: with one copy on 32 nodes, one death left 1 of 100 long
 prompts whole.
 
-[docs/pieces.md](../docs/pieces.md) says what was built (04309c8, 1dad213, 70baaec), and [the results](../docs/results/pieces.md) have
+[docs/pieces.md](../docs/pieces.md) says what was built (04309c8, 1dad213, 70baaec), and [the results](results/pieces.md) have
 the runs of real pools.
 
 ## The options

@@ -30,7 +30,7 @@ With the HMAC's state kept, signing 5,000 plans and 5,000 tickets a second took 
 
 ## What is left
 
-The aim was a p99 of 5 ms, and 3cd7f4d had 5 to 9. [The deployment's load](../docs/results/metadata.md) is twice the lookups, and is nearer the servers' limit.
+The aim was a p99 of 5 ms, and 3cd7f4d had 5 to 9. [The deployment's load](results/metadata.md) is twice the lookups, and is nearer the servers' limit.
 
 **Fixed layouts and nodes by number were not built.** Sizing, encoding and parsing all messages were 53 of the deciding thread's 637 ms, and the allocator was 153. What nodes
 send was 187, most of it changes of tier, at an order, a report and a tombstone for each piece. That wants one record for a run of chunks, or a second thread.

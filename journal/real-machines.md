@@ -1,7 +1,7 @@
 # The fleet on real machines
 
 The design is for 900 servers or more, and the first round never ran more than 128. The figures are in
-[performance.md](../docs/performance.md#real-machines), and the commands in [benchmarks.md](../docs/benchmarks.md#from-several-machines).
+[the results](results/release-0-5.md#real-machines), and the commands in [benchmarks.md](../docs/benchmarks.md#from-several-machines).
 
 ## Choosing the size of things
 

@@ -24,7 +24,7 @@ a prompt has no holes. The last row wins only with a generous budget, and needs 
 ## On a real pool
 
 Four nodes, two replicas, a fifth of the pool in memory, the same trace and share of its blocks, at 1c911d5.
-One run each, on a heavily loaded machine; the rows are in [admission.jsonl](../docs/results/ssd/admission.jsonl).
+One run each, on a heavily loaded machine; the rows are in [admission.jsonl](results/ssd/admission.jsonl).
 
 ```sh
 tools/measure-ssd admission 57 conversation_trace.jsonl --chunk-bytes 32KiB --load 0.6

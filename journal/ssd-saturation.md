@@ -2,7 +2,7 @@
 
 With seven eighths of a pool on one virtual disk, `kvtarn bench replay --memory 250MB --ssd 1750MB` at 100 Gbit/s had a p99 of
 3.2 s and two thirds of its Puts refused. [ssd.md](../docs/ssd.md#when-the-disk-cannot-keep-up) has the rule that we ended with,
-and [the results](../docs/results/ssd.md) the figures on a real disk.
+and [the results](results/ssd.md) the figures on a real disk.
 
 ## Where the time went
 

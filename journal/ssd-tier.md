@@ -1,7 +1,7 @@
 # The SSD tier
 
 Seven objects in eight live on SSD at the target's size. The tier had to add no second read path, keep everything that was
-published through a power cut, and cost a bad disk's node no more than that disk. [The results](../docs/results/ssd.md) have the
+published through a power cut, and cost a bad disk's node no more than that disk. [The results](results/ssd.md) have the
 hardware and the commands.
 
 ## Decisions made on paper (45a4829, 8828fde)

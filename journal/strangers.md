@@ -16,7 +16,7 @@ the thread that answers lookups. The aim: nothing that a stranger sends may dela
 
 ## The result
 
-`tools/measure-strangers --seconds 2.5`, on a busy 32-core machine, one run of each ([all the figures](../docs/results/strangers.jsonl)).
+`tools/measure-strangers --seconds 2.5`, on a busy 32-core machine, one run of each ([all the figures](results/strangers.jsonl)).
 Two processes attack one port. The figures are the longest read of a small object, in ms: by a connected client, and by a new one,
 which must first shake hands with a metadata server and a node.
 

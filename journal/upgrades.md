@@ -2,7 +2,7 @@
 
 **The problem.** Any change to the protocol meant stopping the pool and every engine together. The Kubernetes manifests restarted one node
 every five minutes, which is 150 hours for 1,800. [warm-restart.md](warm-restart.md) is about a node's memory; this is about the rest.
-The figures are in [docs/results/restarts.md](../docs/results/restarts.md).
+The figures are in [results/restarts.md](results/restarts.md).
 
 ## Two releases in one pool
 
@@ -36,10 +36,10 @@ Take 40 racks of 45 nodes. Each node has 96 GB of memory, and the pool holds 150
 | For each rack | Seconds | From |
 |---|--:|---|
 | Asking, and finishing Puts and transfers | 7 | Their limits. |
-| Saving and loading the memory | 23 | The rate [measured](../docs/results/restarts.md#how-long-a-node-is-away) on one node. |
+| Saving and loading the memory | 23 | The rate [measured](results/restarts.md#how-long-a-node-is-away) on one node. |
 | Replacing the pod or the process | 10 | A guess. The image is fetched beforehand. |
-| Reading 420,000 rows of a node's catalogue | 5 | [1.1 s for 100,000](../docs/results/ssd.md). |
-| Taking in the rack's 19 M pieces | 15 | [47 s for the 60 M replicas of 30 M objects](../docs/results/metadata.md). |
+| Reading 420,000 rows of a node's catalogue | 5 | [1.1 s for 100,000](results/ssd.md). |
+| Taking in the rack's 19 M pieces | 15 | [47 s for the 60 M replicas of 30 M objects](results/metadata.md). |
 | In all | 60 | |
 
 Forty racks take 40 minutes, and the three metadata servers two more. **This has not been run,** and two things could spoil it.

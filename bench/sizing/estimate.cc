@@ -11,7 +11,7 @@
 namespace kvtarn::bench {
 namespace {
 
-// What one metadata server carries, with plain keys (docs/results/metadata.md).
+// What one metadata server carries, with plain keys (journal/results/metadata.md).
 constexpr double kReadsPerServer = 20'000;
 constexpr double kPutsPerServer = 2'500;
 constexpr uint32_t kFewestServers = 3;

@@ -453,7 +453,7 @@ test is still as strict.
 - **Two of the simulator's excuses hid whole classes of bug:** a free under a lease on a failing disk, and a node that claims to
   hold what it does not. *Found by* planting such bugs, which 10,000 seeds then passed. Both excuses are now narrow.
 - **`kvtarn bench meta --fault cut` could also cut a stand-in off from a healthy server,** since it matched connections by a local
-  port, which several can share. *Found by* a failover that seemed to take 3.2 s ([results](../../docs/results/metadata.md#faults)).
+  port, which several can share. *Found by* a failover that seemed to take 3.2 s ([results](../results/metadata.md#faults)).
 - **The test of failing reads sometimes made none fail.** It cut a disk's file short and then limited its size, and a demotion in
   between lengthened it again, so reads gave zeros. The limit now comes first. *Found by* the cluster suite under `asan`.
 - **The benchmarks could report well of what they had not seen, or had seen fail.** *Found by* reading the code.

@@ -1,12 +1,14 @@
 # The metadata servers at full size
 
+A record of runs on releases 0.2.0 to 0.4.0 and the commits that led to them. Each section names its commit.
+
 **Three servers carry the target load with nothing shed, at a lookup p99 of 6 ms with grouped keys and 10 with plain ones, where the aim is 5.** In four kills of a server no call failed or waited a second.
 But p99 was 18 to 32 ms for the minute that the server took to catch up, and a rack's repair has not been measured, so plan on six.
 
 The **target load** is 120,000 chunks restored and 15,000 Put each second, on 1,800 nodes that hold 30 million objects, each in four
 pieces and a parity piece. It includes the renewals, fan-out, demotions, promotions and evictions that follow.
 The servers and etcd are real. The nodes and clients are stand-ins that move no bytes. All shared one 32-core AMD EPYC virtual machine,
-over loopback, and it ran nothing else. Each column is one run. [How each figure is measured.](../../bench/README.md#metadata)
+over loopback, and it ran nothing else. Each column is one run. [How each figure is measured.](../../docs/benchmarks.md#metadata)
 
 **On this page a chunk is one object.** The vLLM connector makes eight objects of a chunk by default, and a restore of it takes nine lookups, so the same
 servers carry far fewer of its chunks. [Sizing](../../docs/operations.md#sizing) has the sums for each engine.
@@ -48,6 +50,8 @@ No call failed, nothing was shed or lost, and no answer was wrong.
 | `--plain-keys` | 4.6 | 9.0 | 23 | 4.2 |
 | `--bare --plain-keys` | 4.5 | 10.4 | 25 | 4.0 |
 | `--objects 2000 --lookups 0 --puts 0` | | | | 0.28 |
+
+With `--plain-keys`, no call failed in [nine kills of a server](../bugs/stand-in-holds-claims.md) shortly before 0.5.0. The longest Put of each waited 0.49 to 1.07 s.
 
 **The rate past capacity and [a rack's repair](../repair-pace.md) have not been measured at full size with lanes.**
 [The journal](../lanes.md) compares one lane with four.
@@ -109,7 +113,7 @@ machine's cores, so it cannot show what more servers carry.
 
 `./dev measure stand-ins` makes the same requests of 16 real nodes and of the stand-ins. The aim was agreement within 10%, and it is **missed**.
 In one run of 30 s on four shared cores, the items in all were within 1%, and the stand-ins sent 5% fewer frames. But they sent 14% more proposals to evict, and 13% fewer reports and copy items.
-Nodes this small are not [unhurried](../../src/meta/README.md#routine-work-shares-the-heartbeat), as the target's are.
+Nodes this small are not [unhurried](../../docs/metadata.md#routine-work-shares-the-heartbeat), as the target's are.
 
 ## With runs
 
@@ -125,7 +129,7 @@ Three servers with 1,800 nodes and 10 million keys of 224 KiB, at 540010fb. Noth
 **These figures are a best case.** Objects had two whole copies, and the benchmark left out fan-out, renewals, demotions and promotions.
 
 One run of each command, on a 32-core AMD EPYC virtual machine that ran nothing else. The servers, etcd and the stand-ins shared it,
-over loopback. [How each figure is measured.](../../bench/README.md#metadata) The code is from 223ef80 to ac4ee97. Every run has
+over loopback. [How each figure is measured.](../../docs/benchmarks.md#metadata) The code is from 223ef80 to ac4ee97. Every run has
 `--nodes 1800`, and unless it says otherwise 30 M objects, three servers and the **target load**: 120,000 lookups, 15,000 Puts and
 15,000 evictions a second.
 

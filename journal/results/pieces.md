@@ -1,5 +1,7 @@
 # Pieces with parity: what was measured
 
+A record of runs on the commits that led to release 0.3.0.
+
 [pieces.md](../../docs/pieces.md) explains pieces, and [benchmarks.md](../../docs/benchmarks.md) the runs and their terms. Every run here is of real
 processes on one machine, an AMD EPYC, with links made by `tc` and SSDs that are files in memory. No run read a wrong byte.
 

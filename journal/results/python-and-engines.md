@@ -1,5 +1,7 @@
 # Python and the engines: measurements
 
+A record of runs from before release 0.2.0 until shortly before 0.6.0. Its runs on a GPU are of a commit that led to 0.2.0.
+
 Each table is one run. All are over loopback: the pool ran on the same machine as its client.
 
 ## On a GPU
@@ -117,14 +119,34 @@ varied threefold within each, so they do not show that either target below is me
 
 - A short hit behind a long one should take at most 1.5 times its time alone. It took 1.6 times, in both runs.
 - On a slow link a hit should take at most 1.1 times a recomputation. Every one was recomputed, as it should be, but the later ones took 1.4 to 1.5
-  times as long as the misses between them. A load is given 0.1 s before it is given up, so a server that has not yet learned that its link is slow
-  will miss this target on any prompt that it computes in under a second.
+  times as long as the misses between them. A silent load is now [awaited for half the time of recomputing](../engines-giving-up.md), so a server that has not yet learned that its link is slow
+  will miss this target.
 - A miss adds a step only if its lookup takes over 3 ms, as many did on so busy a machine. A test shows that it adds none otherwise.
+
+## Beside offloading and Mooncake Store
+
+`./dev test engines fleet --rounds 3` runs SmolLM2-135M in bfloat16 on four servers of vLLM 0.36, on a CPU, with links of 1 Gbit/s and blocks of 32 tokens. Ten chats and ten agents take six turns each.
+Every cache has 1,536 MiB of host memory in all. kvtarn has its default settings and its parity, and the others keep no redundancy. Offloading has plain copies in place of its GPU kernels.
+The figures cover the 100 turns after the first ones, and no cache of whole blocks can compute fewer than 17,155 tokens.
+
+| Routing | Cache | Tokens computed | Mean first token in each round, ms | Link bytes for a restored byte |
+|---|---|--:|--:|--:|
+| Sticky | **kvtarn** | 17,155 | 339, 261, 264 | 0.68 to 0.69 |
+| | Mooncake Store 0.3.15 | 18,117 | 366, 362, 404 | 1.05 to 1.07 |
+| | vLLM's offloading | 30,119 | 364, 384, 474 | 0 |
+| Random | **kvtarn** | 17,155 | 444, 374, 358 | 0.90 to 0.93 |
+| | Mooncake Store 0.3.15 | 18,374 | 409, 394, 491 | 0.97 to 0.98 |
+| | vLLM's offloading | 73,669 | 791, 825, 905 | 0 |
+
+With `--mib 768`, kvtarn computed 17,155 tokens in each of two sticky runs, and 17,219 in a random one. Its links then carried 1.09 and 0.97 bytes for a restored byte.
+
+The caches took turns on seven cores of a machine whose load average was between 12 and 92. It was over 45 in kvtarn's first round and in the others' third. Trust the counts, and take times within a fifth for ties.
 
 ## Conversations on a fleet
 
 `./dev test engines chat [--chunk-tokens N]` runs SmolLM2-135M-Instruct in float32 on vLLM 0.32, with blocks of 32 tokens. It has two chats of six turns, and two agents' loops of eight.
 The *sticky* server has no connector and gets every turn. The fleet's two servers take turns, and empty their own caches before each. These are counts from one run, and not times.
+That run had no [tails](../../docs/vllm.md#tails), so it shows what a hit costs that must end with a chunk, as for a model with windows.
 
 | Prompt tokens computed | Chat | Over the sticky server's | Agents | Over the sticky server's |
 |---|--:|--:|--:|--:|

@@ -1,11 +1,13 @@
 # Installing, restarting and upgrading
 
+A record of runs on a commit that led to release 0.3.0.
+
 All on one 32-core AMD EPYC virtual machine. The replays and the node's restart are of commit bed8992, on a machine that ran nothing else.
 Their rows are in [restarts.jsonl](restarts.jsonl).
 
 ## The wheel, and a rolling restart under load
 
-Each row is one [standard replay](../../bench/README.md#replay): eight servers behind links of 10 Gbit/s, at half their rate, with pieces and parity.
+Each row is one [standard replay](../../docs/benchmarks.md#replay): eight servers behind links of 10 Gbit/s, at half their rate, with pieces and parity.
 
 ```sh
 ./dev measure restart replay --label source --seed 1 --node-flag=--keep-memory=0

@@ -1,5 +1,7 @@
 # The SSD tier, measured
 
+A record of runs on the commits that led to releases 0.2.0 and 0.4.0.
+
 All on 32-core VMs with a virtual disk (ext4 on virtio), over loopback. No physical drive has been measured. Unless it says
 otherwise, the code is 6771f1e, the machine was busy with other work, and the rows are in [hits-and-restart.jsonl](ssd/hits-and-restart.jsonl).
 

@@ -58,7 +58,7 @@ void AddMetaCommand(Command& kvtarn) {
                   "Cut no object into smaller pieces; for benchmarks whose chunks are scaled down",
                   kLeastScaledPieceBytes, kLeastPieceBytes);
   // Lets one server go on leading every shard, so that a benchmark can time the worst failover: 262 ms for a
-  // Put, against 237 ms with even shares (docs/results/metadata.md). No gain to a pool was measured. Off,
+  // Put, against 237 ms with even shares (journal/results/metadata.md). No gain to a pool was measured. Off,
   // since it leaves the load uneven. Turn it on only for that benchmark. No journal entry covers it.
   command.Add("--keep-leaders", config.keep_leaders, "Do not hand shards over to even the load");
   command.Add("--threads", flags.options.socket_threads, "Threads for sockets; 0 goes by the cores", 0, 64);

@@ -36,7 +36,7 @@ time.sleep(108 if "term" in sys.argv else 3)
 print("status says:", pool.status()["problems"])
 pool.wait_for_yes("r1")
 pool.end(SIGTERM, *pool.members("r1"))
-time.sleep(23)  # docs/results/restarts.md gives that for a node of 96 GB.
+time.sleep(23)  # journal/results/restarts.md gives that for a node of 96 GB.
 pool.start(*pool.members("r1"))
 wait_until(pool.whole, "a whole pool")
 time.sleep(2)

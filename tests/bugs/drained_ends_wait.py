@@ -46,7 +46,7 @@ for name, (process, words, options) in list(metas.items()):
 for rack in ("r1", "r2", "r3"):
     pool.wait_for_yes(rack)
     pool.end(SIGTERM, *pool.members(rack))
-    time.sleep(15)  # docs/results/restarts.md gives 23 s for a node of 96 GB.
+    time.sleep(15)  # journal/results/restarts.md gives 23 s for a node of 96 GB.
     pool.start(*pool.members(rack))
     wait_until(pool.whole, "a whole pool")
 time.sleep(2)

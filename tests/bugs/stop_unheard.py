@@ -38,7 +38,7 @@ if "control" in sys.argv:
 pool.end(SIGTERM, *pool.members("r1"))
 if "control" not in sys.argv:
     time.sleep(9), cut(False)
-time.sleep(23)  # What docs/results/restarts.md gives for a node of 96 GB.
+time.sleep(23)  # What journal/results/restarts.md gives for a node of 96 GB.
 pool.start(*pool.members("r1"))
 wait_until(pool.whole, "a whole pool")
 time.sleep(2)

@@ -1,4 +1,4 @@
-"""Draws the results that are kept in docs/results/fleet. Run it through tools/plot."""
+"""Draws the results that are kept in journal/results/fleet. Run it through tools/plot."""
 
 import argparse
 import csv
@@ -9,8 +9,8 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 from matplotlib.ticker import FormatStrFormatter, NullFormatter
 
-DOCS = Path(__file__).resolve().parents[2] / "docs"
-RESULTS = DOCS / "results/fleet"
+JOURNAL = Path(__file__).resolve().parents[2] / "journal"
+RESULTS = JOURNAL / "results/fleet"
 BLUE, SKY, ORANGE, RED, GREY = "#0072b2", "#56b4e9", "#e69f00", "#d55e00", "#777777"
 
 
@@ -75,7 +75,7 @@ def rivals():
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="tools/plot", description=__doc__)
-    parser.add_argument("--into", type=Path, default=DOCS / "plots")
+    parser.add_argument("--into", type=Path, default=JOURNAL / "plots")
     parser.add_argument("--format", default="svg")
     args = parser.parse_args()
     plt.rcParams.update(

@@ -1,10 +1,12 @@
-# Performance
+# Performance at release 0.5.0
+
+This was the page of release 0.5.0. It measured that release on coding agents, and commits that led to 0.3.0 on everything else. [Today's figures](../../docs/performance.md) have replaced it.
 
 The number is the p99 wait for a restore: how long the slowest in a hundred requests wait for their cached prefix. It is measured in
 the shape of a real fleet. Every server is both a client and a storage node behind one capped link, the pool is full, and most of its
 capacity is on SSD.
 
-Three terms recur. [benchmarks.md](benchmarks.md) defines them fully, and says how each figure is measured.
+Three terms recur. [benchmarks.md](../../docs/benchmarks.md) defines them fully, and says how each figure is measured.
 
 - The **load** is the bytes that requests offer, as a share of what all the links can carry.
 - The **link limit** is the p99 that the same hits would have if each server's link carried only its own restores, oldest first.
@@ -12,12 +14,12 @@ Three terms recur. [benchmarks.md](benchmarks.md) defines them fully, and says h
 - The **ideal LRU** is what one perfect cache would hit, with the pool's capacity less the price of its redundancy.
 
 Everything here ran on AMD EPYC virtual machines. No physical network card or SSD has been measured. **No run read a wrong byte.**
-But for the coding agents, every run, here and under `results/`, is from before the fixes of 0.3.0. [What those cost](../journal/cost-of-fixes-0.3.md) was measured on the standard run alone.
-[What the fixes of 0.5.0 cost](../journal/cost-of-fixes-0.5.md) was measured against 0.4.0.
+But for the coding agents, every run, here and under `results/`, is from before the fixes of 0.3.0. [What those cost](../cost-of-fixes-0.3.md) was measured on the standard run alone.
+[What the fixes of 0.5.0 cost](../cost-of-fixes-0.5.md) was measured against 0.4.0.
 
 ## Coding agents
 
-This is release 0.5.0 on [`./dev measure agents`](benchmarks.md#coding-agents), at 50% load, on 32 cores. Real waits would be ten times as long. All five runs were valid, and no restore failed.
+This is release 0.5.0 on [`./dev measure agents`](../../docs/benchmarks.md#coding-agents), at 50% load, on 32 cores. Real waits would be ten times as long. All five runs were valid, and no restore failed.
 
 | Case | Seeds | p99, ms | Mean wait of a hit, ms | Hit rate, % | Ideal LRU |
 |---|---|---|---|--:|--:|
@@ -29,7 +31,7 @@ To repeat it, cherry-pick the benchmark's commits, ed65e5de and 2e6ab541, onto 4
 
 ## Eight servers on one machine
 
-These are the default settings, so each chunk is stored as [pieces with parity](pieces.md). The servers are network namespaces, and
+These are the default settings, so each chunk is stored as [pieces with parity](../../docs/pieces.md). The servers are network namespaces, and
 their SSDs are files in memory. The run is at an eighth of full size: links of 1.25 Gbit/s, and chunks of 0.5 to 5 MB. Links and
 chunks shrink alike, so the waits are those of full-size chunks behind 10 Gbit/s, if the processor keeps up.
 
@@ -47,7 +49,7 @@ At 50% load, with three seeds for each kind of traffic. Hit rates are the median
 **The waits meet the aim in 17 runs of 18, but the hit rates often do not.** The benchmark calls a run valid only if its hit rate is
 within 5 points of the ideal LRU's, overall and for the largest prompts. Eight runs are not. They restore fewer bytes than they should,
 and that flatters their waits in milliseconds. Refused Puts are one cause. Another is the scale: small chunks get fewer pieces, and
-so cost more space than the ideal LRU is charged. [With four pieces for every chunk](results/pieces.md#hit-rates-with-four-pieces-for-every-chunk)
+so cost more space than the ideal LRU is charged. [With four pieces for every chunk](pieces.md#hit-rates-with-four-pieces-for-every-chunk)
 there is still a gap.
 
 A ratio can be under 1, as on the trace, because kvtarn lets a short restore overtake a long one and the link limit does not.
@@ -55,17 +57,17 @@ A ratio can be under 1, as on the trace, because kvtarn lets a short restore ove
 For each byte published, links carried 1.10 to 1.25 bytes, and nodes wrote 1.26 to 1.47 to SSD.
 
 The runs are of `c0147f8`. Three ran at a time, at high priority, on a 32-core machine that was busy with other work.
-[The reports.](results/fleet/default.jsonl)
+[The reports.](fleet/default.jsonl)
 
 ```sh
 ./dev measure sweep run OUT --scale 0.125 --cases 'load-[35]0' --traffic chat,agent,shared,scan,mix,conversation_trace.jsonl
-./dev measure sweep report docs/results/fleet/default.jsonl
+./dev measure sweep report journal/results/fleet/default.jsonl
 ```
 
 ### Every aim
 
 The first column of figures is from the runs above, and more like them. The other two are from
-[288 runs](results/fleet/cases.jsonl) of the earlier `0c33b04`, at the same scale, each alone on a machine of 8 cores. Those machines were short of processor time
+[288 runs](fleet/cases.jsonl) of the earlier `0c33b04`, at the same scale, each alone on a machine of 8 cores. Those machines were short of processor time
 at the default redundancy, and that commit sometimes took a long restore for a short one. So the second column shows a worse
 case, and the third may be a little worse than `c0147f8` would give.
 
@@ -91,22 +93,22 @@ A cell says how many runs met the aim, and then gives the median and the worst.
 | In those four faults, no other server's restore fails | 12 of 12 | 72 of 72 | |
 | Disks a quarter as fast as the link cost hits, and not restores | | 13 of 18: at worst 54% failed | |
 
-![The p99 over the link limit of every run at three loads](plots/traffic.svg)
+![The p99 over the link limit of every run at three loads](../plots/traffic.svg)
 
 These aims are plainly missed:
 
 - **The hit rate** on chat, agents and the mix, at either redundancy.
 - **Puts do not fill a link.** A Put needs five nodes at once, and gives way to restores at each. So from 50% load some are refused
   while links are partly idle, and a surge leaves a third of the links unused or wasted.
-  [That is a trade against the restores' tail.](../journal/one-order.md#how-much-of-the-link-puts-get)
+  [That is a trade against the restores' tail.](../one-order.md#how-much-of-the-link-puts-get)
 - **A plain miss** at 70% load takes about twice the 10 ms.
 - **Slow disks** cost restores on agents' traffic and on chat. Nearly all of those are turned away as `overloaded`, and do not hang.
 
 ### Before the links were shared by turns
 
-[The first runs in this shape](results/fleet/before.jsonl) are of `aa06c51`, before [transfers](transfers.md) were redesigned. They
+[The first runs in this shape](fleet/before.jsonl) are of `aa06c51`, before [transfers](../../docs/transfers.md) were redesigned. They
 have one seed, and the same machines of 8 cores. But their scale was 0.25, which needs twice the processor time, so some of
-the gain below is not the code's. [At equal scale](../journal/one-order.md#holding-puts-back), chat began at 4.2 and the mix at 2.5.
+the gain below is not the code's. [At equal scale](../one-order.md#holding-puts-back), chat began at 4.2 and the mix at 2.5.
 
 | p99 over the link limit, at 50% load | chat | agent | shared | scan | mix | The trace |
 |---|--:|--:|--:|--:|--:|--:|
@@ -120,7 +122,7 @@ the gain below is not the code's. [At equal scale](../journal/one-order.md#holdi
 The aim is 85% of the lower of the disks' rate and the link's. A lone restore of 256 MiB, at one replica, reached 89% to 98% when the
 disks were the limit (eight of 20 MB/s), and at least 98% when a link of 2.5 Gbit/s was. When 32 clients asked for one chunk at once,
 the disk was read once in 11 trials of 12, and 1.3 times in the other. These are `./dev measure ssd capped` and `share`, at `92dbfaa`,
-on a virtual disk. [The results.](results/ssd/behind-links.jsonl)
+on a virtual disk. [The results.](ssd/behind-links.jsonl)
 
 ## Against Mooncake Store and Redis
 
@@ -150,10 +152,10 @@ better of Mooncake's two, and 737 and 929 for Redis.
 **Redis uses half the processor time of kvtarn at one replica, and a third of the default's.** It carried every load, with longer
 waits and fewer hits. Mooncake Store falls behind from 50% load. Its clients spin while they wait, which is in its CPU figure.
 
-![Each store's p99 and hit rate at each load](plots/rivals.svg)
+![Each store's p99 and hit rate at each load](../plots/rivals.svg)
 
 Three stores ran at a time on an otherwise idle machine of 32 cores, each pinned to its own: 12 for kvtarn and for Mooncake Store, and
-8 for Redis and for plain sockets. The rivals' drivers are of `f7a504a`, and kvtarn is `92dbfaa`. [The figures.](results/fleet/rivals.csv)
+8 for Redis and for plain sockets. The rivals' drivers are of `f7a504a`, and kvtarn is `92dbfaa`. [The figures.](fleet/rivals.csv)
 
 ```sh
 tools/compare --stores kvtarn,kvtarn-1,mooncake,mooncake-local,redis,sockets --scale 0.27 --seed 1 --load 50%
@@ -165,14 +167,14 @@ tools/compare --stores kvtarn,kvtarn-1,mooncake,mooncake-local,redis,sockets --s
 Each machine ran a client and a node with its own disk, behind a capped link. Six more ran etcd and three metadata servers. Their
 network went through tunnels that used the machines' own cores, with a round trip of 2 ms or more, and their speeds varied. So plain
 sockets played the same requests on the same machines. They are a reference, not a cache: they get an ideal LRU's hits for free, keep
-one copy, and use no disk. The traffic is the mix, and each figure is one run. [The commands.](benchmarks.md#from-several-machines)
+one copy, and use no disk. The traffic is the mix, and each figure is one run. [The commands.](../../docs/benchmarks.md#from-several-machines)
 
 The links are slower than the chunks' scale, so every wait is stretched, and the timeout with it.
 
 ### 16 machines
 
 Two cores each, links of 1 Gbit/s, chunks of 1 to 11 MB, 85% of the capacity on disk, eight racks, and a timeout of 14 s.
-The runs at 30% are of `179faf6`, and kvtarn's others of `0c33b04`. [The reports.](results/fleet/machines-16.jsonl)
+The runs at 30% are of `179faf6`, and kvtarn's others of `0c33b04`. [The reports.](fleet/machines-16.jsonl)
 
 | Load | 30% | 50% | 70% |
 |---|--:|--:|--:|
@@ -192,26 +194,26 @@ there are from 13 of the 16 machines. The processors were about half idle in it,
 ### 100 machines
 
 One core each, links of 300 Mbit/s, chunks of 0.5 to 5 MB, 20 racks, and a timeout of 15 s. This was a rehearsal, with the servers and
-client of `ebfa6e6`, before the last changes to transfers. [The reports](results/fleet/machines-100.jsonl), and
-[the checker's page](results/fleet/machines-100-check.txt).
+client of `ebfa6e6`, before the last changes to transfers. [The reports](fleet/machines-100.jsonl), and
+[the checker's page](fleet/machines-100-check.txt).
 
 | | Measured |
 |---|---|
 | Every machine publishes one prompt at once | One winner for each key, and the nodes received exactly its bytes. |
-| Every machine reads one prompt of 32 MB within a second | The slowest waited 7.5 times as long as a lone reader, and with plain sockets 1.5 times. [The nodes were too small for it.](../journal/real-machines.md) |
+| Every machine reads one prompt of 32 MB within a second | The slowest waited 7.5 times as long as a lone reader, and with plain sockets 1.5 times. [The nodes were too small for it.](../real-machines.md) |
 | A metadata machine, and then a rack, is lost at 50% load | No restore failed, and no promise was broken. The p99 was 1.85 times the link limit, and 13% of Puts were refused. |
 
 The checker did not pass that run, though: it wants a pool that is 95% full, and this one reached 90%. The main job has no run
 without faults at this size, and so none beside plain sockets. While the 100 read one prompt, other reads on the same machines had
 a p99 of 5.1 s, against 55 ms before. The aim is twice. Short restores have since been let overtake long ones, and fan-out has been redesigned, which was measured only
-[on one machine](../journal/wide-fan-out.md#after).
+[on one machine](../wide-fan-out.md#after).
 
 **900 machines have not been run.** They were asked for once, and could not be started. Nothing here is extrapolated to that size.
 
 ## Against earlier versions
 
 Old and new took turns on an otherwise idle machine of 32 cores, with the mix of traffic and seeds 201, 202 and 203. A star marks a run
-that is not valid, because of its hit rate. [The figures.](results/rounds.csv)
+that is not valid, because of its hit rate. [The figures.](rounds.csv)
 
 **In the fleet's shape, with each version's defaults:** `kvtarn bench replay --scale 0.27 --seconds 40 --seed N`. The first version that can
 run this is `aa06c51`, which still has the transfers and the two copies of `371d929`.
@@ -234,6 +236,6 @@ So taking turns costs something where there is no link to share. The aim was no 
 
 ## Elsewhere
 
-[The metadata servers at 30 million objects](results/metadata.md), [pieces against whole copies](results/pieces.md),
-[the SSD tier](results/ssd.md), [restarts](results/restarts.md), [Python and the engines](results/python-and-engines.md), and
-[what tokens and TLS cost](security.md#what-it-costs).
+[The metadata servers at 30 million objects](metadata.md), [pieces against whole copies](pieces.md),
+[the SSD tier](ssd.md), [restarts](restarts.md), [Python and the engines](python-and-engines.md), and
+[what tokens and TLS cost](../../docs/security.md#what-it-costs).
