@@ -1,7 +1,7 @@
 """A rolling restart of a full pool, in which each rack is away for 23 s, evicts much of what the pool holds.
 
-23 s is what journal/results/restarts.md gives for a node of 96 GB; repair begins after 13.5 s. No Puts are made
-meanwhile.
+23 s is what journal/results/restarts.md gives for a node of 96 GB; repair begins after 13.5 s. No Puts are
+made meanwhile.
 Passes if at least 99% is kept. slow_roll [AWAY_S=23] [RACKS=6]
 """
 
