@@ -1,5 +1,7 @@
 # Recording what was given back to a restored etcd
 
+*The debts shipped in 0.5.0, and [0.6.0 removed them](slack-and-fences.md). The eras are still saved in other keys.*
+
 **The problem.** Six [bugs](bugs/give-back-undoes-removes.md) undid confirmed calls in a recovery by the guide. Either a server failed to give back in silence, or a bounded memory had been passed in silence.
 
 ## How the operator knows that nothing need be repeated

@@ -1,5 +1,7 @@
 # The newest families of models
 
+*This was [set aside](set-aside.md) after 0.4.0, and shipped in 0.6.0.*
+
 **Problem.** The connector refused seven families that vLLM 0.36 serves. The rule is to accept a kind of layer only once its answers after a restore
 have been compared with those of a server that has no connector, and no GPU could be had.
 

@@ -1,5 +1,7 @@
 # The last stretch to the first token
 
+*This shipped. Its rule for giving a load up has since been [replaced](engines-giving-up.md).*
+
 A user waits for the first token, and the last stretch of a restore is the engine's adapter. The first vLLM connector moved the right
 bytes, and little else could be said for it. Running it with today's models showed these faults:
 

@@ -1,5 +1,7 @@
 # What to evict, and where to put it
 
+*Objects in pieces or in several copies are now [placed by fill](even-fill.md), and not by age.*
+
 ## The problem
 
 The first runs of `kvtarn bench replay` hit 3 to 5 points under an ideal LRU, and up to 6 under on the largest tenth of the

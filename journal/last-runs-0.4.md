@@ -1,5 +1,7 @@
 # The last runs for release 0.4.0
 
+*What this entry calls 0.4.0 is work that was [never released](set-aside.md). The release is 9484a8c.*
+
 Each names its commit. From b1351f4 on, only documents, benchmarks and tests changed.
 
 | Run | Commit | Result |
@@ -34,7 +36,7 @@ In a bare Debian 12, with a fresh clone of 4605e3b:
 
 `./dev test` ran there at 5fa96bf, beside other work, and passed 367 of 376. It found [relays without memory](bugs/relays-without-memory.md), [a failover behind an election](bugs/failover-behind-an-election.md),
 [a small node that listed too few objects](bugs/overhead-at-its-limit.md), the fuzzer's bug above, errors of types, and a test that did not expect namespaces' names in the metrics.
-[The other three](flaky-tests.md#before-release-040) were a mutant that survived, and two tests that probably lacked CPU.
+The other three were a mutant that survived, and two tests that probably lacked CPU.
 
 A pool of 7bf192d, with six nodes, a token and a quota, was filled until it evicted, and then had Removes and a Clear. We upgraded it to 7310f90 by the documented steps, in 13 s.
 All 673 objects (1.6 GB) read back right, and nothing that was gone returned.

@@ -1,5 +1,7 @@
 # How bytes move
 
+*Its connection for each transfer has since been replaced by [pulled flows](pulled-flows.md), and its threads by [loops](loops.md).*
+
 ## What was decided before any code
 
 Throw-away experiments had shown that gRPC moves under 1 GB/s, that a small call waits 2.7 ms behind bulk data and 0.1 ms on a

@@ -1,5 +1,7 @@
 # One order for a server's link
 
+*This shipped, and 0.4.0 replaced it with [one window](one-window.md).*
+
 ## The problem, and how we knew
 
 The first round was tuned on loopback, where memory is the limit. Commit `aa06c51` made the standard benchmark a fleet: eight servers,

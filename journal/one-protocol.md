@@ -1,5 +1,7 @@
 # A pool speaks one protocol
 
+*This still holds for servers. Since 0.6.0, clients have [a protocol of their own](clients-protocol.md).*
+
 **The problem.** [The earlier rule](upgrades.md) had each release run beside the one before. Keeping it for 0.2.0 took a negotiation, eight version
 gates, a second way to probe drives, and a login that named no server and so could be passed on. Several of the known losses of data could only
 happen in a mixed pool or after a rollback. The tests' own raw driver still used that old login, so no raw test exercised the present one.

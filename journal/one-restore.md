@@ -1,5 +1,7 @@
 # A restore has one implementation, and two sources of bytes
 
+*This shipped in 0.5.0. In 0.6.0, [near copies](near-copies-in-the-client.md) replaced its second source.*
+
 A restore through [shared buffers](shared-buffers.md) was a state machine of its own, on a thread of its own. [Eight bugs](bugs/shared_restores_break_promises.md) were each a promise that it had not copied from the plain one.
 The options were judged by reading.
 

@@ -1,5 +1,7 @@
 # The promises of 0.4, checked from outside
 
+*What this entry calls 0.4.0 is work that was [never released](set-aside.md). The release is 9484a8c.*
+
 This holds real pools to [the promises](../docs/promises.md), which include the brief's, and to [the frozen list](promises-list.md). Whoever ran it had written none of the system, and wrote the fixes below.
 **26 runs recorded 672,861 calls under 1128 faults. No wrong byte was read, and no saved object was lost without a cause.** One call broke a promise, and that is fixed.
 They used the `check` build, two at a time on five cores. Later commits than 6312faa1 need [the check again](#repeat-it).

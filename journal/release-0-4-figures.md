@@ -1,5 +1,7 @@
 # The figures of release 0.4.0
 
+*What this entry calls 0.4.0 is work that was [never released](set-aside.md). The release is 9484a8c.*
+
 ## Method
 
 Each batch of runs had a fresh virtual machine of 32 AMD EPYC cores. `bench/runs/release_runs.py` in 438fc81a made the runs, and has each case's flags. Fixes landed after every commit named here.

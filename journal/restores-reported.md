@@ -1,5 +1,7 @@
 # What the pool supplies
 
+*This has not shipped: it was [set aside](set-aside.md) after 0.4.0.*
+
 **Problem.** A conversation that stayed on one vLLM server showed a hit rate of 88%, while the pool supplied none of its tokens. The engine looks up what it has itself, to keep it warm,
 and each such lookup is a hit. Nothing showed the wait for a restore, which is the number that matters, nor that two deployments of one model shared nothing.
 

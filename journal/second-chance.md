@@ -1,5 +1,7 @@
 # A restore takes chunks whose Puts end while it reads
 
+*This has not shipped: it was [set aside](set-aside.md) after 0.4.0.*
+
 ## The problem, and how we knew
 
 Two of three runs of `narrow` at 70% load [were invalid](short-queues.md): the largest tenth of the prompts hit over 5 points under the ideal LRU.

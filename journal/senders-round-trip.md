@@ -1,5 +1,7 @@
 # A sender's window covers the round trip
 
+*This has not shipped: it was [set aside](set-aside.md) after 0.4.0.*
+
 ## The problem, and how we knew
 
 After the sender's slack was [cut to 0.5 ms](short-queues.md), a client with a round trip of 2 ms restored at 68 to 122 Gbit/s, where it [had had 156 to 189](fast-links.md).

@@ -1,5 +1,7 @@
 # State that ranks share crosses the link once
 
+*This shipped in 0.4.0. In 0.6.0, [near copies](near-copies-in-the-client.md) replaced the keeper that fetches.*
+
 With latent attention every rank of a server holds the same state, and each restored it by itself. Eight processes behind 10 Gbit/s waited 438 ms for 64 MiB, where one waited 57.
 [The manual](../docs/near-copies.md#ranks-that-restore-the-same-keys) describes what we built, and has today's figures. An option below that has no number was judged by reading.
 

@@ -1,5 +1,7 @@
 # 1,808 nodes on nineteen machines
 
+*These runs were of work that was [never released](set-aside.md). [Later runs](sixteen-racks-again.md) repeat them.*
+
 ## The question that one machine leaves open
 
 Do 900 readers, over real queues and cold connections, end near a lone reader's time, while the metadata machines' packet load causes no false failover?

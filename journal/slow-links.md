@@ -1,5 +1,7 @@
 # Keeping an order on a slow link
 
+*These turns have since been replaced by [one window](one-window.md).*
+
 ## The problem, and how we knew
 
 A [fault run](promises-check.md#every-run) capped one node at 50 Mbit/s. A read of 1 MB from it then used all of its 5 s and failed, while three reads of 6 MB that came

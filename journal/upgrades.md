@@ -1,5 +1,7 @@
 # Upgrading without losing the cache
 
+*Two releases no longer share a pool: see [one protocol](one-protocol.md), and [the clients' own](clients-protocol.md). The rest shipped.*
+
 **The problem.** Any change to the protocol meant stopping the pool and every engine together. The Kubernetes manifests restarted one node
 every five minutes, which is 150 hours for 1,800. [warm-restart.md](warm-restart.md) is about a node's memory; this is about the rest.
 The figures are in [results/restarts.md](results/restarts.md).

@@ -1,5 +1,7 @@
 # 900 readers of one prompt, on 200 servers
 
+*The trees shipped. Orders to relays have since been replaced by [plans in answers](plans-in-answers.md).*
+
 ## Before
 
 The pool is that of fa415bf, with two changes to the node: "Reuse an SSD buffer whose label has expired before touching a new one" and "Keep a 32nd

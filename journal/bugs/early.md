@@ -18,7 +18,7 @@ Each entry says what went wrong, what was changed, which layer of tests found it
 
 No test has ever seen a client return a wrong byte.
 
-Those that were fixed for release 0.3.0 mostly have [a file each](../README.md#bugs-one-by-one).
+Those that were fixed for release 0.3.0 mostly have [a file each](README.md).
 
 ## Leases
 

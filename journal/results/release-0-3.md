@@ -154,7 +154,7 @@ tools/compare --stores kvtarn,kvtarn-1,mooncake,mooncake-local,redis,sockets --s
 Each machine ran a client and a node with its own disk, behind a capped link. Six more ran etcd and three metadata servers. Their
 network went through tunnels that used the machines' own cores, with a round trip of 2 ms or more, and their speeds varied. So plain
 sockets played the same requests on the same machines. They are a reference, not a cache: they get an ideal LRU's hits for free, keep
-one copy, and use no disk. The traffic is the mix, and each figure is one run. [The commands.](../../bench/README.md#from-several-machines)
+one copy, and use no disk. The traffic is the mix, and each figure is one run. [The commands.](../../docs/benchmarks.md#from-several-machines)
 
 The links are slower than the chunks' scale, so every wait is stretched, and the timeout with it.
 
