@@ -170,3 +170,32 @@ prompt, which goes to one placement group.
 A Put is moved only if its usual nodes lack room, and only to a layout with as many data pieces. It never waits for other writers' claims, which they can renew for an hour.
 
 This holds while most nodes have room. In a full pool every Put evicts something, and to send all of a tenant's to the few nodes with room would crowd their links.
+
+## What quotas isolate, and what they cost
+
+**Isolation.** `./dev test cluster -k three_poolfuls -rP` starts six nodes of 128 MiB, in memory and on loopback. One tenant fills 40% of
+the pool, and another writes three poolfuls under a quota of a quarter. Every Put was stored, and the first tenant lost nothing. The
+second ended at 99.0% of its limit with chunks of 4 MiB and 99.6% with chunks of 1 MiB, and what it was charged equalled what the nodes
+had given it.
+
+**Cost.** These are three runs of each case at aa2bc19, on a virtual machine of 32 AMD EPYC cores. The three cases ran side by side. The
+table has medians, with ranges, and [quotas.jsonl](results/quotas.jsonl) has every run.
+
+```sh
+./dev measure quotas meta --objects 2000000 --nodes 600 --lookups 60000 --puts 7500 --seconds 15
+./dev measure quotas replay --scale 0.2 --seconds 45 --seed 1    # and seeds 2 and 3
+```
+
+| | No quotas | 1,000 quotas, none reached | 1,000 quotas, evicting |
+|---|--:|--:|--:|
+| Lookup p99, ms | 18.1 (11.0 to 21.6) | 16.1 (13.7 to 16.4) | 15.7 (13.2 to 22.9) |
+| A metadata server's memory, bytes for each object | 183 | 201 | 198 |
+| p99 wait for a restore, ms | 677 (593 to 763) | 512 (511 to 728) | 489 (486 to 580) |
+
+The aim was that quotas add at most 10% to either p99. No cost shows, but **these runs are too noisy to prove that aim.** The three
+metadata benchmarks together nearly filled the machine, and the case without quotas starts measuring sooner, while the others are still
+setting up. A profile puts quotas at about a tenth of the work of the thread that makes a server's decisions. So a server that is
+already near its limit will feel them.
+
+In the first two rows all 1,000 tenants are busy. In the last, one tenant makes all the traffic and the other 999 are idle. Its quota in
+the last column is 80% of the pool, which cost 4 to 7 points of hit rate and so made its restores shorter.
