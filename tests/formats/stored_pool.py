@@ -19,8 +19,10 @@ from kept_memory import claim_for_this_machine
 
 FIXTURES = Path(__file__).parent / "fixtures"
 COMMITS = ("7b3d991", "3cd7f4d", "7bf192d")  # These could forget a Remove.
-RELEASES = (*COMMITS, "format2", "format3", "9484a8c", "4660a828")
-UNDATED = tuple(release for release in RELEASES if release != "format3")  # Their objects have no date.
+RELEASES = (*COMMITS, "format2", "format3", "9484a8c", "4660a828", "e8649735")
+UNDATED = tuple(
+    each for each in RELEASES if each not in ("format3", "e8649735")
+)  # Their objects have no date.
 ABSENT_NODE = "store-c"
 _MANIFEST = "manifest.json"
 _SECTOR = 4096

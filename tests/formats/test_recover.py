@@ -24,7 +24,7 @@ def test_a_refusal_leaves_the_format_as_it_was(load: Load, commit: str) -> None:
     assert fleet.dump_etcd()[RECORD] == stored
 
 
-@pytest.mark.parametrize("release", [RELEASES[0], RELEASES[-1]])
+@pytest.mark.parametrize("release", [RELEASES[0], *RELEASES[-2:]])
 def test_a_stopped_pool_is_recovered_whole(load: Load, release: str) -> None:
     pool = load(f"{release}-killed")
     fleet = pool.fleet
