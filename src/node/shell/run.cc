@@ -112,7 +112,7 @@ void FinishPuts(SharedNode& node, Duration back_within) {
 }
 
 // Keeps the node from joining its pool until its memory is ready for that one. Its heartbeats go on
-// meanwhile.
+// meanwhile, and another pool may win its choice, for which it then prepares anew.
 class Joiner {
  public:
   Joiner(MemoryKeeper& keeper, SharedNode& node, std::function<void()> stop)
@@ -128,8 +128,9 @@ class Joiner {
   bool MayJoin(PoolId pool) {
     if (loading_early_) return false;
     knows_pool_ = true;
-    if (thread_.joinable()) return pool == ready_for_;
-    if (keeper_.IsReadyFor(pool)) return true;
+    if (preparing_) return false;
+    if (thread_.joinable() ? pool == ready_for_ : keeper_.IsReadyFor(pool)) return true;
+    preparing_ = true;
     thread_ = std::jthread([this, pool] { Prepare(pool); });
     return false;
   }
@@ -161,7 +162,8 @@ class Joiner {
     status_ = keeper_.PrepareFor(pool, kept);
     node_.With([&](StorageNode& logic, Instant) {
       logic.RestoreMemory(std::move(kept));
-      if (status_.ok()) ready_for_ = pool;
+      ready_for_ = pool;
+      preparing_ = !status_.ok();  // After a failure, it joins none.
     });
     if (!status_.ok() && !absl::IsCancelled(status_)) stop_();
   }
@@ -170,6 +172,7 @@ class Joiner {
   SharedNode& node_;
   const std::function<void()> stop_;
   PoolId ready_for_{};
+  bool preparing_ = false;  // Under the node's lock.
   absl::Status status_;
   std::atomic<bool> knows_pool_ = false;
   bool loading_early_ = false;  // Under the node's lock.

@@ -24,10 +24,7 @@ absl::Status MemoryKeeper::Start(KeptMemory& kept) {
     lone = waiting_.front();
     waiting_.erase(waiting_.begin());
   }
-  // Of a pool's images, the first that loads is kept. One that may be forged must not displace a signed one.
-  std::ranges::sort(waiting_, std::greater(), [](const Found& found) {
-    return std::tuple(!found.verdict.unproven, found.verdict.last_used, found.written);
-  });
+  SortWaiting();
 
   uint64_t largest = 0;
   for (const Found& found : waiting_) largest = std::max(largest, found.bytes);
@@ -82,6 +79,13 @@ void MemoryKeeper::FindUnderOtherAddresses() {
   }
 }
 
+// Of a pool's images, the first that loads is kept. One that may be forged must not displace a signed one.
+void MemoryKeeper::SortWaiting() {
+  std::ranges::sort(waiting_, std::greater(), [](const Found& found) {
+    return std::tuple(!found.verdict.unproven, found.verdict.last_used, found.written);
+  });
+}
+
 bool MemoryKeeper::IsReadyFor(PoolId pool) const {
   return touched_ && (!loaded_ || loaded_->pool == pool) &&
          std::ranges::none_of(waiting_, [&](const Found& found) { return found.verdict.pool == pool; });
@@ -90,6 +94,11 @@ bool MemoryKeeper::IsReadyFor(PoolId pool) const {
 absl::Status MemoryKeeper::PrepareFor(PoolId pool, KeptMemory& kept) {
   const std::lock_guard lock(mutex_);
   if (stopping_) return absl::CancelledError("the node is stopping");
+  if (std::exchange(has_prepared_, true)) {  // This pool's image may have been put back, or passed over.
+    KVTARN_TRY(FindInOwnFolders());
+    FindUnderOtherAddresses();
+    SortWaiting();
+  }
   if (loaded_ && loaded_->pool != pool) KVTARN_TRY(PutBack(kept));
 
   std::string elsewhere = options_.memory_folder;

@@ -31,6 +31,7 @@ class MemoryKeeper {
   ImageSigners& signers() { return signers_; }
 
   // The node may join a pool if the first is true, or once the second has succeeded. That one blocks.
+  // After it, only another call of it can make the node ready for another pool.
   bool IsReadyFor(PoolId pool) const;
   absl::Status PrepareFor(PoolId pool, KeptMemory& kept);
 
@@ -56,6 +57,7 @@ class MemoryKeeper {
   ImageOwner Owner() const { return {options_.name, options_.identity.Tokens(), options_.born}; }
   absl::Status FindInOwnFolders();
   void FindUnderOtherAddresses();
+  void SortWaiting();
   absl::Status Take(const Found& found, KeptMemory& kept);
   // Returns whether the image was still there.
   bool TakePinned(KeptMemory& kept);
@@ -69,6 +71,7 @@ class MemoryKeeper {
   ImageSigners signers_{options_.identity};
   std::unique_ptr<Arena> arena_;
   bool touched_ = false;
+  bool has_prepared_ = false;
   std::vector<Found> waiting_;
   std::optional<MemoryImage> pinned_;  // The first of those.
   std::optional<ImageVerdict> loaded_;

@@ -1,0 +1,79 @@
+"""A node whose choice of pool changes while it prepares its memory never joins any pool.
+
+The node has kept memory. One of its three addresses leads to another pool. Its own servers are paused until it has
+begun to make room for that pool, which is after half a second. Passes if it is attached to some pool 45 s later, with all its
+objects if that is its own. With `control` they are not paused.
+"""
+
+import json
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+import kvtarn
+from harness import KIB, missing, run, save, start, wait_until
+from verdict import verdict
+
+NULL, folder = subprocess.DEVNULL, Path(tempfile.mkdtemp())
+OWN, OTHER = "127.0.0.1:7001,127.0.0.1:7002", "127.0.0.1:7003"
+
+
+def start_etcd(port: int) -> str:
+    url = f"http://127.0.0.1:{port}"
+    urls = [f"--listen-client-urls={url}", f"--advertise-client-urls={url}", f"--listen-peer-urls={url}0"]
+    subprocess.Popen(["etcd", f"--data-dir={folder}/{port}", *urls], stdout=NULL, stderr=NULL)
+    return url
+
+
+def start_meta(i: int, etcd: str) -> subprocess.Popen[str]:
+    flags = f"--listen=127.0.0.1:{7001 + i}", f"--etcd={etcd}", "--replicas=1"
+    return start("meta", f"--name=m{i}", *flags, stderr=NULL)
+
+
+def start_node(i: int, address: str, memory: str) -> subprocess.Popen[str]:
+    flags = f"--listen=127.0.0.1:{7100 + i}", f"--address={address}", f"--memory-dir={folder}/image{i}"
+    with (folder / f"log{i}").open("w") as log:
+        return start("node", f"--name=n{i}", f"--memory={memory}", *flags, stderr=log)
+
+
+def status(address: str) -> dict[str, Any]:
+    return dict(json.loads(run("status", "--json", f"--address={address}", code=None).stdout or "{}"))
+
+
+def is_attached(name: str, address: str) -> bool:
+    said = status(address)
+    nodes = said.get("nodes", ())
+    return bool(said.get("ready")) and any(
+        n["name"] == name and n["up"] and not n["unattached_shards"] for n in nodes
+    )
+
+
+own_etcd, other_etcd = start_etcd(2379), start_etcd(2479)
+metas = [start_meta(i, own_etcd) for i in range(2)]
+start_meta(2, other_etcd)
+node = start_node(0, OWN, "2GiB")
+start_node(1, OTHER, "16MiB")
+wait_until(lambda: is_attached("n0", OWN) and is_attached("n1", OTHER), "both pools")
+objects = save(kvtarn.Client(OWN), "k", 10, KIB)
+node.terminate()
+node.wait()
+
+paused = [] if "control" in sys.argv else metas
+for meta in paused:
+    meta.send_signal(signal.SIGSTOP)
+start_node(0, f"{OWN},{OTHER}", "2GiB")
+end = time.monotonic() + 30
+while paused and "putting it back" not in (folder / "log0").read_text() and time.monotonic() < end:
+    time.sleep(0.001)
+for meta in paused:
+    meta.send_signal(signal.SIGCONT)
+end = time.monotonic() + 45
+while not (joined := [each for each in (OWN, OTHER) if is_attached("n0", each)]) and time.monotonic() < end:
+    time.sleep(0.5)
+print((folder / "log0").read_text(), *(status(each)["problems"] for each in (OWN, OTHER)), sep="\n")
+lost = missing(kvtarn.Client(OWN), objects) if OWN in joined else []
+verdict(not joined or lost, f"it has joined {joined or 'no pool'}, and lost {len(lost)} of 10 objects")
