@@ -1,8 +1,8 @@
 """A node whose choice of pool changes while it prepares its memory never joins any pool.
 
-The node has kept memory. One of its three addresses leads to another pool. Its own servers are paused until it has
-begun to make room for that pool, which is after half a second. Passes if it is attached to some pool 45 s later, with all its
-objects if that is its own. With `control` they are not paused.
+The node has kept memory. One of its three addresses leads to another pool. Its own servers are paused until
+it has begun to make room for that pool, which is after half a second. Passes if it is attached to some pool
+45 s later, with all its objects if that is its own. With `control` they are not paused.
 """
 
 import json
