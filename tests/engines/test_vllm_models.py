@@ -26,8 +26,8 @@ class Case:
     model: str
     dtype: str
     groups: int
-    objects: int  # That a prompt of 1,400 tokens makes.
-    hit: int
+    objects: int  # That the whole chunks of a prompt of 1,400 tokens make,
+    hit: int  # and their tokens.
     first_flags: tuple[str, ...] = ()
     second_flags: tuple[str, ...] = ()
 
@@ -64,6 +64,11 @@ class Fleet:
         assert answer.cached_tokens == 0
         return answer
 
+    def tail(self, tokens: int) -> int:
+        """How many of these are in whole blocks after the last whole chunk, and are saved."""
+        block = self.first.block_tokens()
+        return tokens % CHUNK // block * block if self.case.has_tails else 0
+
     def agree(self, one: Answer, other: Answer) -> bool:
         """To within rounding. In bfloat16 that may change a token, and then nothing after it compares."""
         if self.case.dtype == "float32":
@@ -94,10 +99,12 @@ class TestEachModel:
     def test_a_second_server_restores_and_answers_as_it_would_have(self, fleet, shared_pool):
         prompt, before = new_prompt(1400, seed="restore"), shared_pool.status()["objects"]
         fleet.first.ask(prompt)
-        assert shared_pool.status()["objects"] == before + fleet.case.objects
-        assert fleet.first.metric("kvtarn_saved_objects_total") == fleet.case.objects
+        tail_blocks = fleet.tail(1400) // fleet.first.block_tokens()
+        objects = fleet.case.objects + tail_blocks * fleet.case.objects // (1400 // CHUNK)
+        assert shared_pool.status()["objects"] == before + objects
+        assert fleet.first.metric("kvtarn_saved_objects_total") == objects
         restored = fleet.second.ask(prompt)
-        assert restored.cached_tokens == fleet.case.hit
+        assert restored.cached_tokens == fleet.case.hit + fleet.tail(1400)
         assert fleet.agree(restored, fleet.afresh(prompt))
 
     def test_a_hit_ends_with_the_last_whole_block_unless_it_needs_a_checkpoint(self, fleet: Fleet) -> None:
@@ -133,7 +140,7 @@ class TestEachModel:
         ]:
             answer = server.ask(prompt[:length])
             hits.append(answer.cached_tokens)
-        assert hits[0] == 0 and hits[1] >= CHUNK and hits[2:] == [896 if fleet.case.has_tails else 768, 1536]
+        assert hits[0] == 0 and hits[1] >= CHUNK and hits[2:] == [768 + fleet.tail(1000), 1536]
         assert fleet.agree(answer, fleet.afresh(prompt))
 
     def test_an_answer_is_restored_unless_the_model_is_recurrent(self, fleet):
@@ -141,7 +148,7 @@ class TestEachModel:
         history += fleet.first.ask(history, max_tokens=200).tokens + new_prompt(9, seed="next turn")
         fleet.first.wait_for_saves()
         restored = fleet.second.ask(history)
-        hit = 3 * CHUNK + BLOCK * fleet.case.has_tails
+        hit = 3 * CHUNK + fleet.tail(3 * CHUNK + 179)  # An answer's last token has no state.
         assert restored.cached_tokens == (384 if fleet.case.model == "qwen3_next" else hit)
         assert fleet.agree(restored, fleet.afresh(history))
 

@@ -151,6 +151,14 @@ class Server(contextlib.AbstractContextManager):
         lines = [line for line in lines if line.startswith(f"vllm:{name}{{") and f'"{label}' in line]
         return sum(float(line.split()[-1]) for line in lines)
 
+    def block_tokens(self) -> int:
+        """vLLM chooses it, by the kind of attention and the processor."""
+        found = re.search(
+            r'cache_config_info.*[{,]block_size="(\d+)"', requests.get(f"{self.url}/metrics").text
+        )
+        assert found
+        return int(found[1])
+
     def cache_tokens(self) -> int:
         return int(re.search(r"KV cache size: ([\d,]+) tokens", self.log.read_text())[1].replace(",", ""))
 
