@@ -1,7 +1,6 @@
 #include "meta/lanes.h"
 
 #include "base/check.h"
-#include "net/trial.h"
 #include "wire/joint_lookups.h"
 
 namespace kvtarn::meta {
@@ -19,7 +18,7 @@ Key KeyOf(const wire::Inventory&) { return {}; }
 
 Duration LengthOf(const auto&) { return kItemTakes; }
 Duration LengthOf(const wire::Lookup& lookup) {
-  return kItemTakes + static_cast<int>(KeysIn(lookup) - 1) * (kFurtherKeyTakes + trial::Knob(4) * 1ns);
+  return kItemTakes + static_cast<int>(KeysIn(lookup) - 1) * kFurtherKeyTakes;
 }
 Duration LengthOf(const wire::Inventory& page) {
   return kItemTakes + page.replicas_size() * kOfferedReplicaTakes;

@@ -25,7 +25,6 @@ class MetaServer : public Actor {
   Instant Poll(Instant now) override;
 
   // Between these two it only says who it is, and leaves etcd alone. Call the first before any turn.
-  void Acknowledge() { replicator_.Acknowledge(); }
   void HoldBack() { held_back_ = true; }
   void Join(Instant now, std::vector<Address> held_addresses);  // See predecessors.h.
   Incarnation self() const { return replicator_.self(); }

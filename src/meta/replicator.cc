@@ -134,11 +134,6 @@ void Replicator::Advance(Instant now) {
   for (Address& asker : retirements_.Answer()) retire_askers_.push_back(std::move(asker));
 }
 
-void Replicator::Acknowledge() {
-  if (copies_ && copies_->Acknowledge())
-    peers_.Send({record(), record_store_.bytes(), !record_store_.can_swap(), stop_by_ != kNever, 0});
-}
-
 Instant Replicator::Flush(Instant now) {
   const bool heartbeat = peers_.Beat(now);
   review_due_ |= heartbeat;

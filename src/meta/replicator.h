@@ -57,7 +57,6 @@ class Replicator {
 
   // A turn ends with Advance, then the index's own work, then Flush, which returns when to end another.
   void Advance(Instant now);
-  void Acknowledge();
   Instant Flush(Instant now);
   // Those who asked for a retirement that is now recorded.
   std::vector<Address> TakeRetireAskers() { return std::exchange(retire_askers_, {}); }

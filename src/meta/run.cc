@@ -20,7 +20,6 @@
 #include "net/clock.h"
 #include "net/machine.h"
 #include "net/thread.h"
-#include "net/trial.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -77,13 +76,11 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   Random random(FreshSeed());
   config.machine = net::MachineId();
   config.lanes = std::clamp(net::UsableCores() / 2, 1, kMostLanes);
-  if (trial::Knob(7)) config.lanes = trial::Knob(7);
   asio::thread_pool backups(config.lanes);
   const auto apply = [&](std::packaged_task<void()> task) {
     asio::post(backups, [task = std::move(task)]() mutable { task(); });
   };
   MetaServer server(config, random, etcd, archive, apply, loop.StartWorkers(config.lanes));
-  trial::acknowledge = [&] { server.Acknowledge(); };
   ReadWallClock(server);
   SavedNames saved_names(options.etcd);
   const auto exchange_names = [&](Instant now) {

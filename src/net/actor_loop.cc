@@ -19,7 +19,6 @@
 #include "net/rejections.h"
 #include "net/stint_mail.h"
 #include "net/thread.h"
-#include "net/trial.h"
 #include "wire/frame.h"
 
 namespace kvtarn::net {
@@ -54,7 +53,6 @@ class ActorLoop::Impl {
   void Serve(Fd listener, int threads) {
     serving_ = true;
     if (threads == 0) threads = std::min(UsableCores() / 4, 2);
-    if (trial::Knob(6)) threads = trial::Knob(6);
     for (int i = 0; i < threads; ++i) {
       auto io = std::make_unique<asio::io_context>(1);
       Station& station = AddStation(*io);
@@ -140,7 +138,7 @@ class ActorLoop::Impl {
     const Address& onward = caller.hello.forward_to();
     const bool from_server = caller.hello.metadata_server() && caller.rights.unlimited();
     const bool own =
-        threads == 0 || ((from_server || stations_.front()->io_thread.size() < (trial::Knob(5) ? 0 : kOwnLines)) && onward.empty());
+        threads == 0 || ((from_server || stations_.front()->io_thread.size() < kOwnLines) && onward.empty());
     const size_t io_thread = own ? 0 : 1 + id % threads;
     Station& station = *stations_[io_thread];
     if (!onward.empty()) {
@@ -163,19 +161,12 @@ class ActorLoop::Impl {
 
   // From any thread. The turn is queued behind the events that are already due, so that it takes them all.
   void ScheduleTurn() {
-    if (turn_scheduled_.exchange(true)) return;
-    asio::post(io_, [this] { TakeTurnAfter(serving_ ? trial::Knob(8) : 0); });
-  }
-
-  void TakeTurnAfter(int polls) {
-    polls == 0 ? TakeTurn() : asio::post(io_, [=, this] { TakeTurnAfter(polls - 1); });
+    if (!turn_scheduled_.exchange(true)) asio::post(io_, [this] { TakeTurn(); });
   }
 
   void TakeTurn() {
     turn_scheduled_ = false;
     Instant now = Now();
-    int64_t* const row = serving_ ? trial::turn = trial::Row<0>() : trial::none;
-    row[1] = trial::Ns();
     const bool crowded = serving_ && lines_.size() >= kLinesOfACrowd;
     const size_t dropped = inbox_.Collect(now, /*heartbeats_wait=*/crowded);
     if (dropped > 0 || WaitOfWorkUnderWay(now) > kFarBehind) actor_->Overwhelmed(dropped);
@@ -185,24 +176,13 @@ class ActorLoop::Impl {
       for (; inbox_.Has(urgency) && now + actor_->Backlog() < end; now = Now())
         Receive(now, inbox_.Take(urgency));
       if (inbox_.Has(urgency)) ScheduleTurn();
-      if (urgency == kReplication && serving_ && trial::Knob(10) && trial::acknowledge) {
-        trial::acknowledge();
-        for (auto& [peer, batch] : actor_->outbox().Take()) Send(peer, *batch);
-        stint_mail_.Join([&](size_t io_thread) -> Shipment& { return stations_[io_thread]->shipment; });
-        Ship();
-      }
     }
     actor_->HasUnread(inbox_.WaitOfNodes(now) + WaitOfShipments(now));
-    row[2] = trial::Ns();
     const Instant wake = actor_->Poll(now);
-    row[3] = trial::Ns();
     for (auto& [peer, batch] : actor_->outbox().Take()) Send(peer, *batch);
     stint_mail_.Join([&](size_t io_thread) -> Shipment& { return stations_[io_thread]->shipment; });
-    row[4] = trial::Ns();
     Ship();
-    row[5] = trial::Ns();
     parsed_.reset();
-    row[6] = trial::Ns();
     WakeBy(crowded ? std::min(wake, now + kHeartbeatsWait) : wake);
   }
 
@@ -262,8 +242,6 @@ class ActorLoop::Impl {
     } else {
       batch.set_sender_host(batch.detoured() ? 0 : line.host);
       batch.set_sender_token(line.token);
-      if (batch.lookups_size() > 0) line.taken = trial::turn;
-      if (serving_) ++trial::turn[9];
       return actor_->Receive(now, line.peer, batch);
     }
     line.hung_up = true;
@@ -304,11 +282,6 @@ class ActorLoop::Impl {
 
   // The other threads' shipments go first, since this thread sends its own on the spot.
   void Ship() {
-    if (Station& own = *stations_.front(); trial::Knob(9) && !own.shipment.parcels.empty()) {
-      own.io_thread.Send(own.shipment);
-      own.shipment.parcels.clear();
-      own.shipment.frames.clear();
-    }
     for (auto next = stations_.rbegin(); next != stations_.rend(); ++next) {
       Station& station = **next;
       Shipment& shipment = station.shipment;

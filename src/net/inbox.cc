@@ -7,7 +7,6 @@
 #include "base/timing.h"
 #include "net/portions.h"
 #include "net/seats.h"
-#include "net/trial.h"
 
 namespace kvtarn::net {
 namespace {
@@ -104,10 +103,6 @@ void Inbox::Add(const LinePtr& line, std::string_view frame) {
   // A status is dear, and a queue of them would hold up the nodes' heartbeats.
   Urgency urgency = line->rights.monitors() ? kMonitoring : UrgencyOf(frame);
   if (urgency == kLookupsUnderWay && !MayPass(*line)) urgency = kNewLookups;
-  if (urgency == kLookupsUnderWay || urgency == kNewLookups) {
-    line->taken = line->released = nullptr;
-    line->arrived = trial::Ns();
-  }
   const bool impostor = urgency <= kNodesWork && !line->rights.unlimited();
   Add({line, impostor ? kNewPuts : urgency, /*ended=*/false, frame.size()}, frame);
 }

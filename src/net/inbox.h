@@ -55,7 +55,6 @@ struct Line {
   uint64_t host = 0;                   // For Message.sender_host.
   bool from_server = false;            // Another metadata server has opened it.
   std::shared_ptr<Buffered> buffered;  // Null unless the peer called with a narrow token.
-  mutable int64_t arrived = 0, *taken = nullptr, *released = nullptr;
   std::vector<Address> pinned;         // If it was dialled by a name: for Actor::Dialled.
 };
 

@@ -4,7 +4,6 @@
 #include "net/clock.h"
 #include "net/handshake.h"
 #include "net/seats.h"
-#include "net/trial.h"
 #include "wire/frame.h"
 #include "wire/pinned.h"
 
@@ -151,14 +150,6 @@ void IoThread::Send(const Shipment& shipment) {
       continue;
     }
     const size_t sent = link->open && !link->sending ? link->stream->WriteNow(frames) : 0;
-    if (const Line& each = *link->line; each.arrived != 0 && each.taken != nullptr && each.released != nullptr) {
-      const int64_t *taken = each.taken, *released = each.released;
-      int64_t* row = trial::Row<1>();
-      row[1] = std::exchange(each.arrived, 0);
-      if (taken != nullptr) row[2] = taken[1], row[3] = taken[5];
-      if (released != nullptr) row[4] = released[1], row[5] = released[4];
-      row[6] = trial::Ns();
-    }
     link->unsent.append(frames, sent);
     if (sent < frames.size() && !Recount(*link)) link->stream->Abort();
     StartSending(link);

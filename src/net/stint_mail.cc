@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/check.h"
-#include "net/trial.h"
 #include "wire/frame.h"
 
 namespace kvtarn::net {
@@ -29,7 +28,6 @@ void StintMail::Encode(size_t stint, Outbox& outbox, const absl::flat_hash_map<A
 
 void StintMail::Add(size_t stint, const Line& line, wire::Message& batch) {
   auto& [parts, bytes] = bags_[stint];
-  if (batch.lookup_answers_size() > 0) line.released = trial::turn;
   line.rights.Sign(batch);
   const size_t begin = bytes.size();
   batch.AppendToString(&bytes);

@@ -151,17 +151,6 @@ bool Copies::Advance(Instant now) {
   return ready_for_change;
 }
 
-bool Copies::Acknowledge() {
-  bool any = false;
-  for (uint32_t i = 0; i < copies_.size(); ++i) {
-    const Incarnation leader = record_.shards[i].leader;
-    if (copies_[i].leader || !copies_[i].backup || !copies_[i].backup->ack_due() || peers_.Gone(leader)) continue;
-    copies_[i].backup->Acknowledge(*peers_.FrameTo(leader).add_acks());
-    any = true;
-  }
-  return any;
-}
-
 bool Copies::Flush(Instant now, bool heartbeat) {
   bool more = false;
   int64_t budget_bytes = wire::kMaxFrameBytes / 4;

@@ -26,7 +26,6 @@ class Copies : public ShardLog {
   // done, and returns whether some shard is now ready for a change in the record.
   bool Advance(Instant now);
   // Returns whether there is more to do at once.
-  bool Acknowledge();
   bool Flush(Instant now, bool heartbeat);
 
   // For the rounds of leaders that may have no backup: see LeaderLog.
