@@ -160,8 +160,11 @@ class ActorLoop::Impl {
   }
 
   // From any thread. The turn is queued behind the events that are already due, so that it takes them all.
+  // Asio puts ready sockets behind what has been posted meanwhile, and a busy server's next turn is posted
+  // during this one. So it goes to the back once more, or the other servers' frames would wait a turn unread.
   void ScheduleTurn() {
-    if (!turn_scheduled_.exchange(true)) asio::post(io_, [this] { TakeTurn(); });
+    if (turn_scheduled_.exchange(true)) return;
+    asio::post(io_, [this] { serving_ ? asio::post(io_, [this] { TakeTurn(); }) : TakeTurn(); });
   }
 
   void TakeTurn() {

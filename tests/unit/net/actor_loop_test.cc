@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <filesystem>
 #include <latch>
@@ -124,6 +125,63 @@ TEST(ActorLoop, SaysHowLongTheNodesFramesHaveWaited) {
   SlowServer server;
   server.Serve(frame);
   EXPECT_GE(server.most_unread, 2ms);
+}
+
+int UnreadBytesOfSockets() {
+  int total = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    int bytes = 0;
+    std::error_code closed;
+    if (entry.is_socket(closed)) ioctl(std::stoi(entry.path().filename()), FIONREAD, &bytes);
+    total += bytes;
+  }
+  return total;
+}
+
+// One frame uses up its queue's part of a turn, so two requests that come together take two turns.
+struct BusyServer : Greeter {
+  void Receive(Instant, const Address&, const wire::Message& message) override {
+    frames += message.has_replication() ? 'L' : 'r';
+    backlog += 1h;
+  }
+  Duration Backlog() const override { return backlog; }
+  Instant Poll(Instant) override {
+    if (std::exchange(backlog, 0s) == 0s) return kNever;
+    frames += '|';
+    after_turn(++turns);
+    return kNever;
+  }
+
+  std::function<void(int turn)> after_turn;
+  std::string frames;  // A log's frame is L, and a request r. A bar ends each turn.
+  Duration backlog{};
+  int turns = 0;
+};
+
+TEST(ActorLoop, ABusyServerTakesAFrameInTheTurnAfterTheOneInWhichItCame) {
+  Fd listener = *Listen("127.0.0.1:0");
+  const Address address = "127.0.0.1:" + std::to_string(LocalPort(listener));
+  BusyServer server;
+  Greeter caller;
+  caller.peer = address;
+  ActorLoop serving({}), calling({});
+  const auto deliver = [&](const wire::Message& frame) {
+    const int unread = UnreadBytesOfSockets();
+    calling.Post([&, frame](Instant) { caller.outbox().To(address).CopyFrom(frame); });
+    while (UnreadBytesOfSockets() <= unread) std::this_thread::yield();
+  };
+  wire::Message request, log;
+  request.mutable_map_request();
+  log.mutable_replication();
+  server.after_turn = [&](int turn) {
+    if (turn == 1) deliver(request), deliver(request);
+    if (turn == 2) deliver(log);
+    if (turn == 3) serving.Stop(), calling.Stop();
+  };
+  serving.Serve(std::move(listener), 1);
+  const std::jthread thread([&] { calling.Run(caller); });
+  serving.Run(server);
+  EXPECT_EQ(server.frames, "r|r|Lr|");
 }
 
 constexpr int kStints = 3;
