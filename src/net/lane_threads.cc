@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/check.h"
+#include "net/clock.h"
 #include "net/thread.h"
 
 namespace kvtarn::net {
@@ -10,6 +11,9 @@ namespace {
 
 // Less work than this, in all, is done before another thread could wake.
 constexpr Duration kWorthSharing = 60us;
+// The caller mostly waits for less than this, and the time that it took to wake would add to every turn. The
+// other threads sleep at once, since they are idle for most of each turn (journal/full-turns.md).
+constexpr Duration kLongestSpin = 300us;
 
 }  // namespace
 
@@ -39,7 +43,14 @@ void LaneThreads::Run(std::span<Stint* const> stints, absl::FunctionRef<void(siz
   for (const size_t place : offered) {
     if (State state = kOffered; posts_[place].state.compare_exchange_strong(state, kIdle)) work(place);
   }
-  for (const size_t place : offered) posts_[place].state.wait(kBusy);
+  if (offered.empty()) return;
+  // It does not yield, which on a busy machine would give the core away for milliseconds.
+  const Instant spins_until = Now() + kLongestSpin;
+  for (const size_t place : offered) {
+    while (posts_[place].state == kBusy) {
+      if (Now() >= spins_until) posts_[place].state.wait(kBusy);
+    }
+  }
 }
 
 void LaneThreads::Post::Tell(State news) {
