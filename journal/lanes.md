@@ -1,5 +1,7 @@
 # Several deciding threads in a metadata server
 
+Since 0.6.0 only the server's own thread spins. [A later entry](full-turns.md#a-regression-and-two-changes) says why, and where the time that is unexplained here goes.
+
 **Problem.** One thread decided everything. At 120,000 reads and 15,000 Puts a second, with 1,800 nodes, lookup p99 was 26 to 39 ms with `--bare --plain-keys`, and 157 to 842 ms with the default load. The aim is 5.
 
 **No single cheap change would do.** In a profile of that thread, on busy cores, its turns took 717 ms of each second. Lookups were 252, what nodes send 154, and signing and encoding 95. Parsing was about 20, and

@@ -1,6 +1,6 @@
 # Lookups that wait for no turn
 
-**Quick rounds have not shipped.** At the target's load they made lookups four times as slow ([below](#at-the-full-load)). The branch `quick-rounds` has them, with their model and tests. The lanes, the prefetch and the audit shipped in 0.6.0.
+**Quick rounds have not shipped.** At the target's load they made lookups four times as slow ([below](#at-the-full-load)). Commit 00626483 has them, with their model and tests, and 0a386527 took them out. The lanes, the prefetch and the audit shipped in 0.6.0.
 
 **Problem.** At the target's load a lookup took 4 ms at the median and 8 to 11 ms at p99, on 32 cores. That misses vLLM's step of 3 ms, and a restore pays it twice.
 Timers in the servers showed why: a lookup waited out about seven turns of their loops, and the turns were full of Puts, evictions and heartbeats. Its own work was a few percent of that.
@@ -13,7 +13,7 @@ These figures are from a prototype that left out safety, at half the target's lo
 | | Lookup p50 / p99, ms | |
 |---|---|---|
 | Release 0.5.0 | 3.2 / 9.6 | |
-| Lanes that do not spin | 3.6 / 7.2 | 28% less processor time. **Shipped.** |
+| Lanes that do not spin | 3.6 / 7.2 | 28% less processor time. **Shipped,** but it [cost time on idle cores](full-turns.md#a-regression-and-two-changes), so the server's own thread spins again. |
 | Prefetching all of a joint lookup's keys | 3.1 / 5.6 | **Shipped.** |
 | Shorter slices; a half-turn for lookups; backups that acknowledge first | 3.6 / 6.8; 4.8 / 8.2; 3.3 / 8.3 | No gain. |
 | No round, as with a lease for the leader | 1.6 / 4.1 | Clocks would decide who leads, and an heir would wait out the lease. |

@@ -1,5 +1,8 @@
 # What paces a rebuild, and a rack's repair again
 
+**The [three changes](#three-changes) shipped in 0.6.0** (29be824d). They were first made in b32ecbc, which was [set aside](set-aside.md). The benchmark's shuffle of racks is in the tree too. The separate commits named below were not kept.
+Awaiting more pages [did not ship](full-turns.md#the-rebuild), and its code was not kept. A rebuild of 30 million objects still refuses Puts for over a minute.
+
 **Problem.** At 30 million objects the aims are 20 s for a rebuild from the nodes, and 60 s for a rack's repair. At 509b2c45 a rebuild under load took 127 s,
 and 2.79 of 3.75 million pieces were repaired after 101 s. **Both aims are still missed, and neither was measured again at that size.**
 
