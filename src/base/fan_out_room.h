@@ -1,7 +1,10 @@
-// How much of a node's memory fan-out copies may take. The node enforces it, and leaders do not ask for more.
+// How much of a node's memory fan-out copies may take, and for how long. The node enforces it, and leaders do
+// not ask for more.
 #pragma once
 
 #include <cstdint>
+
+#include "base/timing.h"
 
 namespace kvtarn {
 
@@ -14,5 +17,9 @@ constexpr uint64_t FanOutRoom(uint64_t memory_bytes) { return memory_bytes / 2; 
 constexpr uint64_t FanOutRoom(uint64_t memory_bytes, uint64_t tenant) {
   return tenant == 0 ? FanOutRoom(memory_bytes) : memory_bytes / 32;
 }
+
+// The longest that a copy stays with no reader. Its memory is wiped within another Timing::max_lease, and
+// together they must be well within the bound of docs/erasure.md.
+inline Duration LongestCopyLife(const Timing& timing) { return timing.max_lease * 3 / 2; }
 
 }  // namespace kvtarn

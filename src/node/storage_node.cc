@@ -371,7 +371,9 @@ Instant StorageNode::Poll(Instant now) {
   const Instant drainer_due = taking_up() || ssd_.opening() ? kNever : drainer_.Poll(now);
   Instant next =
       std::min({ssd_due, drainer_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict))});
-  if (!outbox().batches().empty() || reservation_queue_.size() > 0 || drainer_.draining()) rest_.Stir();
+  if (!outbox().batches().empty() || reservation_queue_.size() > 0 || drainer_.draining() ||
+      relays_.bytes() > 0)
+    rest_.Stir();
   if (rest_.Review(now) && ssd_.idle()) {
     KVTARN_REACHED("node_rests");
   } else {

@@ -4,8 +4,22 @@
 
 #include "base/fan_out_room.h"
 #include "base/probe.h"
+#include "peer/order/gauge.h"
 
 namespace kvtarn::node {
+namespace {
+
+// If a node's children each fetch a prompt again whenever they have dropped it, that takes a sixth of its
+// link at most, since a plan's pace is half a link's.
+constexpr int kLifeOverFeedingTime = 3;
+
+Duration FeedingTime(const CopyPlan& plan, const Object& object) {
+  if (!plan.passes_on || plan.bytes_per_s == 0) return 0s;
+  const uint64_t children = std::max(object.data_pieces, 2U);
+  return order::TimeToCarry(children * object.piece_bytes(), static_cast<double>(plan.bytes_per_s));
+}
+
+}  // namespace
 
 // It hands out a copy's bytes as they arrive, and pins only those that it has handed out.
 class Relays::Relay final : public Source {
@@ -87,6 +101,7 @@ std::unique_ptr<Source> Relays::Open(Instant now, const wire::Read& request, con
 
 void Relays::Poll(Instant now, bool draining, bool may_displace) {
   needs_poll_ = false;
+  draining_ = draining;
   may_displace_ = may_displace;
   for (auto it = fetching_.begin(); it != fetching_.end();) {
     Copy& copy = it->second;
@@ -110,10 +125,10 @@ void Relays::Poll(Instant now, bool draining, bool may_displace) {
     it = fetching_.erase(it);
   }
   for (auto it = unsupplied_.begin(); it != unsupplied_.end();)
-    it = Supply(now, *it->second, draining) ? unsupplied_.erase(it) : std::next(it);
+    it = Supply(now, *it->second) ? unsupplied_.erase(it) : std::next(it);
 }
 
-bool Relays::Supply(Instant now, Relay& reader, bool draining) {
+bool Relays::Supply(Instant now, Relay& reader) {
   const auto refuse = [&](wire::TransferStatus status) {
     KVTARN_REACHED("relay_aborted");
     reader.failure = status;
@@ -136,7 +151,7 @@ bool Relays::Supply(Instant now, Relay& reader, bool draining) {
   const size_t level = std::min(plan.relays_above, kLevels - 1);
   const uint64_t room = FanOutRoom(context_.table.memory().capacity_bytes(), plan.tenant);
   const uint64_t bytes = object.piece_bytes();
-  if (draining || bytes > room) return refuse(wire::BUSY);
+  if (draining_ || bytes > room) return refuse(wire::BUSY);
   if (!may_displace_ && bytes > bytes_ + context_.table.memory().free_bytes()) return refuse(wire::BUSY);
   // These two wait for fetches that are under way, which end. The server's own readers leave half the room to
   // other nodes, or two nodes could each be full of fetches that wait for the other.
@@ -164,7 +179,15 @@ bool Relays::Supply(Instant now, Relay& reader, bool draining) {
   auto fetch = std::make_unique<RelayFetch>(context_, plan, std::move(reservation), reader.request,
                                             reader.opened_at, reader.party, reader.hearsay);
   fetch->Poll(now);
-  fetching_.emplace(reader.id(), Copy{reader.id(), payer, bytes, level, now, std::move(fetch)});
+  fetching_.emplace(reader.id(), Copy{.id = reader.id(),
+                                      .payer = payer,
+                                      .bytes = bytes,
+                                      .level = level,
+                                      .used = now,
+                                      .prompt = {object.key.name_space, object.group},
+                                      .feeding_time = FeedingTime(plan, object),
+                                      .plan_expires = plan.expires,
+                                      .fetch = std::move(fetch)});
   return true;
 }
 
@@ -188,6 +211,34 @@ bool Relays::MakeRoom(Party payer, uint64_t bytes, Interest spared) {
     Release(*it);
     it = sealed_.erase(it);
   }
+}
+
+// The readers of a prompt that is steadily popular come far apart in the lower branches of its trees. So a
+// copy that others may fetch stays in proportion to what its prompt costs to send again. A quota is charged
+// only until a short life after the copy's plan, and a drain waits for every copy.
+void Relays::DropIdle(Instant now) {
+  absl::flat_hash_map<decltype(Copy::prompt), Duration> feeding_times;
+  for (const Copy& copy : sealed_) feeding_times[copy.prompt] += copy.feeding_time;
+  const Duration short_life = context_.timing.FanOutCopyLife();
+  for (Copy& copy : sealed_) {
+    Replica* replica = context_.table.Find(copy.id);
+    if (replica == nullptr) continue;
+    const bool in_use = replica->pins > 0 || HasReaders(copy.id, Interest::kWaiting);
+    copy.used = in_use ? now : std::max(copy.used, replica->last_used);
+    if (replica->state != ReplicaState::kSealed || now - copy.used < short_life) continue;
+    const Duration life =
+        std::min(kLifeOverFeedingTime * feeding_times[copy.prompt], LongestCopyLife(context_.timing));
+    const bool may_stay = copy.feeding_time > 0s && !draining_ && now < copy.plan_expires + short_life;
+    if (may_stay && now - copy.used < life && !KVTARN_MUTANT("long_prompts_copy_is_dropped_soon")) continue;
+    KVTARN_REACHED("fan_out_copy_dropped");
+    context_.table.Drop(*replica);
+  }
+  std::erase_if(sealed_, [&](const Copy& copy) {
+    // One that a verdict has freed may be on its way again already.
+    const bool gone = context_.table.Find(copy.id) == nullptr || fetching_.contains(copy.id);
+    if (gone) Release(copy);
+    return gone;
+  });
 }
 
 void Relays::Fail(Instant now, ReplicaId id, wire::TransferStatus status) {
@@ -227,23 +278,7 @@ void Relays::Tick(Instant now, uint64_t link_bytes_per_s) {
       continue;
     reservation_queue_.Cancel(*replica);
   }
-
-  for (Copy& copy : sealed_) {
-    Replica* replica = context_.table.Find(copy.id);
-    if (replica == nullptr) continue;
-    const bool in_use = replica->pins > 0 || HasReaders(copy.id, Interest::kWaiting);
-    copy.used = in_use ? now : std::max(copy.used, replica->last_used);
-    if (replica->state != ReplicaState::kSealed || now - copy.used < timing.FanOutCopyLife()) continue;
-    KVTARN_REACHED("fan_out_copy_dropped");
-    context_.table.Drop(*replica);
-  }
-  std::erase_if(sealed_, [&](const Copy& copy) {
-    // One that a verdict has freed may be on its way again already.
-    const bool gone = context_.table.Find(copy.id) == nullptr || fetching_.contains(copy.id);
-    if (gone) Release(copy);
-    return gone;
-  });
-
+  DropIdle(now);
   absl::erase_if(failures_, [&](const auto& entry) { return entry.second.until <= now; });
 }
 

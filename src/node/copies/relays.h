@@ -72,12 +72,16 @@ class Relays {
     uint64_t bytes;
     size_t level;
     Instant used;
+    std::pair<NamespaceId, GroupId> prompt;
+    Duration feeding_time;  // To send it to all its children, at its plan's pace. A leaf has none.
+    Instant plan_expires;
     std::unique_ptr<RelayFetch> fetch;  // Until it has ended.
   };
 
   // Returns whether the reader has no more to wait for from this.
-  bool Supply(Instant now, Relay& reader, bool draining);
+  bool Supply(Instant now, Relay& reader);
   bool MakeRoom(Party payer, uint64_t bytes, Interest spared);
+  void DropIdle(Instant now);
   void Fail(Instant now, ReplicaId id, wire::TransferStatus status);
   void Release(const Copy& copy);
   bool HasReaders(ReplicaId id, Interest least = Interest::kAnnounced) const;
@@ -100,7 +104,8 @@ class Relays {
   absl::btree_map<uint64_t, Relay*> unsupplied_;
   uint64_t opened_ = 0;
   bool needs_poll_ = false;
-  bool may_displace_ = true;  // As of the last Poll.
+  bool draining_ = false;  // These two are as of the last Poll.
+  bool may_displace_ = true;
 };
 
 }  // namespace kvtarn::node

@@ -298,6 +298,7 @@ TEST_F(FanOutTest, CopiesAreForgottenWhenDemandEndsAndNeverCountAsReplicas) {
   const auto old_copies = Parents();
   Pass(timing_.fan_out_idle * 5 / 4);
   EXPECT_FALSE(Read(1, Name(kNodes - 1)).locations(0).relay());
+  Pass(timing_.max_lease);
   for (int i = 0; i < kNodes; ++i) EXPECT_FALSE(old_copies.contains(Read(1, Name(i)).locations(0).replica()));
 }
 

@@ -169,6 +169,49 @@ TEST_F(RelayTest, ACopyStaysWhileItIsReadAndThenGoesUnasked) {
   EXPECT_EQ(sent_.copy_progress_size() + sent_.verdict_requests_size(), 0);
 }
 
+class IdleRelayTest : public RelayTest {
+ protected:
+  // Fetches object n, which would take 2 s to send to this node's children.
+  void Fetch(uint64_t n, uint64_t group, Duration term, bool passes_on = true) {
+    Plan(n, [&](wire::Plan& plan) {
+      plan.mutable_object()->set_group(group);
+      plan.set_bytes_per_s(kQuarter);
+      plan.set_term_us(ToMicros(term));
+      plan.mutable_relays(0)->set_passes_on(passes_on);
+    });
+    Ask(n).reset();
+    while (Part().request.offset() + Part().request.length() < kQuarter)
+      End(wire::OK, n, Part().request.length());
+    End(wire::OK, n, Part().request.length());
+  }
+
+  void ExpectCopiesToStayFor(Duration life) {
+    const uint64_t held = Stats().memory_used_bytes();
+    ASSERT_GT(held, 0);
+    Pass(life - 500ms);
+    EXPECT_EQ(Stats().memory_used_bytes(), held);
+    Pass(1s);
+    EXPECT_EQ(Stats().memory_used_bytes(), 0);
+  }
+};
+
+TEST_F(IdleRelayTest, ACopyStaysInProportionToItsOwnPrompt) {
+  for (uint64_t n = 1; n <= 2; ++n) Fetch(n, /*group=*/n, timing_.LongestPlan());
+  ExpectCopiesToStayFor(6s);
+  for (uint64_t n = 3; n <= 4; ++n) Fetch(n, /*group=*/3, timing_.LongestPlan());
+  ExpectCopiesToStayFor(12s);
+}
+
+TEST_F(IdleRelayTest, ALeafsCopyGoesSoon) {
+  Fetch(1, /*group=*/1, timing_.LongestPlan(), /*passes_on=*/false);
+  ExpectCopiesToStayFor(timing_.FanOutCopyLife());
+}
+
+TEST_F(IdleRelayTest, ACopyStaysNoLongerThanAQuotaIsChargedForIt) {
+  for (uint64_t n = 1; n <= 2; ++n) Fetch(n, /*group=*/1, /*term=*/2s);
+  ExpectCopiesToStayFor(2s + timing_.FanOutCopyLife());
+}
+
 TEST_F(RelayTest, APromptLargerThanTheRoomPassesThroughHalfTheMemory) {
   std::vector<std::unique_ptr<Source>> readings;
   for (uint64_t n = 1; n <= 8; ++n) {

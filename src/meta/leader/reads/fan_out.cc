@@ -67,7 +67,10 @@ FanOut::HotObject* FanOut::CountReader(const Record& record, const wire::Lookup&
     // The readers of a branch that has broken come back together, however long after the crowd began.
     if (request.failed_relay() != 0) return CrowdOf(object);
     if (!readers_node || !CanRelay(leadership_.fleet(), *readers_node)) return nullptr;
-    const auto has_copy_at_home = [&](const Tree& tree) { return tree.members.contains(*readers_node); };
+    const auto has_copy_at_home = [&](const Tree& tree) {
+      const auto member = tree.members.find(*readers_node);
+      return member != tree.members.end() && IsInUse(member->second);
+    };
     const bool at_home = found != hot_.end() && std::ranges::any_of(found->second.trees, has_copy_at_home);
     return at_home ? &found->second : nullptr;
   }
@@ -231,6 +234,10 @@ FanOut::Relay FanOut::Add(const Way& way, NodeId node, Relay parent) {
   return node;
 }
 
+bool FanOut::IsInUse(const Member& member) const {
+  return leadership_.now() - member.used < leadership_.timing().fan_out_idle;
+}
+
 bool FanOut::IsHolder(const Way& way, NodeId node) const { return std::ranges::count(way.holders, node) > 0; }
 
 bool FanOut::CanCopyTo(const Way& way, NodeId id) const {
@@ -269,11 +276,22 @@ void FanOut::BeginPlan(const Object& object, const wire::Lookup& request, const 
 }
 
 // A relay that has failed is left out, so that its child turns to its parent.
+//
+// Under a new name a copy would be fetched again. So one that others may fetch keeps its name for as long as
+// its node may keep it after this reader's lease, though not beyond the plan, for which a quota is charged.
 void FanOut::AddToPlan(const Way& way, NodeId first) {
+  const Timing& timing = leadership_.timing();
+  const Duration inner_term =
+      KVTARN_MUTANT("idle_relay_is_renamed")
+          ? timing.fan_out_idle
+          : std::min(timing.max_lease + LongestCopyLife(timing), FromMicros(way.readers_plan.term_us()));
   for (Relay next = first; next;) {
     const NodeId id = *next;
     Member& member = way.tree.members.at(id);
+    const bool passes_on = id != first || way.plan.InnerPlaceOf(id);
     member.used = leadership_.now();
+    member.kept_until =
+        std::max(member.kept_until, member.used + std::max(timing.fan_out_idle, passes_on ? inner_term : 0s));
     next = member.parent;
     const Node& node = leadership_.fleet()[id];
     if (!CanRelay(leadership_.fleet(), id)) continue;
@@ -282,7 +300,7 @@ void FanOut::AddToPlan(const Way& way, NodeId first) {
     place.set_node(node.address);
     place.set_replica(Raw(member.copy));
     place.set_stamp(node.stamp);
-    place.set_passes_on(id != first || way.plan.InnerPlaceOf(id));
+    place.set_passes_on(passes_on);
   }
 }
 
@@ -293,11 +311,13 @@ Instant FanOut::Poll() {
   if (now < next_sweep_) return next_sweep_;
   const Duration idle = leadership_.timing().fan_out_idle;
   for (auto it = hot_.begin(); it != hot_.end();) {
-    // It outlasts its copies, since their readers may take long to find that one has failed.
+    // Its readers may take long to find that a copy has failed.
     bool in_use = now - it->second.demand.last_read_at < leadership_.timing().max_lease;
     for (Tree& tree : it->second.trees) {
-      absl::erase_if(tree.members, [&](const auto& member) { return now - member.second.used >= idle; });
-      in_use |= !tree.members.empty();
+      absl::erase_if(tree.members, [&](const auto& member) {
+        in_use |= IsInUse(member.second);
+        return now >= member.second.kept_until;
+      });
     }
     if (!in_use) hot_shares_.GiveBack(it->second.tenant);
     const auto swept = it++;

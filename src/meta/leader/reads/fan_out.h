@@ -39,11 +39,12 @@ class FanOut {
  private:
   // A node that has a copy. None stands for the replicas.
   using Relay = std::optional<NodeId>;
-  // It is made after its parent, and never used later than that. So no line has a loop or a gap.
+  // It is made after its parent, and is never kept longer than that. So no line has a loop or a gap.
   struct Member {
     ReplicaId copy;
     Relay parent;
     Instant used;
+    Instant kept_until = {};
   };
   // The part of a TreePlan that is in use, for one piece.
   struct Tree {
@@ -84,6 +85,7 @@ class FanOut {
   // Returns `parent` if there is to be no copy.
   Relay Add(const Way& way, NodeId node, Relay parent);
 
+  bool IsInUse(const Member& member) const;
   bool IsHolder(const Way& way, NodeId node) const;
   bool CanCopyTo(const Way& way, NodeId node) const;
   bool QuotaAllowsCopy(const Object& object) const;

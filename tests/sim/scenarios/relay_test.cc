@@ -1,0 +1,75 @@
+// How long relays keep their copies (docs/fan-out.md).
+#include "base/fan_out_room.h"
+#include "sim/scenarios/scenario.h"
+
+namespace kvtarn::sim {
+namespace {
+
+class Relaying : public Scenario {
+ protected:
+  static constexpr uint32_t kLongPromptBytes = 4'000'000;  // Over six seconds at a crowd's pace.
+  static constexpr size_t kReaders = 16;
+
+  Item SavedInNewPool(uint32_t size_bytes) {
+    Boot({.metas = 1,
+          .nodes = 16,
+          .racks = 0,
+          .clients = 1,
+          .replicas = 0,
+          .object_bytes = size_bytes,
+          .memory_bytes = uint64_t{8} * size_bytes,
+          .link_bytes_per_s = 2000});
+    return Saved();
+  }
+
+  void ReadInCrowd(const Item& item) {
+    size_t restored = 0;
+    for (size_t reader = 0; reader < kReaders; ++reader)
+      client().Restore({item}, 20s, [&](const ReadResult& result) { restored += result.count; });
+    ASSERT_TRUE(RunUntil([&] { return restored == kReaders; }));
+  }
+
+  uint64_t Total(uint64_t (wire::NodeStats::*figure)() const) {
+    uint64_t total = 0;
+    for (const NodeHost& node : world().nodes) total += (node.Stats().*figure)();
+    return total;
+  }
+  uint64_t BytesReceived() { return Total(&wire::NodeStats::payload_bytes_received); }
+  uint64_t BytesHeld() { return Total(&wire::NodeStats::memory_used_bytes); }
+};
+
+TEST_F(Relaying, ALongPromptCrossesItsTreesOnceThoughItsReadersComeFarApart) {
+  const Item item = SavedInNewPool(kLongPromptBytes);
+  const uint64_t stored = BytesReceived();
+  ReadInCrowd(item);
+  const uint64_t relayed = BytesReceived();
+  ASSERT_GT(relayed, stored);
+  for (int again = 0; again < 3; ++again) {
+    RunFor(2 * kTiming.FanOutCopyLife());
+    ReadInCrowd(item);
+  }
+  EXPECT_EQ(BytesReceived(), relayed);
+}
+
+TEST_F(Relaying, TheCopiesOfARemovedPromptGoInTimeFromNodesThatHaveNothingElseToDo) {
+  const Item item = SavedInNewPool(kLongPromptBytes);
+  ReadInCrowd(item);
+  const Instant read_at = client().Now();
+  ASSERT_TRUE(world().ConfirmsRemove(client(), item));
+  RunFor(LongestCopyLife(kTiming) - 1s);
+  EXPECT_GT(BytesHeld(), 0);
+  RunFor(read_at + Guarded(LongestCopyLife(kTiming)) + kTiming.resend - client().Now());
+  EXPECT_EQ(BytesHeld(), 0);
+}
+
+TEST_F(Relaying, AShortPromptsCopiesGoSoon) {
+  const Item item = SavedInNewPool(kLongPromptBytes / 10);
+  const uint64_t stored = BytesHeld();
+  ReadInCrowd(item);
+  ASSERT_GT(BytesHeld(), stored);
+  RunFor(kTiming.FanOutCopyLife() + kTiming.resend);
+  EXPECT_EQ(BytesHeld(), stored);
+}
+
+}  // namespace
+}  // namespace kvtarn::sim
