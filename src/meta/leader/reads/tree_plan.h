@@ -51,8 +51,12 @@ class TreePlan {
 
   // Leaves that come one after another share their parents. There is room for every other node to be one, and
   // any more are dealt out evenly, from the bottom.
-  Place ParentOfLeaf(uint32_t leaf) const {
+  Place ParentOfLeaf(uint32_t leaf, uint32_t spread = 1) const {
     const auto inner = static_cast<uint32_t>((roster_.nodes.size() + stripes_ - 1 - stripe_) / stripes_);
+    const uint32_t block = spread * stripes_;
+    const uint32_t first = leaf / block * block;
+    if (inner + first + block <= (inner + 1) * stripes_)
+      leaf = first + (leaf - first) % spread * stripes_ + (leaf - first) / spread;
     if (inner + leaf < (inner + 1) * stripes_) return ParentOf(inner + leaf);
     return inner == 0 ? std::nullopt : Place(inner - 1 - (inner + leaf - (inner + 1) * stripes_) % inner);
   }
