@@ -24,9 +24,6 @@ std::optional<CopyPlan> PlanOf(const wire::Read& read, Instant now, uint64_t sta
                 .passes_on = own->passes_on(),
                 .bytes_per_s = plan.bytes_per_s(),
                 .expires = now + FromMicros(plan.term_us() - age_us)};
-  if (own != plan.relays().begin() &&
-      object.PieceOf(ReplicaId{std::prev(own)->replica()}) == object.PieceOf(ReplicaId{read.replica()}))
-    copy.child_passes_on = std::prev(own)->passes_on();
   const auto add = [&](const wire::Plan::Place& place, bool relay) {
     if (object.PieceOf(ReplicaId{place.replica()}) != object.PieceOf(ReplicaId{read.replica()})) return;
     wire::Location& source = copy.sources.emplace_back();

@@ -18,7 +18,6 @@ struct CopyPlan {
   bool passes_on = false;
   uint64_t bytes_per_s = 0;  // As in wire::Plan.
   Instant expires;
-  std::optional<bool> child_passes_on = {};
 };
 
 // Nothing unless the read carries a plan that names its key and its copy, and has not expired. `stamp` is

@@ -94,16 +94,7 @@ void RelayFetch::Ask(Instant now) {
 // part of the whole, and at its source, whose other readers it will relieve.
 Job RelayFetch::JobFor(uint64_t bytes) const {
   const Timing& timing = context_.timing;
-  static const char* const once = std::getenv("X_ONCE");
-  const Duration lead = once != nullptr ? std::atoi(once) * 1ms : timing.max_lease;
-  Duration head_start = plan_.passes_on ? lead : 0s;
-  if (once != nullptr && plan_.child_passes_on && plan_.bytes_per_s > 0) {
-    const Object& object = reservation_->replica().object;
-    const uint64_t before = uint64_t{cause_.depth()} * (object.size_bytes / object.key_count()) +
-                            cause_.offset() * object.data_pieces;
-    head_start += std::min(order::TimeToCarry(before, static_cast<double>(plan_.bytes_per_s)), timing.LongestPlan()) -
-                  (*plan_.child_passes_on ? lead : 0s);
-  }
+  const Duration head_start = plan_.passes_on ? timing.max_lease : 0s;
   const auto bound_us = static_cast<int64_t>(ToMicros(timing.longest_restart));
   const std::chrono::microseconds due_in(std::clamp(cause_.job().due_us(), -bound_us, bound_us));
   const Duration waited = std::min(FromMicros(cause_.job().waited_us()), timing.longest_restart);

@@ -14,14 +14,6 @@ namespace {
 // is a few hundredths of a server's time at 1,800 nodes.
 constexpr size_t kMostRosters = 256;
 
-uint32_t Switch(const char* name, uint32_t usual) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? std::atoi(value) : usual;
-}
-const uint32_t kSpread = Switch("X_SPREAD", 1);
-const uint32_t kHold = Switch("X_HOLD", 1);
-const uint32_t kSparse = Switch("X_SPARSE", 0);
-
 // A copy on a node that is slow, stuck or tightly capped would hold up every reader below it in the tree. One
 // on a draining node must fall idle, or the drain would not end.
 bool CanRelay(const Fleet& fleet, NodeId id) {
@@ -183,17 +175,9 @@ void FanOut::Send(const Way& way, std::optional<NodeId> readers_node, wire::Look
   if (!readers_node || !CanCopyTo(way, *readers_node)) {
     relay = AtOrAbove(way, ParentOfNewLeaf(way));
   } else if (!way.tree.members.contains(*readers_node)) {
-    TreePlan::Place place = way.plan.InnerPlaceOf(*readers_node);
-    way.tree.begun_at = std::min(way.tree.begun_at, leadership_.now());
-    if (kSparse && place && way.plan.ParentOf(*place) &&
-        !way.tree.members.contains(way.plan.NodeAt(*way.plan.ParentOf(*place))) &&
-        leadership_.now() - way.tree.begun_at > 1s && way.tree.leaves < leadership_.fleet().heard() / kSparse)
-      place.reset();
+    const TreePlan::Place place = way.plan.InnerPlaceOf(*readers_node);
     const Relay parent = AtOrAbove(way, place ? way.plan.ParentOf(*place) : ParentOfNewLeaf(way));
-    if (!way.tree.members.contains(*readers_node)) {
-      relay = Add(way, *readers_node, parent);
-      if (relay == readers_node) way.tree.members.at(*relay).leaf = kSparse && !place;
-    }
+    relay = Add(way, *readers_node, parent);
   }
   if (!relay) return;
   const int first = way.readers_plan.relays_size();
@@ -226,8 +210,8 @@ TreePlan::Place FanOut::ParentOfNewLeaf(const Way& way) const {
     ++way.tree.leaves;
   }
   const Duration term = FromMicros(std::min(way.request.term_us(), ToMicros(timing.max_lease)));
-  taken.emplace_back(leadership_.now() + kHold * std::max(term, timing.fan_out_idle), leaf);
-  return way.plan.ParentOfLeaf(leaf, kSpread);
+  taken.emplace_back(leadership_.now() + std::max(term, timing.fan_out_idle), leaf);
+  return way.plan.ParentOfLeaf(leaf);
 }
 
 // A node that cannot take its place gives its children to its parent.
@@ -235,8 +219,6 @@ FanOut::Relay FanOut::AtOrAbove(const Way& way, TreePlan::Place place) {
   if (!place) return std::nullopt;
   const NodeId node = way.plan.NodeAt(*place);
   if (IsHolder(way, node)) return std::nullopt;
-  if (const auto it = way.tree.members.find(node); it != way.tree.members.end() && it->second.leaf)
-    way.tree.members.erase(it);
   if (CanRelay(leadership_.fleet(), node) && way.tree.members.contains(node)) return node;
   const Relay parent = AtOrAbove(way, way.plan.ParentOf(*place));
   return CanCopyTo(way, node) ? Add(way, node, parent) : parent;
@@ -306,7 +288,7 @@ void FanOut::AddToPlan(const Way& way, NodeId first) {
   for (Relay next = first; next;) {
     const NodeId id = *next;
     Member& member = way.tree.members.at(id);
-    const bool passes_on = id != first || (way.plan.InnerPlaceOf(id) && !member.leaf);
+    const bool passes_on = id != first || way.plan.InnerPlaceOf(id);
     member.used = leadership_.now();
     member.kept_until =
         std::max(member.kept_until, member.used + std::max(timing.fan_out_idle, passes_on ? inner_term : 0s));

@@ -45,12 +45,10 @@ class FanOut {
     Relay parent;
     Instant used;
     Instant kept_until = {};
-    bool leaf = false;
   };
   // The part of a TreePlan that is in use, for one piece.
   struct Tree {
     absl::flat_hash_map<NodeId, Member> members;
-    Instant begun_at = kNever;
     uint32_t leaves = 0;
     std::deque<std::pair<Instant, uint32_t>> leaves_taken;  // Until when. The earliest first.
   };

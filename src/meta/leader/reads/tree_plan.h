@@ -51,22 +51,8 @@ class TreePlan {
 
   // Leaves that come one after another share their parents. There is room for every other node to be one, and
   // any more are dealt out evenly, from the bottom.
-  Place ParentOfLeaf(uint32_t leaf, uint32_t spread = 1) const {
+  Place ParentOfLeaf(uint32_t leaf) const {
     const auto inner = static_cast<uint32_t>((roster_.nodes.size() + stripes_ - 1 - stripe_) / stripes_);
-    if (spread == 0) {
-      const uint32_t slots = (inner + 1) * stripes_ - inner;
-      const uint32_t parents = slots / stripes_;
-      const uint32_t half = stripes_ / 2;
-      if (leaf < parents * half) return ParentOf((inner + 1 - parents + leaf / half) * stripes_);
-      if (leaf < parents * stripes_)
-        return ParentOf((inner + 1 - parents + (leaf - parents * half) / (stripes_ - half)) * stripes_);
-      if (leaf < slots) return ParentOf(inner);
-      spread = 1;
-    }
-    const uint32_t block = spread * stripes_;
-    const uint32_t first = leaf / block * block;
-    if (inner + first + block <= (inner + 1) * stripes_)
-      leaf = first + (leaf - first) % spread * stripes_ + (leaf - first) / spread;
     if (inner + leaf < (inner + 1) * stripes_) return ParentOf(inner + leaf);
     return inner == 0 ? std::nullopt : Place(inner - 1 - (inner + leaf - (inner + 1) * stripes_) % inner);
   }
