@@ -10,7 +10,7 @@ namespace {
 
 // The kernel counts a core's time in hundredths of a second, so a shorter interval would be mostly noise.
 constexpr Duration kBetweenReadings = 250ms;
-constexpr Duration kLongestWaitForSpace = 15s;
+constexpr Duration kLongestWaitForSpace = 30s;
 constexpr char kCopiesCounter[] = "fan_out_copies";
 
 // Returns whether it slept all that time.

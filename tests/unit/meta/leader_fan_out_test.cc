@@ -1,6 +1,7 @@
 // When a leader spreads an object's readers, and how.
 #include <ranges>
 
+#include "meta/leader/reads/tree_plan.h"
 #include "unit/meta/leader_fixture.h"
 #include "wire/convert.h"
 
@@ -377,6 +378,23 @@ TEST_F(SplitTreesTest, ACrowdCostsNoOrderToAnyNode) {
 TEST_F(SplitTreesTest, ASmallCrowdUsesFewOtherNodes) {
   Crowd(16, /*with_nodes=*/true);
   EXPECT_LE(Parents().size(), 2 * 16 * 4 * kChunks);
+}
+
+TEST(TreePlanTest, EveryParentGetsHalfOfItsLeavesBeforeAnyGetsTheRest) {
+  for (const uint32_t stripes : {2U, 3U, 4U, 8U}) {
+    for (uint32_t inner = 0; inner < 70; ++inner) {
+      const Roster roster(std::vector<NodeId>(size_t{inner} * stripes), Instant{});
+      const TreePlan plan(roster, stripes, 0);
+      const uint32_t room = (inner + 1) * stripes - inner;
+      std::map<TreePlan::Place, uint32_t> children;
+      for (uint32_t place = 0; place < inner; ++place) ++children[plan.ParentOf(place)];
+      for (uint32_t leaf = 0; leaf < room; ++leaf) {
+        const bool early = leaf < room / stripes * (stripes / 2);
+        ASSERT_LE(++children[plan.ParentOfLeaf(leaf)], early ? stripes / 2 : stripes);
+      }
+      EXPECT_EQ(children.size(), inner + 1);
+    }
+  }
 }
 
 TEST_F(SplitTreesTest, AReaderThatIsTurnedBackGetsTheParityAtHomeAndTheRestElsewhere) {

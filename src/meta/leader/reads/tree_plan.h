@@ -49,12 +49,19 @@ class TreePlan {
     return place < stripes_ ? std::nullopt : Place(place / stripes_ - 1);
   }
 
-  // Leaves that come one after another share their parents. There is room for every other node to be one, and
-  // any more are dealt out evenly, from the bottom.
+  // Leaves that come one after another share their parents. But a link has other work, so every parent gets
+  // half of its leaves before any gets the rest. There is room for every other node to be one, and any more
+  // are dealt out evenly, from the bottom.
   Place ParentOfLeaf(uint32_t leaf) const {
     const auto inner = static_cast<uint32_t>((roster_.nodes.size() + stripes_ - 1 - stripe_) / stripes_);
-    if (inner + leaf < (inner + 1) * stripes_) return ParentOf(inner + leaf);
-    return inner == 0 ? std::nullopt : Place(inner - 1 - (inner + leaf - (inner + 1) * stripes_) % inner);
+    const uint32_t room = (inner + 1) * stripes_ - inner;
+    if (leaf >= room) return inner == 0 ? std::nullopt : Place(inner - 1 - (leaf - room) % inner);
+
+    const uint32_t parents = room / stripes_;  // Of leaves alone. One more may have inner children too.
+    if (leaf >= parents * stripes_) return ParentOf(inner);
+    const uint32_t half = stripes_ / 2;
+    const uint32_t nth = leaf < parents * half ? leaf / half : (leaf - parents * half) / (stripes_ - half);
+    return ParentOf((inner + 1 - parents + nth) * stripes_);
   }
 
  private:
