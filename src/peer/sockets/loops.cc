@@ -188,7 +188,7 @@ void Loops::ParkIfSpare() {
   for (--running_; !stopping_ && running_ >= in_use_;) {
     if (work_.waiting().parts > 0) {
       lock.unlock();
-      work_.RunOnePart();
+      while (work_.RunOnePart() && running_ >= in_use_) continue;
       lock.lock();
     } else {
       ++asleep_;

@@ -3,6 +3,7 @@
 namespace kvtarn {
 namespace {
 
+// For each thread that is at work, so that reports come no more often with many threads than with one.
 constexpr uint64_t kMostUnreportedBytes = 1 << 20;
 
 }  // namespace
@@ -11,8 +12,8 @@ WorkId WorkQueue::Add(Work work, Ended ended) {
   KVTARN_CHECK(work.parts > 0);
   const std::lock_guard lock(mutex_);
   const WorkId id{++last_id_};
-  waiting_.parts += work.parts;
-  waiting_.bytes += work.bytes / work.parts * work.parts;
+  waiting_parts_ += work.parts;
+  waiting_bytes_ += work.bytes / work.parts * work.parts;
   const Instant due = work.due;
   line_.emplace(std::pair(due, id), entries_.emplace(id, Entry{std::move(work), std::move(ended)}).first);
   return id;
@@ -27,41 +28,39 @@ void WorkQueue::Cancel(WorkId work) {
   EndIfOver(entry, lock);
 }
 
-void WorkQueue::RunOnePart() {
+bool WorkQueue::RunOnePart() {
   std::unique_lock lock(mutex_);
-  if (line_.empty()) return;
+  if (line_.empty()) return false;
   const Entries::iterator entry = line_.begin()->second;
   const size_t part = entry->second.begun;
   StopWaiting(entry, 1);
   ++entry->second.running;
+  ++running_;
   lock.unlock();
   entry->second.work.run(part);
   lock.lock();
   --entry->second.running;
+  --running_;
   EndIfOver(entry, lock);
-}
-
-WorkQueue::Waiting WorkQueue::waiting() const {
-  const std::lock_guard lock(mutex_);
-  return waiting_;
+  return true;
 }
 
 void WorkQueue::StopWaiting(Entries::iterator entry, size_t parts) {
   const Work& work = entry->second.work;
-  waiting_.parts -= parts;
-  waiting_.bytes -= work.bytes / work.parts * parts;
+  waiting_parts_ -= parts;
+  waiting_bytes_ -= work.bytes / work.parts * parts;
   entry->second.begun += parts;
   if (entry->second.begun == work.parts) line_.erase({work.due, entry->first});
 }
 
-void WorkQueue::EndIfOver(Entries::iterator entry, std::unique_lock<std::mutex>& lock) {
+void WorkQueue::EndIfOver(Entries::iterator entry, std::unique_lock<BriefMutex>& lock) {
   const Entry& each = entry->second;
   const bool cancelled = each.cancelled;
   const uint64_t part_bytes = each.work.bytes / each.work.parts;
   if (each.running == 0 && each.begun == each.work.parts) over_.push_back(entries_.extract(entry));
   if (over_.empty()) return;
   unreported_bytes_ += part_bytes;
-  if (!cancelled && !line_.empty() && unreported_bytes_ < kMostUnreportedBytes) return;
+  if (!cancelled && !line_.empty() && unreported_bytes_ < kMostUnreportedBytes * (running_ + 1)) return;
   const std::vector<Entries::node_type> over = std::exchange(over_, {});
   unreported_bytes_ = 0;
   lock.unlock();
