@@ -1,6 +1,12 @@
 #include "client/shared_mover.h"
 
 namespace kvtarn::client {
+namespace {
+
+// A turn may start thousands of works, at a microsecond or two each. The threads need not wait for its end.
+constexpr size_t kMostUnannouncedWorks = 32;
+
+}  // namespace
 
 void SharedMover::RunReports(Instant now) {
   std::unique_lock lock(carrier_.mutex());
@@ -11,7 +17,7 @@ void SharedMover::RunReports(Instant now) {
 
 void SharedMover::EndTurn() {
   followed_tokens_ = false;
-  if (std::exchange(added_work_, false)) carrier_.loops().WakeForWork();
+  AnnounceWork();
   const SocketCarrier::Turn turn(carrier_);
 }
 
@@ -34,10 +40,15 @@ TransferProgress SharedMover::ProgressOf(TransferId transfer) const {
 }
 
 WorkId SharedMover::StartWork(Work work, WorkDone done) {
-  added_work_ = true;
+  if (unannounced_works_ == kMostUnannouncedWorks) AnnounceWork();
+  ++unannounced_works_;
   return carrier_.loops().work().Add(std::move(work), [this, done = std::move(done)](bool whole) mutable {
     actor_.Post([done = std::move(done), whole](Instant now) { done(now, whole); });
   });
+}
+
+void SharedMover::AnnounceWork() {
+  if (std::exchange(unannounced_works_, 0) > 0) carrier_.loops().WakeForWork();
 }
 
 InboundLink SharedMover::inbound() const {

@@ -25,11 +25,13 @@ class SharedMover final : public Mover {
   void CancelWork(WorkId work) override { carrier_.loops().work().Cancel(work); }
 
  private:
+  void AnnounceWork();
+
   net::ActorLoop& actor_;
   SocketCarrier carrier_;
   Endpoint& endpoint_ = carrier_.endpoint();
   bool followed_tokens_ = false;  // In this turn.
-  bool added_work_ = false;       // Likewise.
+  size_t unannounced_works_ = 0;  // Likewise.
 };
 
 }  // namespace kvtarn::client

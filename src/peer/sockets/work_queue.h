@@ -46,7 +46,7 @@ class WorkQueue {
   std::map<std::pair<Instant, WorkId>, Entries::iterator> line_;  // Those with parts that are yet to begin.
   std::atomic<uint64_t> waiting_parts_ = 0;
   std::atomic<uint64_t> waiting_bytes_ = 0;
-  size_t running_ = 0;  // Parts, of all works.
+  size_t running_ = 0;                    // Parts, of all works.
   std::vector<Entries::node_type> over_;  // Yet to be told so.
   uint64_t unreported_bytes_ = 0;         // Of the parts that have run since the first of those ended.
   uint64_t last_id_ = 0;
