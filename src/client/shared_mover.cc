@@ -8,6 +8,13 @@ constexpr size_t kMostUnannouncedWorks = 32;
 
 }  // namespace
 
+SharedMover::SharedMover(const EndpointSettings& settings, const net::Identity& identity, int threads,
+                         net::ActorLoop& actor)
+    : carrier_(settings, identity, threads, actor, [] { return false; }) {
+  WorkQueue& work = carrier_.loops().work();
+  work.AskForReportsBy([&work, &actor] { actor.Post([&work](Instant now) { work.Report(now); }); });
+}
+
 void SharedMover::RunReports(Instant now) {
   std::unique_lock lock(carrier_.mutex());
   const std::vector<SocketCarrier::Event> reports = carrier_.TakeReports();
@@ -42,9 +49,7 @@ TransferProgress SharedMover::ProgressOf(TransferId transfer) const {
 WorkId SharedMover::StartWork(Work work, WorkDone done) {
   if (unannounced_works_ == kMostUnannouncedWorks) AnnounceWork();
   ++unannounced_works_;
-  return carrier_.loops().work().Add(std::move(work), [this, done = std::move(done)](bool whole) mutable {
-    actor_.Post([done = std::move(done), whole](Instant now) { done(now, whole); });
-  });
+  return carrier_.loops().work().Add(std::move(work), std::move(done));
 }
 
 void SharedMover::AnnounceWork() {

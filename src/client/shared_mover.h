@@ -9,8 +9,7 @@ namespace kvtarn::client {
 class SharedMover final : public Mover {
  public:
   SharedMover(const EndpointSettings& settings, const net::Identity& identity, int threads,
-              net::ActorLoop& actor)
-      : actor_(actor), carrier_(settings, identity, threads, actor, [] { return false; }) {}
+              net::ActorLoop& actor);
 
   // These two begin and end the actor's Poll.
   void RunReports(Instant now);
@@ -27,7 +26,6 @@ class SharedMover final : public Mover {
  private:
   void AnnounceWork();
 
-  net::ActorLoop& actor_;
   SocketCarrier carrier_;
   Endpoint& endpoint_ = carrier_.endpoint();
   bool followed_tokens_ = false;  // In this turn.

@@ -8,63 +8,72 @@ constexpr uint64_t kMostUnreportedBytes = 1 << 20;
 
 }  // namespace
 
-WorkId WorkQueue::Add(Work work, Ended ended) {
+WorkId WorkQueue::Add(Work work, Mover::WorkDone done) {
   KVTARN_CHECK(work.parts > 0);
-  const std::lock_guard lock(mutex_);
   const WorkId id{++last_id_};
-  waiting_parts_ += work.parts;
-  waiting_bytes_ += work.bytes / work.parts * work.parts;
-  const Instant due = work.due;
-  line_.emplace(std::pair(due, id), entries_.emplace(id, Entry{std::move(work), std::move(ended)}).first);
+  Entry& entry = entries_.emplace(id, Entry{id, std::move(work), std::move(done)}).first->second;
+  const std::lock_guard lock(mutex_);
+  entry.place = line_.emplace(std::pair(entry.work.due, id), &entry).first;
+  waiting_parts_ += entry.work.parts;
+  waiting_bytes_ += entry.work.bytes / entry.work.parts * entry.work.parts;
   return id;
 }
 
 void WorkQueue::Cancel(WorkId work) {
+  const auto found = entries_.find(work);
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
   std::unique_lock lock(mutex_);
-  const auto entry = entries_.find(work);
-  if (entry == entries_.end() || entry->second.begun == entry->second.work.parts) return;
-  entry->second.cancelled = true;
-  StopWaiting(entry, entry->second.work.parts - entry->second.begun);
+  if (entry.begun == entry.work.parts) return;
+  entry.cancelled = true;
+  StopWaiting(entry, entry.work.parts - entry.begun);
   EndIfOver(entry, lock);
+}
+
+void WorkQueue::Report(Instant now) {
+  std::unique_lock lock(mutex_);
+  const std::vector<WorkId> over = std::exchange(over_, {});
+  unreported_bytes_ = 0;
+  asked_for_report_ = false;
+  lock.unlock();
+  for (const WorkId id : over) {
+    const auto node = entries_.extract(id);
+    node.mapped().done(now, !node.mapped().cancelled);
+  }
 }
 
 bool WorkQueue::RunOnePart() {
   std::unique_lock lock(mutex_);
   if (line_.empty()) return false;
-  const Entries::iterator entry = line_.begin()->second;
-  const size_t part = entry->second.begun;
+  Entry& entry = *line_.begin()->second;
+  const size_t part = entry.begun;
   StopWaiting(entry, 1);
-  ++entry->second.running;
+  ++entry.running;
   ++running_;
   lock.unlock();
-  entry->second.work.run(part);
+  entry.work.run(part);
   lock.lock();
-  --entry->second.running;
+  --entry.running;
   --running_;
   EndIfOver(entry, lock);
   return true;
 }
 
-void WorkQueue::StopWaiting(Entries::iterator entry, size_t parts) {
-  const Work& work = entry->second.work;
+void WorkQueue::StopWaiting(Entry& entry, size_t parts) {
   waiting_parts_ -= parts;
-  waiting_bytes_ -= work.bytes / work.parts * parts;
-  entry->second.begun += parts;
-  if (entry->second.begun == work.parts) line_.erase({work.due, entry->first});
+  waiting_bytes_ -= entry.work.bytes / entry.work.parts * parts;
+  entry.begun += parts;
+  if (entry.begun == entry.work.parts) entry.former_place = line_.extract(entry.place);
 }
 
-void WorkQueue::EndIfOver(Entries::iterator entry, std::unique_lock<BriefMutex>& lock) {
-  const Entry& each = entry->second;
-  const bool cancelled = each.cancelled;
-  const uint64_t part_bytes = each.work.bytes / each.work.parts;
-  if (each.running == 0 && each.begun == each.work.parts) over_.push_back(entries_.extract(entry));
-  if (over_.empty()) return;
-  unreported_bytes_ += part_bytes;
-  if (!cancelled && !line_.empty() && unreported_bytes_ < kMostUnreportedBytes * (running_ + 1)) return;
-  const std::vector<Entries::node_type> over = std::exchange(over_, {});
-  unreported_bytes_ = 0;
+void WorkQueue::EndIfOver(const Entry& entry, std::unique_lock<BriefMutex>& lock) {
+  if (entry.running == 0 && entry.begun == entry.work.parts) over_.push_back(entry.id);
+  if (over_.empty() || asked_for_report_) return;
+  unreported_bytes_ += entry.work.bytes / entry.work.parts;
+  if (!entry.cancelled && !line_.empty() && unreported_bytes_ < kMostUnreportedBytes * (running_ + 1)) return;
+  asked_for_report_ = true;
   lock.unlock();
-  for (const Entries::node_type& node : over) node.mapped().ended(!node.mapped().cancelled);
+  ask_for_report_();
 }
 
 }  // namespace kvtarn

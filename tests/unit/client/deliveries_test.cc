@@ -21,6 +21,10 @@ constexpr size_t kRawBytes = (3 << 20) + 32;
 // The real queue, whose parts the test runs.
 class DeliveriesTest : public testing::Test, private Mover {
  protected:
+  DeliveriesTest() {
+    queue_.AskForReportsBy([this] { report_is_due_ = true; });
+  }
+
   Bytes State() {
     Bytes raw(kRawBytes);
     for (size_t at = 0; at < raw.size(); ++at)
@@ -60,10 +64,10 @@ class DeliveriesTest : public testing::Test, private Mover {
   }
 
   std::optional<Delivered> Finish(int threads = 1) {
-    while (queue_.waiting().parts > 0 || !events_.empty()) {
+    while (queue_.waiting().parts > 0 || report_is_due_) {
       for (std::vector<std::jthread> running; std::ssize(running) < threads;)
         running.emplace_back([this] { queue_.RunOnePart(); });
-      for (const auto& event : std::exchange(events_, {})) event();
+      if (report_is_due_.exchange(false)) queue_.Report({});
     }
     return result_;
   }
@@ -83,16 +87,10 @@ class DeliveriesTest : public testing::Test, private Mover {
  private:
   TransferId Start(Transfer, Done) override { return {}; }
   void Cancel(TransferId) override {}
-  WorkId StartWork(Work work, WorkDone done) override {
-    return queue_.Add(std::move(work), [this, done](bool whole) {
-      const std::lock_guard lock(mutex_);
-      events_.emplace_back([done, whole] { done({}, whole); });
-    });
-  }
+  WorkId StartWork(Work work, WorkDone done) override { return queue_.Add(std::move(work), std::move(done)); }
   void CancelWork(WorkId work) override { queue_.Cancel(work); }
 
-  std::mutex mutex_;
-  std::vector<std::function<void()>> events_;
+  std::atomic<bool> report_is_due_ = false;
 };
 
 TEST_F(DeliveriesTest, GivesTheRawBytesHoweverTheyWereCut) {
