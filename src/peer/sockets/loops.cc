@@ -163,7 +163,6 @@ void Loops::Run() {
     // One at a time, so that no ready socket waits behind this thread while another is idle.
     epoll_event event{};
     if (epoll_wait(epoll_.get(), &event, 1, -1) != 1) continue;
-    if (event.data.u64 == kWorkTag && !WorkUntilEvent(event)) continue;
     const uint64_t tag = event.data.u64;
     if (tag == kStopTag) return;
     if (tag == kAlarmTag) {
@@ -171,29 +170,16 @@ void Loops::Run() {
       const Instant began = Now();
       handlers_.alarm();
       other_busy_ += (Now() - began).count();
+    } else if (tag == kWorkTag) {
+      // One part, and then the sockets that are ready have their turn.
+      const Instant began = Now();
+      if (work_.waiting().parts > 1) AskSocketThreadToWork();
+      work_.RunOnePart();
+      other_busy_ += (Now() - began).count();
     } else {
       handlers_.ready(ConnectionId{tag}, event.events != EPOLLOUT, tools);
     }
   }
-}
-
-// Ringing the bell for each part would wake a thread for each, which takes as long as a small part does
-// (journal/near-hits.md). So it is passed on only while some thread has yet to come.
-bool Loops::WorkUntilEvent(epoll_event& event) {
-  ++working_;
-  bool has_event = true;
-  do {
-    if (has_event && working_ < running_ && work_.waiting().parts > 1) AskSocketThreadToWork();
-    const Instant began = Now();
-    work_.RunOnePart();
-    other_busy_ += (Now() - began).count();
-    has_event = false;
-    if (work_.waiting().parts == 0) break;
-    has_event = epoll_wait(epoll_.get(), &event, 1, 0) == 1;
-  } while (!has_event || event.data.u64 == kWorkTag);
-  --working_;
-  if (has_event) AskSocketThreadToWork();  // For the parts that this thread leaves.
-  return has_event;
 }
 
 void Loops::ParkIfSpare() {

@@ -5,8 +5,6 @@
 // goes first to the parked threads, which no socket needs.
 #pragma once
 
-#include <sys/epoll.h>
-
 #include <atomic>
 #include <condition_variable>
 #include <functional>
@@ -63,8 +61,6 @@ class Loops {
   void StartThreadsUpTo(int threads);
   void StartThread();
   void Run();
-  // Runs parts until none waits, or until something else needs this thread. Returns whether that is so.
-  bool WorkUntilEvent(epoll_event& event);
   void AskSocketThreadToWork();
   void ParkIfSpare();
 
@@ -88,7 +84,6 @@ class Loops {
   std::mutex parking_mutex_;
   std::condition_variable unparked_;
   std::atomic<int> running_ = 0;  // Started and not parked.
-  std::atomic<int> working_ = 0;  // Of those, the ones that the bell has brought.
   int asleep_ = 0;                // Parked, and at no work.
   int started_ = 0;               // Or about to be.
   bool stopping_ = false;
