@@ -1,12 +1,6 @@
 #include "client/shared_mover.h"
 
 namespace kvtarn::client {
-namespace {
-
-// A turn may start thousands of works, at a microsecond or two each. The threads need not wait for its end.
-constexpr size_t kMostUnannouncedWorks = 32;
-
-}  // namespace
 
 SharedMover::SharedMover(const EndpointSettings& settings, const net::Identity& identity, int threads,
                          net::ActorLoop& actor)
@@ -24,7 +18,7 @@ void SharedMover::RunReports(Instant now) {
 
 void SharedMover::EndTurn() {
   followed_tokens_ = false;
-  AnnounceWork();
+  if (std::exchange(added_work_, false)) carrier_.loops().WakeForWork();
   const SocketCarrier::Turn turn(carrier_);
 }
 
@@ -47,13 +41,8 @@ TransferProgress SharedMover::ProgressOf(TransferId transfer) const {
 }
 
 WorkId SharedMover::StartWork(Work work, WorkDone done) {
-  if (unannounced_works_ == kMostUnannouncedWorks) AnnounceWork();
-  ++unannounced_works_;
+  added_work_ = true;
   return carrier_.loops().work().Add(std::move(work), std::move(done));
-}
-
-void SharedMover::AnnounceWork() {
-  if (std::exchange(unannounced_works_, 0) > 0) carrier_.loops().WakeForWork();
 }
 
 InboundLink SharedMover::inbound() const {

@@ -24,12 +24,10 @@ class SharedMover final : public Mover {
   void CancelWork(WorkId work) override { carrier_.loops().work().Cancel(work); }
 
  private:
-  void AnnounceWork();
-
   SocketCarrier carrier_;
   Endpoint& endpoint_ = carrier_.endpoint();
   bool followed_tokens_ = false;  // In this turn.
-  size_t unannounced_works_ = 0;  // Likewise.
+  bool added_work_ = false;       // Likewise.
 };
 
 }  // namespace kvtarn::client
