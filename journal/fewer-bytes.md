@@ -45,4 +45,4 @@ One run each at 5e9c0f75, on the same kind of machine, idle. `./dev measure pack
 | Packed | 59.7 | 39.6 | 43.9 |
 
 Packing was to be no slower there, and misses that by 4% with small chunks. In `./dev measure near --rounds 5`, a client's hits ran at 21 GB/s raw and 17 to 19 packed, against an aim of 40.
-That is no more than [four cores](near-copies-in-the-client.md) gave, and why is not known.
+That is no more than [four cores](near-copies-in-the-client.md) gave; [near-hits.md](near-hits.md) says why.

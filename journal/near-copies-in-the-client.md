@@ -64,6 +64,7 @@ Slots are contiguous, since the unpacker wants that. Raw and packed objects diff
 | With no cap, the same | 23 to 31; 28 to 29; 35 to 40 | none; 29 to 32; 33 to 41 |
 
 **The aims of 10 GB/s on a core and 40 for a client are not shown.** The first is this machine's plain copy, and the second needs six or more of its cores. Where cores and not the link are the limit, a raw miss is a third slower than a direct read.
+[near-hits.md](near-hits.md) has a later profile.
 
 On `agents`, with 32 idle EPYC cores and one run each, near copies took packing's p99 from 1,111 to 667 ms, its mean from 212 to 64 ms, and its CPU from 3.04 to 1.88 s for a GB. 69% of the bytes were near.
 
