@@ -101,10 +101,8 @@ void Channel::Through(Instant now, FlowId id, uint64_t until) {
                    now - pulled_at > LateAfter() ? std::optional(pulled_at) : std::nullopt);
   }
   const auto* range = flow->ranges.begin();
-  for (; range != flow->ranges.end() && range->until <= until; ++range) {
+  for (; range != flow->ranges.end() && range->until <= until; ++range)
     gauge_.RangeEnded(now - range->granted_at, gauge_.carried_bytes() - range->link_bytes);
-    gauge_.NoteRange(now - range->granted_at, range->bytes);
-  }
   flow->ranges.erase(flow->ranges.begin(), range);
   LineOf(*flow).Update(*flow, progress);
 }
@@ -292,7 +290,7 @@ uint64_t Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::D
   const uint64_t bytes = wanted < range + range / 2 ? wanted : range;
   progress.granted += bytes;
   flow.ranges.push_back({progress.granted, inbound() ? now : std::max(gauge_.counted_at(), now - kRangeTime),
-                         gauge_.carried_bytes(), bytes});
+                         gauge_.carried_bytes()});
   LineOf(flow).Update(flow, progress, static_cast<int64_t>(bytes));
   if (CountsInWaits(flow)) waits_.Pulled(now, flow.demand.peer, bytes);
   if (inbound() && Line::IsRepair(flow.demand)) brake_.NoteGrant(now, TimeAtBest(bytes));
@@ -333,7 +331,6 @@ LinkSchedule::Demand Channel::DemandOf(FlowId id) const {
 
 void Channel::NoteRoundTrip(Instant now, Duration took) {
   gauge_.NoteRoundTrip(took);
-  if (TRIAL("T_LOG", 0)) fprintf(stderr, "ping %.1f rate %.1f window %lu counted %lu widest %g gain %.1f\n", ToSeconds(took) * 1e3, gauge_.rate() * 8e-9, Measure().window[0] >> 20, lines_[0].counted() >> 20, WidestWindow(now), gauge_.gain());
   brake_.NoteQueue(now, gauge_.queue() - TimeAtBest(settings_.least_range_bytes));
 }
 

@@ -114,13 +114,6 @@ void Gauge::RangeEnded(Duration took, uint64_t bytes) {
   best_glimpse_ = std::max(best_glimpse_, known_rate());
 }
 
-void Gauge::NoteRange(Duration took, uint64_t bytes) {
-  if (bytes < TRIAL("T_LONG", 32) * least_range_bytes_) return;
-  const double was = connections_rate_;
-  connections_rate_ = std::max(connections_rate_, static_cast<double>(bytes) / ToSeconds(std::max<Duration>(took - round_trip(), 1us)));
-  if (TRIAL("T_LOG", 0) && was != connections_rate_) fprintf(stderr, "slack %f conn %f bytes %lu best %f\n", ToSeconds(slack_), connections_rate_ * 8e-9, bytes, best() * 8e-9);
-}
-
 void Gauge::NoteRoundTrip(Duration took) {
   pings_[0].least = std::min(pings_[0].least, took);
   ++pings_[0].count;

@@ -17,7 +17,6 @@ inline Duration TimeToCarry(uint64_t bytes, double bytes_per_s) {
       static_cast<int64_t>(std::min(static_cast<double>(bytes) / bytes_per_s, kLongestSeconds) * 1e9));
 }
 
-#define TRIAL(n, d) ([] { static const double v = getenv(n) ? atof(getenv(n)) : d; return v; }())
 class Gauge {
  public:
   // `slack` is the queue that the window aims for.
@@ -31,8 +30,6 @@ class Gauge {
   void EndPause(Instant now);
   // A range is through, `took` after its grant. Meanwhile the link has carried `bytes`.
   void RangeEnded(Duration took, uint64_t bytes);
-  // The same, for the range's own bytes.
-  void NoteRange(Duration took, uint64_t bytes);
   void NoteRoundTrip(Duration took);
   // Bytes are about to enter an empty window. Returns whether it needs the round trip that they meet.
   bool NoteIdle(Instant now);
@@ -59,8 +56,6 @@ class Gauge {
   double peak_rate() const { return std::max(peak_, 125e6); }
   // The most that the known rate has been, which is what the link itself can do.
   double best_ever() const { return best_glimpse_ > 2 * peak_ ? best_glimpse_ : peak_; }
-  // The most that one connection has carried, by its long ranges. Zero until there has been one.
-  double connections_rate() const { return connections_rate_; }
   // How many times the slack restores need at present, to hold their own against other traffic.
   double gain() const { return gain_; }
   // The same for the rest. They probe only while the server has no restore to delay.
@@ -115,7 +110,6 @@ class Gauge {
 
   double long_glimpse_ = 0;
   double best_glimpse_ = 0;
-  double connections_rate_ = 0;
   double gain_ = 1;
   double background_gain_ = 1;
   uint64_t pressed_samples_ = 0;

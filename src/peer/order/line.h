@@ -59,7 +59,6 @@ class Line {
       uint64_t until;
       Instant granted_at;
       uint64_t link_bytes;  // What the link had carried by then.
-      uint64_t bytes;
     };
 
     FlowId id{};

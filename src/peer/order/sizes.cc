@@ -22,14 +22,11 @@ constexpr uint64_t kLeastRanges = 3;
 // A range goes over one connection, which on a fast link is much slower than the link: it has one core at
 // each end and one socket's buffer, and some clouds cap it. The slack allows for only so much of that.
 // A `queue` that pings meet shows that the link is full all the same, and more bytes would only lengthen it.
-Duration LagOf(uint64_t range_bytes, Duration queue, double seen, bool inbound) {
+Duration LagOf(uint64_t range_bytes, Duration queue) {
   constexpr double kConnectionsBytesPerSecond = 5e9 / 8;
   constexpr Duration kWithinSlack = 2ms;
-  double rate = kConnectionsBytesPerSecond;
-  Duration covered = std::max(kWithinSlack, queue);
-  if (inbound && seen > 0 && seen < rate && TRIAL("T_F", 0) > 0) rate = seen / TRIAL("T_F", 0);
-  if (!inbound && TRIAL("T_S", 0) > 0) { rate = TRIAL("T_S", 0) * 1e9 / 8; covered = 1ms; }
-  return std::max(TimeToCarry(range_bytes, rate), covered) - covered;
+  const Duration covered = std::max(kWithinSlack, queue);
+  return std::max(TimeToCarry(range_bytes, kConnectionsBytesPerSecond), covered) - covered;
 }
 
 }  // namespace
@@ -85,7 +82,7 @@ Channel::Sizes Channel::Measure(double widest_window) const {
   const double hoped = WithinCap(gauge_.rate());
   sizes.range_time =
       hoped == 0 ? kRangeTime : std::clamp(TimeToCarry(least, hoped), kRangeTime, kLongestRangeTime);
-  const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range, TRIAL("T_Q", 0) == 0 ? gauge_.queue() : TRIAL("T_Q", 0) == 1 ? gauge_.recent_round_trip() - gauge_.round_trip() : 0ns, gauge_.connections_rate(), inbound());
+  const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range, gauge_.queue());
   for (const Priority priority : {kRestores, kBackground}) {
     const double slack = SlackInRanges(priority);
     const auto part = [&](double share) {
