@@ -57,10 +57,10 @@ ssize_t Lender::Offer(int socket, Pieces pieces, bool more) {
   return taken;
 }
 
-ssize_t Lender::OfferAll(int socket, Pieces pieces, bool more) {
+std::optional<ssize_t> Lender::OfferAll(int socket, Pieces pieces, bool more) {
   const std::optional<ssize_t> sent = Lend(socket, pieces, more);
   if (piped_bytes_ > 0) EmptyPipe();
-  return sent ? *sent : Offer(socket, pieces, more);
+  return sent;
 }
 
 std::optional<ssize_t> Lender::Lend(int socket, Pieces pieces, bool more) {

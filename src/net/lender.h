@@ -28,8 +28,9 @@ class Lender {
   ssize_t SendSome(int socket, std::span<const std::byte> bytes, bool more);
   // The same, but it keeps nothing that the socket has not taken, so the next call may be for another socket.
   ssize_t Offer(int socket, Pieces pieces, bool more);
-  // The same, but it lends parts of pages too, and so needs only two system calls for many pieces.
-  ssize_t OfferAll(int socket, Pieces pieces, bool more);
+  // The same, but it lends parts of pages too, and so needs only two system calls for many pieces. It sends
+  // and returns nothing if no loan can be made.
+  std::optional<ssize_t> OfferAll(int socket, Pieces pieces, bool more);
 
  private:
   // Nothing if no loan can be made. What the socket does not take stays in the pipe.

@@ -29,10 +29,13 @@ ssize_t ParcelWriter::WriteSome(net::Stream& stream, net::Lender* lender, uint64
   // None of these keeps hold of a byte that it has not counted, since a parcel may offer others next time.
   const auto sink = [&](const Parcel::Bytes& bytes) {
     if (tls != nullptr) return tls->Encrypt(bytes.pieces);
-    if (bytes.lending == Lending::kNone || lender == nullptr) return stream.SendNow(bytes.pieces, bytes.more);
+    const Lending lending = lender == nullptr ? Lending::kNone : bytes.lending;
     const int socket = stream.socket().get();
-    return bytes.lending == Lending::kAll ? lender->OfferAll(socket, bytes.pieces, bytes.more)
-                                          : lender->Offer(socket, bytes.pieces, bytes.more);
+    if (lending == Lending::kWholePages) return lender->Offer(socket, bytes.pieces, bytes.more);
+    if (lending == Lending::kAll) {
+      if (const auto sent = lender->OfferAll(socket, bytes.pieces, bytes.more)) return *sent;
+    }
+    return stream.SendNow(bytes.pieces, bytes.more);
   };
   uint64_t written = 0;
   ssize_t result = 0;
