@@ -141,3 +141,17 @@ def test_a_call_that_was_ended_never_touches_its_memory(pool, end):
         del call
     wait_until(lambda: client.get("key"), "the nodes serve again")
     assert buffer == bytes(SIZE)
+
+
+@pytest.mark.parametrize("step", [1, 255, 4096, 70_001])
+def test_one_shared_byte_is_found_among_pieces_in_any_order(client, step: int) -> None:
+    memory = np.empty(300 * step + 1, np.uint8)
+    starts = np.random.default_rng(step).permutation(300) * step
+    pieces = [*(memory[start : start + step] for start in starts), bytearray(1)]
+    assert client.restore(["absent"], [pieces]).count == 0
+    for i, start in enumerate(starts):
+        if start < starts.max():
+            with pytest.raises(ValueError, match="must not overlap"):
+                client.restore(
+                    ["absent"], [[*pieces[:i], memory[start : start + step + 1], *pieces[i + 1 :]]]
+                )
