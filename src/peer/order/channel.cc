@@ -102,7 +102,7 @@ void Channel::Through(Instant now, FlowId id, uint64_t until) {
   }
   const auto* range = flow->ranges.begin();
   for (; range != flow->ranges.end() && range->until <= until; ++range)
-    gauge_.RangeEnded(now - range->granted_at, gauge_.carried_bytes() - range->link_bytes);
+    gauge_.RangeEnded(now - range->granted_at, range->bytes, gauge_.carried_bytes() - range->link_bytes);
   flow->ranges.erase(flow->ranges.begin(), range);
   LineOf(*flow).Update(*flow, progress);
 }
@@ -289,7 +289,8 @@ uint64_t Channel::Grant(Instant now, Flow& flow, uint64_t range, LinkSchedule::D
   const uint64_t wanted = progress.ready - progress.granted;
   const uint64_t bytes = wanted < range + range / 2 ? wanted : range;
   progress.granted += bytes;
-  flow.ranges.push_back({progress.granted, inbound() ? now : std::max(gauge_.counted_at(), now - kRangeTime),
+  flow.ranges.push_back({progress.granted, bytes,
+                         inbound() ? now : std::max(gauge_.counted_at(), now - kRangeTime),
                          gauge_.carried_bytes()});
   LineOf(flow).Update(flow, progress, static_cast<int64_t>(bytes));
   if (CountsInWaits(flow)) waits_.Pulled(now, flow.demand.peer, bytes);

@@ -1,5 +1,6 @@
 #include "peer/order/gauge.h"
 
+#include <cmath>
 #include <utility>
 
 namespace kvtarn::order {
@@ -11,6 +12,8 @@ constexpr uint64_t kRangesPerSample = 32;
 // A shaped link lets fewer ranges than this through at any speed.
 constexpr uint64_t kRangesBeyondABurst = 4;
 constexpr Duration kShortestBurst = 2ms;
+// So many of the least ranges make 2 MiB, which is a range only on links of 16 Gbit/s or more.
+constexpr uint64_t kLeastRangesInALongOne = 32;
 // A rate is forgotten after the link has been pressed for one or two periods without reaching it.
 constexpr Duration kPeriod = 2s;
 // So is a round trip, after one or two of these. Each begins with an idle link.
@@ -104,7 +107,7 @@ void Gauge::Probe(double& gain, double seen, bool pressed) {
 }
 
 // While ranges come back early, this triples the window in each round trip.
-void Gauge::RangeEnded(Duration took, uint64_t bytes) {
+void Gauge::RangeEnded(Duration took, uint64_t own_bytes, uint64_t bytes) {
   const Duration horizon = round_trip() + slack_;
   const double seen = static_cast<double>(bytes) / ToSeconds(std::max(took, horizon / 3));
   const bool queued = took > horizon && pressure_ != Pressure::kNone;
@@ -112,6 +115,15 @@ void Gauge::RangeEnded(Duration took, uint64_t bytes) {
   if (bytes >= kRangesBeyondABurst * least_range_bytes_ && (seen > long_glimpse_ || queued))
     long_glimpse_ = seen;
   best_glimpse_ = std::max(best_glimpse_, known_rate());
+  if (own_bytes < kLeastRangesInALongOne * least_range_bytes_) return;
+  ++long_ranges_;
+  const Duration carrying = std::max<Duration>(took - round_trip(), 1us);
+  best_long_range_ = std::max(best_long_range_, static_cast<double>(own_bytes) / ToSeconds(carrying));
+}
+
+double Gauge::ConnectionsRate(uint64_t range_bytes) const {
+  const bool is_long = range_bytes >= kLeastRangesInALongOne * least_range_bytes_;
+  return is_long && long_ranges_ >= kRangesPerSample ? best_long_range_ : HUGE_VAL;
 }
 
 void Gauge::NoteRoundTrip(Duration took) {

@@ -28,8 +28,8 @@ class Gauge {
   void Carried(Instant now, uint64_t bytes);
   // Bytes are granted, and none were under way.
   void EndPause(Instant now);
-  // A range is through, `took` after its grant. Meanwhile the link has carried `bytes`.
-  void RangeEnded(Duration took, uint64_t bytes);
+  // A range of `own_bytes` is through, `took` after its grant. Meanwhile the link has carried `bytes`.
+  void RangeEnded(Duration took, uint64_t own_bytes, uint64_t bytes);
   void NoteRoundTrip(Duration took);
   // Bytes are about to enter an empty window. Returns whether it needs the round trip that they meet.
   bool NoteIdle(Instant now);
@@ -56,6 +56,9 @@ class Gauge {
   double peak_rate() const { return std::max(peak_, 125e6); }
   // The most that the known rate has been, which is what the link itself can do.
   double best_ever() const { return best_glimpse_ > 2 * peak_ ? best_glimpse_ : peak_; }
+  // The most that one connection has carried. It is infinite unless `range_bytes` is long and many such
+  // ranges have ended, since a short one shows only latency, and a few may have come from a stalled peer.
+  double ConnectionsRate(uint64_t range_bytes) const;
   // How many times the slack restores need at present, to hold their own against other traffic.
   double gain() const { return gain_; }
   // The same for the rest. They probe only while the server has no restore to delay.
@@ -110,6 +113,8 @@ class Gauge {
 
   double long_glimpse_ = 0;
   double best_glimpse_ = 0;
+  double best_long_range_ = 0;
+  uint64_t long_ranges_ = 0;
   double gain_ = 1;
   double background_gain_ = 1;
   uint64_t pressed_samples_ = 0;

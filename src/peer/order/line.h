@@ -57,6 +57,7 @@ class Line {
     using Key = std::pair<size_t, uint64_t>;
     struct Range {
       uint64_t until;
+      uint64_t bytes;
       Instant granted_at;
       uint64_t link_bytes;  // What the link had carried by then.
     };

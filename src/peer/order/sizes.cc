@@ -22,11 +22,15 @@ constexpr uint64_t kLeastRanges = 3;
 // A range goes over one connection, which on a fast link is much slower than the link: it has one core at
 // each end and one socket's buffer, and some clouds cap it. The slack allows for only so much of that.
 // A `queue` that pings meet shows that the link is full all the same, and more bytes would only lengthen it.
-Duration LagOf(uint64_t range_bytes, Duration queue) {
-  constexpr double kConnectionsBytesPerSecond = 5e9 / 8;
+Duration LagOf(uint64_t range_bytes, double connections_rate, Duration queue) {
+  constexpr double kLeastBytesPerSecond = 1e9 / 8;
+  constexpr double kUsualBytesPerSecond = 5e9 / 8;
   constexpr Duration kWithinSlack = 2ms;
   const Duration covered = std::max(kWithinSlack, queue);
-  return std::max(TimeToCarry(range_bytes, kConnectionsBytesPerSecond), covered) - covered;
+  // On a full link a range takes the queue and its own turn, and neither says anything of its connection.
+  const Duration seen =
+      TimeToCarry(range_bytes, std::max(connections_rate, kLeastBytesPerSecond)) - kRangeTime;
+  return std::max({TimeToCarry(range_bytes, kUsualBytesPerSecond), seen, covered}) - covered;
 }
 
 }  // namespace
@@ -82,7 +86,9 @@ Channel::Sizes Channel::Measure(double widest_window) const {
   const double hoped = WithinCap(gauge_.rate());
   sizes.range_time =
       hoped == 0 ? kRangeTime : std::clamp(TimeToCarry(least, hoped), kRangeTime, kLongestRangeTime);
-  const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range, gauge_.queue());
+  // A sender has no pings to tell it that its link is full.
+  const double connections_rate = inbound() ? gauge_.ConnectionsRate(sizes.range) : HUGE_VAL;
+  const Duration round_trip = gauge_.round_trip() + LagOf(sizes.range, connections_rate, gauge_.queue());
   for (const Priority priority : {kRestores, kBackground}) {
     const double slack = SlackInRanges(priority);
     const auto part = [&](double share) {

@@ -1,6 +1,7 @@
 // One direction of a server's link, as a queue that is served in order, and the schedules that use it.
 #pragma once
 
+#include <cmath>
 #include <deque>
 #include <map>
 #include <set>
@@ -80,7 +81,8 @@ class ModelledLink {
 
   double bytes_per_s;
   const Duration round_trip;
-  Duration lag{};  // That each range spends in its connection, and a ping does not.
+  Duration lag{};                       // That each range spends in its connection, and a ping does not.
+  double flows_bytes_per_s = HUGE_VAL;  // A cap on each connection, which adds to that.
   Instant now = Instant() + 24h;
   std::set<uint64_t> stalled_peers;
   bool foreign_traffic_ends = false;
@@ -120,7 +122,8 @@ class ModelledLink {
   void Carry(FlowId flow, uint64_t bytes) {
     const Duration time(static_cast<int64_t>(static_cast<double>(bytes) / bytes_per_s * 1e9));
     busy_until_ = std::max(busy_until_, now + round_trip) + time;
-    arrivals_.push_back({busy_until_ + lag, flow, bytes, now});
+    const Duration capped(static_cast<int64_t>(static_cast<double>(bytes) / flows_bytes_per_s * 1e9));
+    arrivals_.push_back({busy_until_ + lag + capped, flow, bytes, now});
   }
 
   void Arrive(const Arrival& arrival) {

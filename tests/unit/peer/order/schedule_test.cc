@@ -65,6 +65,44 @@ TEST(Window, FillsALinkThatIsMuchFasterThanOneConnection) {
   EXPECT_LT(link.Finish(link.Start(link.NewProcess(), Restore(250'000 * kMB))), 11);
 }
 
+TEST(Window, FillsALinkWhoseConnectionsAreCappedAndKeepsItsQueueShort) {
+  ModelledLink link(12.5e9);
+  link.flows_bytes_per_s = 2.5e9 / 8;
+  const auto job = link.Start(link.NewProcess(), Restore(125'000 * kMB));
+  link.Run(2s);
+  for (int i = 0; i < 100; ++i) {
+    link.Run(10ms);
+    ASSERT_LT(link.queue(), 6500us) << i;
+  }
+  EXPECT_LT(link.Finish(job), 11);
+}
+
+TEST(Window, DoesNotTakeAFullLinksQueueForACapOnConnections) {
+  ModelledLink link(25e9 / 8);
+  link.Start(link.NewProcess(), Restore(25'000 * kMB));
+  link.Run(2s);
+  Duration queued{};
+  for (int i = 0; i < 100; ++i) {
+    link.Run(10ms);
+    queued += link.queue();
+  }
+  EXPECT_LT(queued / 100, 5600us);
+}
+
+TEST(Window, SlowConnectionsOfThePastDoNotWidenItOnALinkThatHasSlowed) {
+  ModelledLink link(12.5e9);
+  link.flows_bytes_per_s = 2.5e9 / 8;
+  link.Start(link.NewProcess(), Restore(125'000 * kMB));
+  link.Run(2s);
+  link.flows_bytes_per_s = HUGE_VAL;
+  link.bytes_per_s = 1.2e9;
+  link.Run(10s);
+  for (int i = 0; i < 100; ++i) {
+    link.Run(10ms);
+    ASSERT_LT(link.queue(), 6500us) << i;
+  }
+}
+
 TEST(Window, MeasuresALinkThatIsIdleBetweenShortRestores) {
   ModelledLink link(25e9);
   LinkSchedule& process = link.NewProcess();
