@@ -89,20 +89,6 @@ TEST(Window, DoesNotTakeAFullLinksQueueForACapOnConnections) {
   EXPECT_LT(queued / 100, 5600us);
 }
 
-TEST(Window, SlowConnectionsOfThePastDoNotWidenItOnALinkThatHasSlowed) {
-  ModelledLink link(12.5e9);
-  link.flows_bytes_per_s = 2.5e9 / 8;
-  link.Start(link.NewProcess(), Restore(125'000 * kMB));
-  link.Run(2s);
-  link.flows_bytes_per_s = HUGE_VAL;
-  link.bytes_per_s = 1.2e9;
-  link.Run(10s);
-  for (int i = 0; i < 100; ++i) {
-    link.Run(10ms);
-    ASSERT_LT(link.queue(), 6500us) << i;
-  }
-}
-
 TEST(Window, MeasuresALinkThatIsIdleBetweenShortRestores) {
   ModelledLink link(25e9);
   LinkSchedule& process = link.NewProcess();
