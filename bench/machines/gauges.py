@@ -1,13 +1,19 @@
 """Notes how busy a machine is, so that a report can say whether it was the limit."""
 
+import contextlib
+import itertools
 import json
+import re
 import subprocess
 import time
+from collections import Counter
 from pathlib import Path
 
 import clocks
 
 INTERVAL_S = 0.25
+_DETAIL_S = 0.5
+_CORE_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 
 
 def note_load(peer: str, folder: Path) -> None:
@@ -21,6 +27,41 @@ def note_load(peer: str, folder: Path) -> None:
             line |= {"rx_bytes": int(counts[0]), "rx_packets": int(counts[1])}
             print(json.dumps(line, separators=(",", ":")), file=file, flush=True)
             time.sleep(INTERVAL_S)
+
+
+def note_details(folder: Path) -> None:
+    """For ever: what the cores, the disks and each program did, and the bytes on each server's link."""
+    with (folder / "machine.details").open("a") as file:
+        for turn in itertools.count():
+            ticks = map(int, Path("/proc/stat").read_text().split()[1:9])
+            line: dict[str, object] = {"at": round(time.time(), 3), "disk_ms": _disk_ms(), **_link_bytes()}
+            line["cores"] = dict(zip(_CORE_STATES, ticks, strict=True))
+            if turn % 10 == 0:
+                line["programs"] = _ticks_by_program()
+            print(json.dumps(line, separators=(",", ":")), file=file, flush=True)
+            time.sleep(_DETAIL_S)
+
+
+def _disk_ms() -> int:
+    """How long the busiest disk has had work."""
+    return max((int(line.split()[12]) for line in Path("/proc/diskstats").read_text().splitlines()), default=0)
+
+
+def _link_bytes() -> dict[str, list[int]]:
+    """By server. What the switch's port receives, the server has sent."""
+    lines = re.findall(r"port(\d+):(.*)", Path("/proc/net/dev").read_text())
+    counts = [words.split() for _, words in sorted(lines, key=lambda line: int(line[0]))]
+    return {"sent": [int(words[0]) for words in counts], "received": [int(words[8]) for words in counts]}
+
+
+def _ticks_by_program() -> dict[str, int]:
+    """Of the processes that are alive."""
+    ticks: Counter[str] = Counter()
+    for path in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            name, _, rest = path.read_text().partition("(")[2].rpartition(")")
+            ticks[name] += sum(map(int, rest.split()[11:13]))
+    return dict(ticks.most_common(6))
 
 
 def note_round_trips(timekeeper: str, folder: Path) -> None:

@@ -1,4 +1,4 @@
-"""The part of a machine that has an etcd member and a metadata server. The last of the three gets lost."""
+"""The part of a machine that has a metadata server. The first three also have etcd, and the third gets lost."""
 
 import argparse
 import re
@@ -8,7 +8,7 @@ import switch
 from history import FaultLog, digest
 from load import POPULAR_PROMPTS
 from programs import Program, flags, kill, sleep_until, start
-from schedule import ETCD_PEER_PORT, ETCD_PORT, META_OUTAGE, META_PORT, METAS, PROMPTS_PER_S, Step
+from schedule import ETCD_PEER_PORT, ETCD_PORT, ETCDS, META_OUTAGE, META_PORT, PROMPTS_PER_S, Step, meta_name
 from traffic import prompt
 
 _OLDEST_PROMPT_S = 600  # No recording client goes further back.
@@ -17,7 +17,7 @@ _OLDEST_PROMPT_S = 600  # No recording client goes further back.
 class MetaMachine:
     def __init__(self, args: argparse.Namespace, scratch: Path) -> None:
         self._args, self._scratch = args, scratch
-        self._name, self._host = METAS[args.index], args.metas[args.index]
+        self._name, self._host = meta_name(args.index), args.metas[args.index]
         self._log = scratch / f"{self._name}.log"
         self._recorded_keys: set[str] = set()
         self._audit_offset = 0  # Where the log stood when the main job had ended.
@@ -26,7 +26,7 @@ class MetaMachine:
     def play(self, step: Step) -> list[Program]:
         if step.kind != "losses":
             return []
-        if self._name == METAS[-1]:
+        if self._args.index == ETCDS - 1:
             self._get_lost(*(step.start + share * self._args.seconds for share in META_OUTAGE))
         sleep_until(step.start + self._args.seconds + self._args.timeout / 2)
         self._audit_offset = self._log.stat().st_size
@@ -56,9 +56,8 @@ class MetaMachine:
 
     def _start(self) -> list[Program]:
         args, url = self._args, f"http://{self._host}"
-        members = (
-            f"{name}=http://{host}:{ETCD_PEER_PORT}" for name, host in zip(METAS, args.metas, strict=True)
-        )
+        etcds = args.metas[:ETCDS]
+        members = (f"{meta_name(index)}=http://{host}:{ETCD_PEER_PORT}" for index, host in enumerate(etcds))
         etcd = {
             "name": self._name,
             "data-dir": self._scratch / "etcd",
@@ -74,12 +73,10 @@ class MetaMachine:
         meta = {
             "name": self._name,
             "listen": f"{self._host}:{META_PORT}",
-            "etcd": ",".join(f"http://{host}:{ETCD_PORT}" for host in args.metas),
+            "etcd": ",".join(f"http://{host}:{ETCD_PORT}" for host in etcds),
             "log-level": "debug" if "losses" in args.steps else "info",
         }
         if {"main", "shrink", "losses"} & set(args.steps):  # Their chunks are scaled down.
             meta["least-piece"] = str(max(4096, int(args.scale * 256 * 1024)))
-        return [
-            start(["etcd", *flags(etcd)], args.out / "etcd.log"),
-            start([args.binary, "meta", *flags(meta)], self._log),
-        ]
+        servers = [start(["etcd", *flags(etcd)], args.out / "etcd.log")] if args.index < ETCDS else []
+        return [*servers, start([args.binary, "meta", *flags(meta)], self._log)]

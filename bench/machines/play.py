@@ -27,6 +27,7 @@ def start_gauges(args: argparse.Namespace) -> None:
     threading.Thread(
         target=gauges.note_load, args=(args.machines[args.index - 1], args.out), daemon=True
     ).start()
+    threading.Thread(target=gauges.note_details, args=(args.out,), daemon=True).start()
 
 
 def note_status(args: argparse.Namespace, step: schedule.Step) -> None:
@@ -46,7 +47,7 @@ def play(args: argparse.Namespace, machine: MetaMachine | RackMachine, step: sch
     dead = sum(server.poll() is not None for server in machine.servers)
     kill(programs)
     print(f"{step.name}: {failed} of {len(programs)} programs failed, and {dead} servers died", flush=True)
-    if args.index == len(schedule.METAS):
+    if args.index == len(args.metas):
         note_status(args, step)
     sleep_until(step.end)
     return not failed and not dead
@@ -57,9 +58,11 @@ def main() -> int:
     if "KVTARN_TOKEN" not in os.environ:
         sys.exit("play.py: put the pool's token in KVTARN_TOKEN")
     args.out.mkdir(parents=True)
+    shape = {name: vars(args)[name] for name in ("index", "metas", "racks", "nodes", "link", "mtu", "seconds")}
+    (args.out / "machine.shape").write_text(json.dumps(shape))
     start_gauges(args)
     with tempfile.TemporaryDirectory(prefix="kvtarn-machine-") as scratch:
-        role = MetaMachine if args.index < len(schedule.METAS) else RackMachine
+        role = MetaMachine if args.index < len(args.metas) else RackMachine
         machine = role(args, Path(scratch))
         try:
             outcomes = [play(args, machine, step) for step in schedule.steps(args)]

@@ -9,7 +9,7 @@ from pathlib import Path
 import switch
 from history import FaultLog, rack_of
 from programs import Program, flags, kill, sleep_until, start
-from schedule import CHUNK_BYTES, METAS, PROMPTS_PER_S, RACK_OUTAGE, SHRINK_AT, STORM_CHUNKS, Step, node_name
+from schedule import CHUNK_BYTES, PROMPTS_PER_S, RACK_OUTAGE, SHRINK_AT, STORM_CHUNKS, Step, node_name
 
 _REDUNDANCY = 1.25
 _LARGEST_RECORDED_BYTES_PER_GBIT = 40 << 20
@@ -19,7 +19,7 @@ Settings = dict[str, object]
 class RackMachine:
     def __init__(self, args: argparse.Namespace, scratch: Path) -> None:
         self._args, self._trace = args, scratch / "mix.jsonl"
-        self._rack, self._host = args.index - len(METAS), args.machines[args.index]
+        self._rack, self._host = args.index - len(args.metas), args.machines[args.index]
         self._names = [node_name(self._rack, n) for n in range(args.nodes)]
         self._undo = contextlib.ExitStack()
         self._undo.enter_context(switch.forwarding(self._host, args.nodes))
@@ -106,6 +106,8 @@ class RackMachine:
         with self._trace.open("w") as trace:
             dump = [args.binary, "bench", "replay", "--store=sockets", "--dump", *servers, *flags(shape)]
             subprocess.run([*dump, f"--scale={args.scale}"], stdout=trace, check=True)
+        if args.buffers:
+            shape["buffers"] = args.buffers
         return self._bench(
             step, [], ["replay", str(self._trace), "--client-threads=1", *servers], shape | changes
         )

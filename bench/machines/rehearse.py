@@ -14,7 +14,7 @@ from pathlib import Path
 import network
 from programs import flags
 from report import report
-from schedule import METAS
+from schedule import ETCDS
 
 GETTING_READY_S = 8
 
@@ -22,15 +22,16 @@ GETTING_READY_S = 8
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--racks", type=int, default=6)
+    parser.add_argument("--meta-machines", type=int, default=ETCDS)
     parser.add_argument("--binary", required=True, type=Path)
     parser.add_argument("--out", required=True, type=Path, help="a new folder for the records")
     args, others = parser.parse_known_args()
     if os.getpid() != 1:
         os.execvp(network.ISOLATE[0], [*network.ISOLATE, sys.executable, *sys.argv])
-    net = network.Routed([f"machine{index}" for index in range(len(METAS) + args.racks)])
+    net = network.Routed([f"machine{index}" for index in range(args.meta_machines + args.racks)])
     os.environ["KVTARN_TOKEN"] = secrets.token_hex(16)
     usual = {"machines": ",".join(net.hosts.values()), "start": int(time.time()) + GETTING_READY_S}
-    usual |= {"binary": args.binary, "nodes": 8, "crowd": 4 * args.racks}
+    usual |= {"binary": args.binary, "nodes": 8, "crowd": 4 * args.racks, "meta-machines": args.meta_machines}
     play = [sys.executable, str(Path(__file__).with_name("play.py")), *flags(usual), *others]
     machines = [
         subprocess.Popen(

@@ -61,7 +61,7 @@ def report_step(folder: Path, binary: Path, step: Figures) -> bool:
         )
         bench, is_right = json.loads(merged.stdout or "{}"), merged.returncode == 0
     machines = {path.parent for path in folder.glob("*/machine.load")}
-    metas = {path.parent for path in folder.glob("*/etcd.log")}
+    metas = {path.parent for path in folder.glob("*/meta-*.log")}
     for role, group in (("busiest_meta_machine", metas), ("busiest_rack_machine", machines - metas)):
         step[role] = highest([load_of(machine, *busy_span(step, bench)) for machine in group])
     print(json.dumps(step | {"bench": bench}, separators=(",", ":")))

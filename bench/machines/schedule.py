@@ -6,7 +6,7 @@ import socket
 from dataclasses import dataclass
 from pathlib import Path
 
-METAS = ["meta-a", "meta-b", "meta-c"]
+ETCDS = 3  # The first metadata machines have one each.
 META_PORT, ETCD_PORT, ETCD_PEER_PORT = 7001, 2379, 2380
 MOST_NODES = 250
 MOST_RACKS = 26
@@ -50,13 +50,15 @@ def parse(description: str) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=description)
     add = parser.add_argument
     add("steps", nargs="+", type=_step, help="crowd:CHUNKS, storm, main, sockets, and last shrink or losses")
-    add("--machines", required=True, type=_hosts, help="three hosts for metadata, and one for each rack")
+    add("--machines", required=True, type=_hosts, help="the hosts for metadata, and one for each rack")
+    add("--meta-machines", type=int, default=ETCDS, choices=range(ETCDS, 27), metavar="3..26")
     add("--index", required=True, type=int, help="which of them this is, from 0")
     add("--start", required=True, type=int, help="the Unix time at which the pool is started")
     add("--binary", required=True, type=Path, help="kvtarn, with kvtarn-bench beside it")
     add("--out", required=True, type=Path, help="a new folder for this machine's records")
     add("--nodes", type=int, default=113, help="in each rack")
     add("--memory", type=int, default=44_000_000, help="bytes of each node")
+    add("--buffers", type=int, help="bytes of each client, for restores; by default a few prompts' worth")
     add("--link", type=float, default=0.025, help="Gbit/s of each node's server")
     add("--mtu", type=int, default=1500, help="of those links")
     add("--queue", type=int, default=1_000_000, help="bytes, at each end of those links")
@@ -68,7 +70,7 @@ def parse(description: str) -> argparse.Namespace:
     add("--seconds", type=int, default=150, help="of the main job")
     add("--seed", type=int, default=1, help="of the main job; a crowd's keys follow from its time")
     args = parser.parse_args()
-    args.metas, args.racks = args.machines[: len(METAS)], args.machines[len(METAS) :]
+    args.metas, args.racks = args.machines[: args.meta_machines], args.machines[args.meta_machines :]
     args.address = ",".join(f"{host}:{META_PORT}" for host in args.metas)
     if not (2 <= len(args.racks) <= MOST_RACKS and 0 <= args.index < len(args.machines)):
         parser.error(f"it takes 2 to {MOST_RACKS} racks, and --index must be one of --machines")
@@ -99,6 +101,10 @@ def steps(args: argparse.Namespace) -> list[Step]:
             Step(f"{number:02}-{kind}", kind, chunks, begin, start, start + length + args.timeout + STATUS_S)
         )
     return planned
+
+
+def meta_name(index: int) -> str:
+    return f"meta-{chr(ord('a') + index)}"
 
 
 def node_name(rack: int, server: int) -> str:

@@ -94,7 +94,8 @@ class Player {
                             deadline,
                             done,
                             stage_.wait,
-                            {sample.held_ids().begin(), sample.held_ids().end()}});
+                            {sample.held_ids().begin(), sample.held_ids().end()},
+                            [this, &sample](const auto& account) { ExplainRestore(sample, account); }});
     }
     lock.lock();
     return true;
@@ -111,13 +112,26 @@ class Player {
     Store::Publishing call{.ids = {sample.ids().begin() + sample.restored(), sample.ids().end()},
                            .deadline = Now() + stage_.timeout,
                            .done = [this, &sample](const auto& results) { Published(sample, results); },
-                           .prefix = {sample.held_ids().begin(), sample.held_ids().end()}};
+                           .prefix = {sample.held_ids().begin(), sample.held_ids().end()},
+                           .explain = [this, &sample](const auto& account) { ExplainPublish(sample, account); }};
     call.prefix.insert(call.prefix.end(), sample.ids().begin(), sample.ids().begin() + sample.restored());
     for (const uint64_t id : call.ids) call.chunks.push_back(stage_.tape.Chunk(id, sample.chunk_bytes()));
     lock.unlock();
     stage_.store.Publish(std::move(call));
     lock.lock();
     return true;
+  }
+
+  void ExplainRestore(Sample& sample, const Store::Account& account) {
+    const std::lock_guard lock(mutex_);
+    for (const Duration time : account.phases) sample.add_restore_phases_s(static_cast<float>(ToSeconds(time)));
+    sample.set_slowest_node(account.slowest_node);
+    sample.set_slowest_node_s(static_cast<float>(ToSeconds(account.slowest_node_time)));
+  }
+
+  void ExplainPublish(Sample& sample, const Store::Account& account) {
+    const std::lock_guard lock(mutex_);
+    for (const Duration time : account.phases) sample.add_publish_phases_s(static_cast<float>(ToSeconds(time)));
   }
 
   void Restored(Sample& sample, const Buffers& buffers, size_t count, StopReason stopped_by) {

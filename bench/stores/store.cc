@@ -19,6 +19,11 @@ std::vector<std::string> KeysOfPrompt(std::vector<uint64_t> prefix, const std::v
   return GroupKeys(KeysOf(prefix));
 }
 
+Store::Account AccountOf(const RestoreReport& report) {
+  return {{report.lookup, report.writers, report.queue, report.near, report.memory, report.ssd, report.copying},
+          report.slowest_node, report.slowest_node_time};
+}
+
 class PoolStore : public Store {
  public:
   explicit PoolStore(const ClientOptions& options) : client_(options) {}
@@ -29,7 +34,10 @@ class PoolStore : public Store {
     const std::vector<std::string> keys = KeysOfPrompt(call.prefix, call.ids);
     client_.RestoreAsync(
         std::span(keys).last(call.ids.size()), InOnePiece(call.buffers),
-        [done = std::move(call.done)](const ReadResult& result) { done(result.count, result.stopped_by); },
+        [done = std::move(call.done), explain = std::move(call.explain)](const ReadResult& result) {
+          if (explain) explain(AccountOf(result.report));
+          done(result.count, result.stopped_by);
+        },
         options);
   }
 
@@ -37,14 +45,29 @@ class PoolStore : public Store {
     const std::vector<std::string> keys = KeysOfPrompt(call.prefix, call.ids);
     CallOptions options = Until(call.deadline);
     options.prefix = std::span(keys).first(call.prefix.size());
-    client_.PublishAsync(std::span(keys).last(call.ids.size()), InOnePiece(call.chunks), std::move(call.done),
-                         options);
+    client_.PublishAsync(std::span(keys).last(call.ids.size()), InOnePiece(call.chunks),
+        [this, done = std::move(call.done), explain = std::move(call.explain)](std::vector<PutResult> results) {
+          if (explain) explain(AccountOfLastPublish());
+          done(std::move(results));
+        }, options);
   }
 
   std::map<std::string, uint64_t> Counters() const override { return client_.Counters(); }
   uint64_t NearBytes() const override { return Counters().at("bytes_from_near_copies"); }
 
  private:
+  // The client's thread adds a call's times to the counters, and then calls back.
+  Account AccountOfLastPublish() {
+    const auto counters = client_.Counters();
+    Account account;
+    for (size_t i = 0; i < kPublishPhases.size(); ++i) {
+      const uint64_t total = counters.at(absl::StrFormat("publish_%s_microseconds", kPublishPhases[i]));
+      account.phases.emplace_back(std::chrono::microseconds(total - std::exchange(published_us_[i], total)));
+    }
+    return account;
+  }
+
+  std::array<uint64_t, kPublishPhases.size()> published_us_ = {};
   Client client_;
 };
 

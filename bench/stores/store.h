@@ -3,6 +3,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -19,6 +20,16 @@ namespace kvtarn::bench {
 // Calls return at once. `done` is called exactly once, on any thread, when the memory is no longer in use.
 class Store {
  public:
+  // Where a call's time went, in the order of kRestorePhases or kPublishPhases.
+  static constexpr std::array kRestorePhases = {"lookup", "writers", "queue", "near", "memory", "ssd", "copying"};
+  static constexpr std::array kPublishPhases = {"claim", "rival", "send", "commit"};
+  struct Account {
+    std::vector<Duration> phases;
+    std::string slowest_node = {};
+    Duration slowest_node_time = {};
+  };
+  using Explain = std::function<void(const Account&)>;  // Called just before `done`, if the store can tell.
+
   struct Restoring {
     std::vector<uint64_t> ids;
     std::vector<std::span<std::byte>> buffers;
@@ -27,6 +38,7 @@ class Store {
     std::function<void(size_t count, StopReason stopped_by)> done;
     Duration wait = {};                 // For chunks that are being written, if the store can.
     std::vector<uint64_t> prefix = {};  // The ids that come before these in their prompt.
+    Explain explain = {};
   };
   struct Publishing {
     std::vector<uint64_t> ids;
@@ -34,6 +46,7 @@ class Store {
     Instant deadline;
     std::function<void(std::vector<PutResult>)> done;
     std::vector<uint64_t> prefix = {};  // The ids that come before these in their prompt.
+    Explain explain = {};
   };
 
   virtual ~Store() = default;

@@ -31,6 +31,10 @@ std::map<std::string, uint64_t> Counters::ByName() const {
   for (size_t i = 0; i < puts.size(); ++i) {
     named["puts_" + std::string(ToString(static_cast<PutResult>(i)))] = puts[i];
   }
+  constexpr std::array<std::string_view, kPublishWaits> kWaits = {"claim", "rival", "send", "commit"};
+  for (size_t i = 0; i < kWaits.size(); ++i) {
+    named["publish_" + std::string(kWaits[i]) + "_microseconds"] = publish_microseconds[i];
+  }
   return named;
 }
 

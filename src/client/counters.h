@@ -11,12 +11,18 @@
 
 namespace kvtarn::client {
 
+// What a publish waits for: a ticket, another writer of the same key, its bytes to be sent, or the leader's
+// word that they are stored.
+enum class PublishWait { kClaim, kRival, kSend, kCommit };
+inline constexpr size_t kPublishWaits = static_cast<size_t>(PublishWait::kCommit) + 1;
+
 // Written by the client's thread, read by any.
 struct Counters {
   using Counter = std::atomic<uint64_t>;
 
   std::array<Counter, static_cast<size_t>(StopReason::kSize) + 1> restores{};  // By why they stopped.
   std::array<Counter, static_cast<size_t>(PutResult::kUnknown) + 1> puts{};
+  std::array<Counter, kPublishWaits> publish_microseconds{};  // Of the calls that have ended.
   Counter lookups = 0;
   Counter restore_microseconds = 0;
   Counter chunks_restored = 0;

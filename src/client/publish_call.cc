@@ -128,6 +128,7 @@ Instant PublishCall::Advance(Instant now) {
     if (account.opened) agenda_.Add(put, account.put.Poll(now, advancing_, publish_by));
   }
 
+  ChargeWait(now);
   const Instant near_at = near_offers_.Poll(now);
   if (settled_ == keys_.size() && offers_.empty() && near_offers_.idle() &&
       (borrowed_ == 0 || KVTARN_MUTANT("publish_ends_while_it_packs"))) {
@@ -136,10 +137,18 @@ Instant PublishCall::Advance(Instant now) {
     for (const PutKey& key : keys_) results.push_back(*key.result);
     if (std::ranges::any_of(keys_, &PutKey::under_quota)) TouchPrompt();
     backlog_.Bequeath(written_bytes_, EnoughBytes(now));
+    for (size_t i = 0; i < waited_.size(); ++i) context_.counters.publish_microseconds[i] += waited_[i] / 1us;
     End();
     done_(std::move(results));
   }
   return std::min({search_at, near_at, agenda_.next_at(), offers_.empty() ? kNever : watch_at_});
+}
+
+void PublishCall::ChargeWait(Instant now) {
+  now = std::max(now, charged_until_);
+  waited_[static_cast<size_t>(waits_for_)] += now - std::exchange(charged_until_, now);
+  const auto first = accounts_.find(settled_);
+  waits_for_ = first == accounts_.end() ? PublishWait::kSend : first->second.put.waits_for();
 }
 
 // A quota goes by depth only among chunks that were last used together, and the head was stored long before

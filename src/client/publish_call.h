@@ -81,6 +81,7 @@ class PublishCall final : public Call {
   void AwaitStaging(bool awaits);
   void OnPacked(Instant now, size_t put);
   void Settle();
+  void ChargeWait(Instant now);
   void TouchPrompt();
   void Cancel(Offer& offer);
   uint64_t EnoughBytes(Instant now) const;
@@ -121,6 +122,11 @@ class PublishCall final : public Call {
   uint64_t written_bytes_ = 0;
   Instant watch_at_ = kNever;
   bool met_stall_ = false;
+
+  // Each moment is charged to what the first Put that has not ended waits for.
+  std::array<Duration, kPublishWaits> waited_ = {};
+  PublishWait waits_for_ = PublishWait::kClaim;
+  Instant charged_until_ = job_.began_at;
 };
 
 }  // namespace kvtarn::client

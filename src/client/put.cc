@@ -56,6 +56,12 @@ Instant Put::Poll(Instant now, bool advancing, Instant publish_by) {
   return kNever;
 }
 
+PublishWait Put::waits_for() const {
+  if (phase_ == Phase::kCopying || phase_ == Phase::kSealed) return PublishWait::kSend;
+  if (phase_ == Phase::kPublishing) return PublishWait::kCommit;
+  return has_rival_ ? PublishWait::kRival : PublishWait::kClaim;
+}
+
 template <typename Request>
 void Put::ListFailedNodes(Request& request) const {
   for (const Address& node : avoid_) request.add_avoid_nodes(node);
@@ -120,9 +126,8 @@ bool Put::IsOwnTicket(const wire::ClaimAnswer& answer) const {
 void Put::OnClaimAnswer(Instant now, const wire::ClaimAnswer& answer) {
   if (is_run() && Divide(now, answer)) return;
   const Duration repeat = context_.settings.timing.claim_term / 4;
-  if (answer.outcome() == wire::ClaimAnswer::WAIT && phase_ == Phase::kClaiming) {
-    return context_.pending_requests.RepeatAt(pending_request_, now + repeat);
-  }
+  has_rival_ = answer.outcome() == wire::ClaimAnswer::WAIT && phase_ == Phase::kClaiming;
+  if (has_rival_) return context_.pending_requests.RepeatAt(pending_request_, now + repeat);
   context_.pending_requests.Withdraw(pending_request_);
 
   if (answer.outcome() == wire::ClaimAnswer::EXISTS) {

@@ -92,6 +92,7 @@ class Put {
   // Whether it ended because its claim could not be asked for.
   bool unanswered() const { return unanswered_; }
   bool ended() const { return phase_ == Phase::kEnded; }
+  PublishWait waits_for() const;
 
  private:
   enum class Phase { kResting, kClaiming, kCopying, kSealed, kPublishing, kEnded };
@@ -134,6 +135,7 @@ class Put {
   Tag pending_request_{};
   int attempts_ = 0;
   bool unhurried_ = false;  // As the leader last said.
+  bool has_rival_ = false;  // Likewise.
   uint64_t attempt_ = 0;
   Key key_;  // Of the attempt's object.
   std::vector<Address> avoid_;
