@@ -13,6 +13,7 @@ import clocks
 
 INTERVAL_S = 0.25
 _DETAIL_S = 0.5
+_PROGRAMS = ("kvtarn", "kvtarn-bench", "etcd")
 _CORE_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 
 
@@ -60,8 +61,8 @@ def _ticks_by_program() -> dict[str, int]:
     for path in Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError):
             name, _, rest = path.read_text().partition("(")[2].rpartition(")")
-            ticks[name] += sum(map(int, rest.split()[11:13]))
-    return dict(ticks.most_common(6))
+            ticks[name if name in _PROGRAMS else "other"] += sum(map(int, rest.split()[11:13]))
+    return ticks
 
 
 def note_round_trips(timekeeper: str, folder: Path) -> None:

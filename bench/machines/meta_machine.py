@@ -79,4 +79,4 @@ class MetaMachine:
         if {"main", "shrink", "losses"} & set(args.steps):  # Their chunks are scaled down.
             meta["least-piece"] = str(max(4096, int(args.scale * 256 * 1024)))
         servers = [start(["etcd", *flags(etcd)], args.out / "etcd.log")] if args.index < ETCDS else []
-        return [*servers, start([args.binary, "meta", *flags(meta)], self._log)]
+        return [*servers, start([args.binary, "meta", *flags(meta), *args.meta_flag], self._log)]

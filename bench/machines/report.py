@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import checker
+from time_spent import TimeSpent
 
 Figures = dict[str, Any]
 
@@ -60,6 +61,8 @@ def report_step(folder: Path, binary: Path, step: Figures) -> bool:
             [binary, "bench", "merge", "--json", *table, *records], stdout=subprocess.PIPE, check=False
         )
         bench, is_right = json.loads(merged.stdout or "{}"), merged.returncode == 0
+        if table and bench:
+            step["time_spent"] = TimeSpent(folder, step).figures()
     machines = {path.parent for path in folder.glob("*/machine.load")}
     metas = {path.parent for path in folder.glob("*/meta-*.log")}
     for role, group in (("busiest_meta_machine", metas), ("busiest_rack_machine", machines - metas)):

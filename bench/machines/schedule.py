@@ -64,6 +64,7 @@ def parse(description: str) -> argparse.Namespace:
     add("--queue", type=int, default=1_000_000, help="bytes, at each end of those links")
     add("--crowd", type=int, default=900, help="the readers of a crowd, and the writers of a storm")
     add("--narrow-token", action="store_true", help="for clients; a crowd then needs 32 prompts of --memory")
+    add("--meta-flag", action="append", default=[], help="for the metadata servers; may be repeated")
     add("--timeout", type=int, default=30, help="seconds, of each call")
     add("--scale", type=float, default=0.02, help="of the main job's chunks, which have 4 to 40 MB at 1")
     add("--load", default="50%", help="of the main job")
