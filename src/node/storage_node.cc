@@ -346,7 +346,8 @@ Instant StorageNode::Poll(Instant now) {
   if (now >= next_tick_) {
     next_tick_ = now + config_.timing.resend / 2;
     reservation_queue_.Tick(now);
-    verdict_poller_.Tick(now);
+    const bool leaving = undecided_at_stop_ || drainer_.draining();
+    verdict_poller_.Tick(now, routes_.crowded() && !leaving && Unhurried(now) && headroom_.IsAmple());
     ssd_.Tick(now, reservation_queue_);
     evictor_.Tick(now, [this](DriveId drive) { return ssd_.IsHeldUp(drive); });
     relays_.Tick(now, counters_.link().sent_bytes_per_s());

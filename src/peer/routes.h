@@ -49,6 +49,8 @@ class Routes {
   // No server at all has answered, for twice as long as a failover takes. Until one does, all are pinged,
   // even if there is nothing else to send.
   bool cut_off() const { return Silence(unanswered_since_) > 2 * timing_.Failover(); }
+  // A server has so many callers that each should spare it packets.
+  bool crowded() const { return crowded_; }
   void ForgetSilence() { unanswered_since_.reset(); }
 
  private:

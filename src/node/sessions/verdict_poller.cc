@@ -5,13 +5,14 @@
 namespace kvtarn::node {
 
 void VerdictPoller::Ask(Instant now, Line& line, Instant due_by) {
-  while (!line.empty() && line.front().first <= due_by) {
+  const Duration wait = patient_ ? 4 * wait_ : wait_;
+  while (!line.empty() && line.front().first + wait <= due_by) {
     const Replica* replica = table_.Find(line.front().second);
     line.pop_front();
     if (replica == nullptr) continue;
     const bool listed = replica->state == ReplicaState::kPublished;
     if (listed && !replica->damaged) continue;
-    repeats_.emplace_back(now + wait_, replica->id);
+    repeats_.emplace_back(now, replica->id);
 
     const Key& key = replica->object.key;
     if (!sessions_.IsOpen(key)) continue;
@@ -27,7 +28,7 @@ void VerdictPoller::Ask(Instant now, Line& line, Instant due_by) {
 std::vector<ReplicaId> VerdictPoller::Recent() const {
   std::vector<ReplicaId> ids;
   for (const Line* line : {&first_, &repeats_}) {
-    for (const auto& [due, id] : *line) ids.push_back(id);
+    for (const auto& [since, id] : *line) ids.push_back(id);
   }
   return ids;
 }

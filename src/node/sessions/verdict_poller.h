@@ -19,16 +19,25 @@ class VerdictPoller {
 
   // Asks after each Timing::verdict_wait, until the replica is gone or is listed and sound. It asks sooner if
   // that is what it takes to free a dead ticket's space for the next writer, who waits for only a claim term.
-  void Add(Instant now, ReplicaId id) { first_.emplace_back(now + wait_, id); }
-  void Tick(Instant now) { Ask(now, first_, now); }
+  void Add(Instant now, ReplicaId id) { first_.emplace_back(now, id); }
+  // A leader says "published" unasked, so an answer nearly always serves only to free space. While `patient`,
+  // that is in no demand, and every question waits four times as long and goes with a heartbeat.
+  void Tick(Instant now, bool patient) {
+    patient_ = patient;
+    if (!patient) Ask(now, first_, now);
+  }
   // A repeat goes with the nearest heartbeat. On slow links, frames of their own were a quarter of all
   // packets at the metadata servers.
-  void ShareHeartbeat(Instant now) { Ask(now, repeats_, now + std::min(heartbeat_, wait_) / 2); }
+  void ShareHeartbeat(Instant now) {
+    const Instant due_by = now + std::min(heartbeat_, wait_) / 2;
+    Ask(now, repeats_, due_by);
+    if (patient_) Ask(now, first_, due_by);
+  }
   // Every replica whose fate is open, and some whose fate has been settled lately.
   std::vector<ReplicaId> Recent() const;
 
  private:
-  using Line = std::deque<std::pair<Instant, ReplicaId>>;  // By when each is due.
+  using Line = std::deque<std::pair<Instant, ReplicaId>>;  // By when each was added, or last asked about.
 
   void Ask(Instant now, Line& line, Instant due_by);
 
@@ -36,6 +45,7 @@ class VerdictPoller {
   Sessions& sessions_;
   Duration wait_;
   Duration heartbeat_;
+  bool patient_ = false;
   Line first_;
   Line repeats_;
 };

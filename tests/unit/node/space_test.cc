@@ -115,6 +115,23 @@ TEST_F(NodeTest, AsksAboutAnUnpublishedReplicaAndNeverGuesses) {
   EXPECT_EQ(Stats().memory_used_bytes(), 0);
 }
 
+TEST_F(NodeTest, InALargePoolItAsksSeldomUntilAWriterNeedsTheSpace) {
+  Pass(timing_.unhurried_age);
+  wire::Message pong;
+  pong.mutable_pong()->set_crowded(true);
+  Deliver(1, pong);
+  ASSERT_EQ(Finish(Begin(1, 3 * kQuarter)), wire::OK);
+  Pass(3 * timing_.verdict_wait);
+  EXPECT_EQ(TakeSent().verdict_requests_size(), 0);
+  Pass(4 * timing_.verdict_wait - timing_.node_heartbeat);
+  EXPECT_EQ(TakeSent().verdict_requests_size(), 1);
+
+  const auto write = Begin(2, 2 * kQuarter);
+  ASSERT_EQ(write->state(), State::kWaiting);
+  Pass(timing_.node_heartbeat + timing_.resend);
+  EXPECT_EQ(TakeSent().verdict_requests_size(), 1);
+}
+
 TEST_F(NodeTest, AWriteThatFindsNoRoomHasTheColdestProposedAtOnce) {
   FillNode();
   EXPECT_TRUE(Holds(1));
