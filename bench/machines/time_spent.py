@@ -168,22 +168,26 @@ class TimeSpent:
         return rack.link_share("received", server, self._arrived[row], self._ended[row])
 
     def _cause(self, row: int) -> str:
-        """The first that applies. A prompt is popular if others restore it meanwhile, so that it has relays."""
+        """The first that applies. A prompt is popular if others restore it meanwhile."""
         requests, span = self._requests, (self._arrived[row], self._ended[row])
         overlap = self._wanted & (self._arrived < span[1]) & (self._ended > span[0])
         readers = numpy.count_nonzero(overlap & (requests["first_id"] == requests["first_id"][row]))
-        own, _ = self._own_place(row)
+        own, own_server = self._own_place(row)
         source, server = own, None
         if requests["slowest_node"][row]:
             host, port = requests["slowest_node"][row].split(":")
             source, server = self._racks[self._shape["racks"].index(host)], int(port) - NODE_PORT
         wait_ms = requests["wait_ms"][row]
+        relayed = source is own and server == own_server  # Its own node is slow only while it has to fetch.
+        own_link_busy = self._own_link_share(row) > _BUSY_LINK
         causes = {
             "long prompt": wait_ms <= 2 * requests["link_limit_ms"][row],
             "no buffer": requests["late_ms"][row] > wait_ms / 2,
             "metadata": requests["lookup_ms"][row] > wait_ms / 2,
             "slow machine": any(1 - each.core_shares(*span)["idle"] > _BUSY_CORES for each in (own, source)),
-            "own link busy": self._own_link_share(row) > _BUSY_LINK,
+            "relay tree and own link busy": relayed and own_link_busy,
+            "relay tree": relayed,
+            "own link busy": own_link_busy,
             "source's link busy": server is not None and source.link_share("sent", server, *span) > _BUSY_LINK,
             "neither link busy": True,
         }

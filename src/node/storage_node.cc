@@ -347,7 +347,7 @@ Instant StorageNode::Poll(Instant now) {
     next_tick_ = now + config_.timing.resend / 2;
     reservation_queue_.Tick(now);
     const bool leaving = undecided_at_stop_ || drainer_.draining();
-    verdict_poller_.Tick(now, routes_.crowded() && !leaving && Unhurried(now) && headroom_.IsAmple());
+    verdict_poller_.Tick(now, routes_.crowded() && !leaving && headroom_.IsAmple());
     ssd_.Tick(now, reservation_queue_);
     evictor_.Tick(now, [this](DriveId drive) { return ssd_.IsHeldUp(drive); });
     relays_.Tick(now, counters_.link().sent_bytes_per_s());

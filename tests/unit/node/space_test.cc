@@ -116,7 +116,6 @@ TEST_F(NodeTest, AsksAboutAnUnpublishedReplicaAndNeverGuesses) {
 }
 
 TEST_F(NodeTest, InALargePoolItAsksSeldomUntilAWriterNeedsTheSpace) {
-  Pass(timing_.unhurried_age);
   wire::Message pong;
   pong.mutable_pong()->set_crowded(true);
   Deliver(1, pong);
