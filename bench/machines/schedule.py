@@ -9,7 +9,7 @@ from pathlib import Path
 ETCDS = 3  # The first metadata machines have one each.
 META_PORT, ETCD_PORT, ETCD_PEER_PORT = 7001, 2379, 2380
 MOST_NODES = 250
-MOST_RACKS = 26
+MOST_RACKS = 100
 CHUNK_BYTES = 1_100_000
 STORM_CHUNKS = 16
 POOL_START_S = 30
@@ -110,4 +110,4 @@ def meta_name(index: int) -> str:
 
 def node_name(rack: int, server: int) -> str:
     """As the checker expects: a node's rack is its name without the digits."""
-    return f"store-{chr(ord('a') + rack)}{server}"
+    return f"store-{'z' * (rack // 26)}{chr(ord('a') + rack % 26)}{server}"

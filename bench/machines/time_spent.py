@@ -19,7 +19,7 @@ _PUBLISH_PHASES = ("claim", "rival", "send", "commit")
 _WORDS = ("stopped_by", "first_id", "slowest_node")
 _WARM_UP_SHARE = 0.25  # As in bench/replay/plan.h.
 _PUBLISH_DELAY_S = 0.2  # As in bench/replay/ideal_lru.h.
-_BUSY_LINK, _BUSY_CORES = 0.8, 0.9
+_BUSY_LINK, _BUSY_CORES, _STOLEN_CORES = 0.8, 0.9, 0.4
 _POPULAR_READERS = 5  # Of a prompt's first chunk, at once.
 _FAULTS_AT = {"losses": (META_OUTAGE[0], RACK_OUTAGE[0]), "shrink": (SHRINK_AT,)}
 
@@ -51,6 +51,10 @@ class Machine:
     def core_shares(self, begin: float, end: float) -> dict[str, float]:
         ticks = {state: self._growth(counts, begin, end) for state, counts in self._ticks.items()}
         return {state: count / sum(ticks.values()) for state, count in ticks.items()}
+
+    def is_slow(self, begin: float, end: float) -> bool:
+        shares = self.core_shares(begin, end)
+        return 1 - shares["idle"] > _BUSY_CORES or shares["steal"] > _STOLEN_CORES
 
     def disk_share(self, begin: float, end: float) -> float:
         return self._growth(numpy.array([line["disk_ms"] for line in self._lines]), begin, end) / 1e3 / (end - begin)
@@ -146,6 +150,7 @@ class TimeSpent:
         for role, machines in (("racks", self._racks), ("metas", self._metas)):
             shares[role] = {
                 "cores": _means([machine.core_shares(0, until) for machine in machines]),
+                "most_stolen": round(max(machine.core_shares(0, until)["steal"] for machine in machines), 3),
                 "disk": round(float(numpy.mean([machine.disk_share(0, until) for machine in machines])), 3),
                 "cores_by_program": _means([machine.cores_by_program(0, until) for machine in machines]),
             }
@@ -184,7 +189,7 @@ class TimeSpent:
             "long prompt": wait_ms <= 2 * requests["link_limit_ms"][row],
             "no buffer": requests["late_ms"][row] > wait_ms / 2,
             "metadata": requests["lookup_ms"][row] > wait_ms / 2,
-            "slow machine": any(1 - each.core_shares(*span)["idle"] > _BUSY_CORES for each in (own, source)),
+            "slow machine": own.is_slow(*span) or source.is_slow(*span),
             "relay tree and own link busy": relayed and own_link_busy,
             "relay tree": relayed,
             "own link busy": own_link_busy,
