@@ -85,6 +85,27 @@ def moment(folder: Path) -> float:
     return now
 
 
+@pytest.mark.parametrize("name", ["tokenizer.json", "generation_config.json", "merges.txt"])
+def test_a_large_file_whose_hash_was_kept_is_read_again_after_an_edit_that_keeps_its_size_and_date(
+    tmp_path: Path, name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_files, "_LONGEST_TICK_S", float("-inf"))  # So every hash is kept.
+    file = write(tmp_path / "model" / name, "1" * (32 << 20))
+    before, times = files_of(file.parent), file.stat()
+    moment(tmp_path)
+    os.utime(write(file, "2" * (32 << 20)), ns=(times.st_atime_ns, times.st_mtime_ns))
+    assert files_of(file.parent) != before
+
+
+def test_a_draft_and_a_model_on_a_command_line_count_too(tmp_path: Path) -> None:
+    model, draft = (write(tmp_path / name / "config.json", "1").parent for name in ("model", "draft"))
+    sources = {"model": _files.Source(str(model)), "draft": _files.Source(str(draft))}
+    before = _files.of_models(sources), _files.of_words([str(draft)])
+    write(draft / "config.json", "2")
+    assert _files.of_models(sources) != before[0]
+    assert _files.of_words([str(draft)]) != before[1]
+
+
 def facts_since(model: Path, since: float, *harmless: str) -> _identity.Facts:
     files = _files.of_models({"model": _files.Source(str(model))}, since=since)
     return _identity.facts_of({"files": files}, harmless)
