@@ -101,6 +101,8 @@ Each cell is three busy runs' medians of 25 calls, in ms.
 | A radix sort | 12.4, 9.0, 14.3 | 37, 35, 41 | 23, 23, 25 | 28, 21, 30 | Yes |
 | That, and one store fence for each read, not each piece | 13.1, 13.6, 14.5 | 39, 39, 43 | 24, 26, 29 | 20, 20, 24 | No. It shortened no call. |
 
+That sort was written by hand (b41a6931). Boost's `integer_sort` shipped in its place, and has about two thirds of its gain: 100,000 shuffled pieces took 6.3 ms with `std::sort`, 1.7 by hand and 3.4 with Boost, on a busy core.
+
 So such a restore went from 0.58 to 0.61 of the usual rate. Much more needs fewer Python objects, such as one strided array for a chunk.
 
 ## TLS: not changed

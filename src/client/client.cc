@@ -4,9 +4,8 @@
 #include <absl/strings/str_cat.h>
 #include <cxxabi.h>
 
-#include <bit>
+#include <boost/sort/spreadsort/integer_sort.hpp>
 #include <future>
-#include <numeric>
 
 #include "base/log.h"
 #include "base/memory_reserve.h"
@@ -75,35 +74,17 @@ net::Identity CheckedIdentity(const ClientOptions& options, const net::Identity*
   return identity;
 }
 
-using MemoryRange = std::pair<uintptr_t, size_t>;
-
-// A byte at a time, and only by the bytes that differ. A restore may have 100,000 pieces, and moves nothing
-// until they are sorted.
-void SortByAddress(std::vector<MemoryRange>& ranges) {
-  uintptr_t differing = 0;
-  for (const MemoryRange& range : ranges) differing |= range.first ^ ranges.front().first;
-  std::vector<MemoryRange> sorted(ranges.size());
-  while (differing != 0) {
-    const int shift = std::countr_zero(differing);
-    const auto digit = [shift](const MemoryRange& range) { return range.first >> shift & 0xff; };
-    std::array<size_t, 256> places{};
-    for (const MemoryRange& range : ranges) ++places[digit(range)];
-    std::exclusive_scan(places.begin(), places.end(), places.begin(), size_t{0});
-    for (const MemoryRange& range : ranges) sorted[places[digit(range)]++] = range;
-    ranges.swap(sorted);
-    differing &= ~(uintptr_t{0xff} << shift);
-  }
-}
-
 // A chunk is verified as it lands, so one that another then overwrote would pass for right.
 bool Overlap(std::span<const Buffer> buffers) {
-  std::vector<MemoryRange> ranges;
+  std::vector<std::pair<uintptr_t, size_t>> ranges;
   for (const Buffer& buffer : buffers) {
     for (const std::span<std::byte> piece : buffer) {
       if (!piece.empty()) ranges.emplace_back(reinterpret_cast<uintptr_t>(piece.data()), piece.size());
     }
   }
-  SortByAddress(ranges);
+  // By radix, since a restore may have 100,000 pieces, and moves nothing until they are sorted.
+  boost::sort::spreadsort::integer_sort(ranges.begin(), ranges.end(),
+                                        [](const auto& range, unsigned bits) { return range.first >> bits; });
   const auto runs_into = [](const auto& one, const auto& next) {
     return one.first + one.second > next.first;
   };
