@@ -3,6 +3,8 @@
 The node has kept memory. One of its three addresses leads to another pool. Its own servers are paused until
 it has begun to make room for that pool, which is after half a second. Passes if it is attached to some pool
 45 s later, with all its objects if that is its own. With `control` they are not paused.
+
+With `long` they stay paused until it has joined the other pool, which its image should have ruled out.
 """
 
 import json
@@ -69,6 +71,8 @@ start_node(0, f"{OWN},{OTHER}", "2GiB")
 end = time.monotonic() + 30
 while paused and "putting it back" not in (folder / "log0").read_text() and time.monotonic() < end:
     time.sleep(0.001)
+while "long" in sys.argv and not is_attached("n0", OTHER) and time.monotonic() < end:
+    time.sleep(0.1)
 for meta in paused:
     meta.send_signal(signal.SIGCONT)
 end = time.monotonic() + 45
@@ -76,4 +80,7 @@ while not (joined := [each for each in (OWN, OTHER) if is_attached("n0", each)])
     time.sleep(0.5)
 print((folder / "log0").read_text(), *(status(each)["problems"] for each in (OWN, OTHER)), sep="\n")
 lost = missing(kvtarn.Client(OWN), objects) if OWN in joined else []
-verdict(not joined or lost, f"it has joined {joined or 'no pool'}, and lost {len(lost)} of 10 objects")
+strayed = "long" in sys.argv and OTHER in joined
+verdict(
+    not joined or lost or strayed, f"it has joined {joined or 'no pool'}, and lost {len(lost)} of 10 objects"
+)
