@@ -1,7 +1,7 @@
 # Where a near hit's time goes
 
 A client's [near hits](near-copies-in-the-client.md) ran at 21 GB/s, on four cores and on 32 alike, against an aim of 40. **The aim is still missed.** Two changes to the queue of work shipped in 0.6.0.
-They shorten a hit of small chunks by a tenth to a quarter, and do nothing for chunks of 4 MiB, whose copy already runs as fast as this machine's memory allows.
+They shorten a hit of small chunks by a tenth to a fifth, and do nothing for chunks of 4 MiB, whose copy already runs as fast as this machine's memory allows.
 
 Figures are from ten cores of an AMD EPYC virtual machine, whose other 22 were busy, unless they say otherwise. Other jobs came and went on those ten too, so compare only within a row.
 
@@ -57,10 +57,12 @@ Each build ran in a process of its own against one pool, and they took turns, re
 | Threads are woken after each 32 deliveries, and not at the turn's end (bbbcc90f) | 19.6, 20.3; 20.1, 20.2 | 20.2, 19.0; 21.4, 21.0 | No |
 | **The actor alone makes and frees the queue's entries, and one event reports them all** | 20.2, **19.1** | 21.0, **19.2**; 23.0, **19.9** | Yes |
 
-The last row was measured with both rejected changes in place. None of them changed a hit of 4 MiB chunks.
+The last row was measured with both rejected changes in place. What shipped, against the code before it, took 17.7 against 19.7 raw, and 15.2 against 18.8 packed, with a sixth less CPU.
+With 4 MiB chunks it took 10.8 against 11.3, and 9.6 against 9.7.
 
 The first guess was wrong: the kernel's share of a profile looked like epoll, and the call stacks showed the two locks. Waking early gained a millisecond at best.
 With every core taken by other programs it lost much, 95 ms against 57, probably since the woken threads took the actor's core. The locks' change neither gained nor lost there: 56.6 and 56.7.
+That was one series, and two like builds once differed by a fifth under such load.
 
 Nine settings of the kernels' prefetches (hint, distance) and steps were all within the noise of the present one: at best 12 to 13 GB/s raw and 11 packed, on one thread.
 
@@ -89,3 +91,11 @@ At 100 Gbit/s, 256 KiB chunks took 57.8 ms raw and 57.2 packed, in one run.
 - **One thread** meets 10 GB/s in the kernels, and not through a client: 5 to 7.6, on busy hosts. Buffers of 4 KiB pages may explain part of that. The rest was not traced.
 - **A first packed hit** sums the stored bytes too, for a quarter less speed. A client could skip that for objects that it packed itself, but those are only a turn's newest chunks. Not built.
 - **A packed restore from the network** writes the staging and reads it again, for 1.2 to 1.4 times a raw one's CPU. That needs [another format](packed-objects.md#not-built).
+
+## Found on the way, and not mended
+
+On overloaded cores, a rank that has just started may do without a group's keeper, and read its first restore from the pool. Its bytes are right.
+`test_the_pool_sends_a_prefix_once_for_all_ranks[8]` then fails. With ten copies at once on ten cores, it did so 3 times in 30 before these changes and 5 in 31 after, side by side; and 8 in 20 in another run of the older code.
+
+The likely cause is that the keeper makes huge pages on the thread that greets ranks. Under that load one `MADV_COLLAPSE` took 3 ms at the median, 66 at the 90th percentile and up to 307.
+Each step of a greeting can wait for one, and a rank waits 400 ms in all. The cure would be to make the pages on another thread.
