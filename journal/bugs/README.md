@@ -481,4 +481,5 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Trials that passed late never ended](late-trials-never-end.md)
 - [A server of another pool could open a session on a node](stranger-opens-a-session.md)
 - [A starting node joined no pool](starting-node-joins-nothing.md)
+- [A group's keeper greeted new ranks late](keeper-greets-late.md)
 - [An edit while a server started gave old state the new files' name](edit-while-starting.md)

@@ -1,5 +1,7 @@
 #include "client/near/group_keeper.h"
 
+#include <asio/co_spawn.hpp>
+#include <asio/executor_work_guard.hpp>
 #include <asio/redirect_error.hpp>
 #include <asio/use_awaitable.hpp>
 #include <mutex>
@@ -32,6 +34,8 @@ class GroupKeeper::Impl {
   ~Impl() {
     io_.stop();
     if (thread_.joinable()) thread_.join();
+    pages_io_.stop();
+    if (pages_thread_.joinable()) pages_thread_.join();
   }
 
   asio::error_code Listen(const std::string& socket_name) {
@@ -44,6 +48,11 @@ class GroupKeeper::Impl {
   }
 
   void Start(uint64_t size_bytes, const Timing& timing) {
+    pages_thread_ = std::thread([this] {
+      const net::OwnThread own;
+      pthread_setname_np(pthread_self(), "kvtarn-pages");
+      pages_io_.run();
+    });
     thread_ = std::thread([this, size_bytes, timing] {
       const net::OwnThread own;
       pthread_setname_np(pthread_self(), "kvtarn-sharing");
@@ -79,13 +88,19 @@ class GroupKeeper::Impl {
         co_return Resign(room);
       }
       if (keeper_->idle()) {
-        memory_->MakeHuge(offset);
+        co_await asio::co_spawn(pages_io_, MakeHuge(offset), asio::use_awaitable);
         offset += SharedMemory::kHugePageBytes;
-        co_await net::Yield();
       } else {
         co_await net::Sleep(kMemoryPause);
       }
     }
+    pages_wanted_.reset();
+  }
+
+  // It has a thread of its own. On full cores it can take longer than a new rank waits to be greeted.
+  net::Task<void> MakeHuge(uint64_t offset) {
+    memory_->MakeHuge(offset);
+    co_return;
   }
 
   // It vouches for nothing, since its slots are for the restores under way.
@@ -137,6 +152,8 @@ class GroupKeeper::Impl {
 
   const std::function<std::string()> secret_;
   asio::io_context io_;
+  asio::io_context pages_io_;
+  asio::executor_work_guard<asio::io_context::executor_type> pages_wanted_{pages_io_.get_executor()};
   Local::acceptor acceptor_{io_};
   std::unique_ptr<SharedMemory> memory_;
   std::optional<near::Keeper> keeper_;  // Until it resigns.
@@ -144,6 +161,7 @@ class GroupKeeper::Impl {
   mutable std::mutex mutex_;
   absl::Status status_;
   std::thread thread_;
+  std::thread pages_thread_;
 };
 
 absl::StatusOr<std::unique_ptr<GroupKeeper>> GroupKeeper::StartIfFirst(const std::string& socket_name,
