@@ -1,5 +1,8 @@
 # A crowd waits for its busiest relay
 
+*Of the three changes below, only the third shipped: a promoted replica stays on SSD. The first two were [set aside](set-aside.md), and are in b32ecbc. So a busy node may still be an inner one, and the head start is still 10 s at each level.
+The figures with those two are not a release's. The second was [tried again](steadily-popular-prompts.md), and gained nothing there.*
+
 ## The problem, and how we knew
 
 On 200 servers, the last of 900 readers waited 2.2 to 2.5 times as long as a lone one at bc46533, and [2.6 to 3.0 with steps and runs](relays-as-sources.md#on-200-servers-it-is-slower).
