@@ -79,7 +79,7 @@ So it costs about a point there, and up to four. Most of the rest was lost to ch
 
 A crowd that comes once is no slower. With 144 readers on 48 servers behind 40 Mbit/s, three runs of each took turns on six cores, which were full.
 The last reader waited 1.95, 2.03 and 2.10 times a lone one before, and 1.91, 2.00 and 2.07 after. Others' p99 was 1.6 to 1.9 s for both, about seven times their usual quiet one.
-The copies' space came back after 12 s, where it had taken 3. **900 readers on 200 servers were not run.**
+The copies' space came back after 8 to 12 s, where it had taken 3. **900 readers on 200 servers were not run.**
 
 ## What is open
 
