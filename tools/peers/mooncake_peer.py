@@ -2,6 +2,7 @@
 
 import ctypes
 import json
+import mmap
 import os
 import signal
 import socket
@@ -11,7 +12,6 @@ from mooncake.store import MooncakeDistributedStore, ReplicateConfig
 
 # Not ready, not found: the key went between the lookup and the read, which is a miss.
 GONE = (-703, -704)
-MCL_CURRENT = 1
 
 
 # A storage process is named by its host and a port: this one, plus its number.
@@ -51,6 +51,10 @@ class Client:
         self.placement = ReplicateConfig()
         if os.environ["PLACEMENT"] == "local":  # On the writer's own server, 10.1.N.2, while that has room.
             self.placement.preferred_segment = f"{host}:{FIRST_PORT + int(host.split('.')[2])}"
+        # Registering locks the pages. While the tape is writable, that gives each client a copy of it.
+        tape, tape_bytes = regions[0]
+        if ctypes.CDLL(None).mprotect(ctypes.c_void_p(tape), ctypes.c_size_t(tape_bytes), mmap.PROT_READ):
+            raise RuntimeError("cannot make the tape read-only")
         for address, size in regions:
             if self.store.register_buffer(address, size) != 0:
                 raise RuntimeError("Mooncake would not register a buffer")
@@ -72,8 +76,7 @@ class Client:
 
 if __name__ == "__main__":
     master, capacity, index = sys.argv[1:]
+    # Mooncake faults the segment in now, as the other stores do with theirs.
     segment = connect(f"{own_host(master)}:{FIRST_PORT + int(index)}", master, int(capacity))
-    # Faults the segment in now, as the other stores do with theirs. Failing to only costs warm-up.
-    ctypes.CDLL(None).mlockall(MCL_CURRENT)
     print("ready", flush=True)
     signal.pause()
