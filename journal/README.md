@@ -2,6 +2,7 @@
 
 Why kvtarn is as it is. Each file takes one problem, and gives the options that were tried, their numbers, the choice, and the
 guesses that proved wrong. A file describes the code at the commits that it cites; [docs/](../docs) describes it as it is now.
+An entry describes what has shipped, unless its opening says that it did not ship or has been replaced.
 The [glossary](../docs/glossary.md) explains the terms.
 
 If you read only three, read the first of each of the first three tables.
@@ -177,6 +178,10 @@ If you read only three, read the first of each of the first three tables.
 - [What the connector turned off in vLLM](engines-do-no-harm.md)
 - [Where a metadata server's turns go at the full load](full-turns.md)
 - [1,820 nodes in twenty-six racks](twenty-six-racks.md)
+- [Where the main job's time goes](where-the-time-goes.md)
+- [Where a near hit's time goes](near-hits.md)
+- [Small publishes, capped flows and scattered buffers](filling-fast-links.md)
+- [The promises, checked before 0.6.0](promises-at-0-6.md)
 - [Near hits verified and unpacked on the GPU](gpu.md)
 - [Erasing near copies, relays' copies and free memory](erasing-copies.md)
 - [Hits that end with a block](engines-tails.md)
