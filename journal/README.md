@@ -179,6 +179,7 @@ If you read only three, read the first of each of the first three tables.
 - [Where a metadata server's turns go at the full load](full-turns.md)
 - [1,820 nodes in twenty-six racks](twenty-six-racks.md)
 - [Where the main job's time goes](where-the-time-goes.md)
+- [Prompts that are steadily popular](steadily-popular-prompts.md)
 - [Where a near hit's time goes](near-hits.md)
 - [Small publishes, capped flows and scattered buffers](filling-fast-links.md)
 - [The promises, checked before 0.6.0](promises-at-0-6.md)
