@@ -155,3 +155,15 @@ def test_one_shared_byte_is_found_among_pieces_in_any_order(client, step: int) -
                 client.restore(
                     ["absent"], [[*pieces[:i], memory[start : start + step + 1], *pieces[i + 1 :]]]
                 )
+
+
+@pytest.mark.parametrize("count", [3_000, 50_000])  # Fewer than a thousand are not sorted by radix.
+def test_one_shared_byte_is_found_among_thousands_of_pieces(client, count: int) -> None:
+    memory, random = memoryview(bytearray(3 * count)), np.random.default_rng(count)
+    pieces = [memory[start : start + 3] for start in random.permutation(count) * 3]
+    for far in ([], [bytearray(1), np.empty(SIZE, np.uint8)]):
+        assert client.restore(["absent"], [pieces + far]).count == 0
+        for byte in (0, 3 * count - 1, *random.integers(3 * count, size=6)):
+            at = random.integers(count)
+            with pytest.raises(ValueError, match="must not overlap"):
+                client.restore(["absent"], [[*pieces[:at], memory[byte : byte + 1], *pieces[at:], *far]])
