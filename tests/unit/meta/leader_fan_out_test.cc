@@ -1,6 +1,7 @@
 // When a leader spreads an object's readers, and how.
 #include <ranges>
 
+#include "base/fan_out_room.h"
 #include "meta/leader/reads/tree_plan.h"
 #include "unit/meta/leader_fixture.h"
 #include "wire/convert.h"
@@ -301,6 +302,20 @@ TEST_F(FanOutTest, CopiesAreForgottenWhenDemandEndsAndNeverCountAsReplicas) {
   EXPECT_FALSE(Read(1, Name(kNodes - 1)).locations(0).relay());
   Pass(timing_.max_lease);
   for (int i = 0; i < kNodes; ++i) EXPECT_FALSE(old_copies.contains(Read(1, Name(i)).locations(0).replica()));
+}
+
+TEST_F(FanOutTest, IdleCopiesAreForgottenThoughTheirObjectIsStillRead) {
+  ReadFromEveryNode();
+  const auto old_copies = Parents();
+  const Duration longest = timing_.max_lease + LongestCopyLife(timing_) + timing_.fan_out_idle / 4;
+  for (Duration passed = 0s; passed < longest; passed += 1s) {
+    Pass(1s);
+    ASSERT_FALSE(Read(1).locations(0).relay());
+  }
+  copies_.clear();
+  ReadFromEveryNode();
+  ASSERT_FALSE(copies_.empty());
+  for (const auto& [id, copy] : copies_) EXPECT_FALSE(old_copies.contains(id));
 }
 
 TEST_F(FanOutTest, ANewObjectUnderTheKeyInheritsNoCopy) {
