@@ -36,6 +36,10 @@ class Fleet:
     server: Server
     fault: Path
 
+    def hit(self, prompt: list[int]) -> int:
+        block = self.server.block_tokens()
+        return (len(prompt) - 1) // block * block
+
     def saved(self, seed: str):
         """A prompt that only the pool has, and the answer that the server computed."""
         self.fault.write_text("")
@@ -63,14 +67,14 @@ class TestSharedState:
     def test_a_restored_prompt_is_answered_as_it_was_when_computed(self, fleet):
         prompt, computed = fleet.saved("once")
         restored = fleet.server.ask(prompt)
-        assert restored.cached_tokens == CHUNKS * CHUNK and agree(restored, computed)
+        assert restored.cached_tokens == fleet.hit(prompt) and agree(restored, computed)
 
     def test_the_pool_sends_a_prompt_once_for_all_ranks(self, fleet: Fleet, shared_pool: Pool) -> None:
         prompt, _ = fleet.saved("sent once")
         before = shared_pool.total("payload_bytes_sent")
-        assert fleet.server.ask(prompt).cached_tokens == CHUNKS * CHUNK
+        assert fleet.server.ask(prompt).cached_tokens == fleet.hit(prompt)
         sent = shared_pool.total("payload_bytes_sent") - before
-        assert 1 <= sent / (CHUNKS * CHUNK * fleet.case.token_bytes) <= 1.1
+        assert 1 <= sent / (fleet.hit(prompt) * fleet.case.token_bytes) <= 1.1
 
     def test_answers_stay_right_in_a_crowd_that_hangs_up_while_loads_fail(self, fleet):
         server, failed = fleet.server, fleet.server.metric("kvtarn_loads_total", "miss")
