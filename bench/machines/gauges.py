@@ -45,7 +45,9 @@ def note_details(folder: Path) -> None:
 
 def _disk_ms() -> int:
     """How long the busiest disk has had work."""
-    return max((int(line.split()[12]) for line in Path("/proc/diskstats").read_text().splitlines()), default=0)
+    return max(
+        (int(line.split()[12]) for line in Path("/proc/diskstats").read_text().splitlines()), default=0
+    )
 
 
 def _link_bytes() -> dict[str, list[int]]:

@@ -1,4 +1,4 @@
-"""The part of a machine that has a metadata server. The first three also have etcd, and the third gets lost."""
+"""A machine with a metadata server. The first three also have etcd, and the third gets lost."""
 
 import argparse
 import re

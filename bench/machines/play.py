@@ -58,7 +58,9 @@ def main() -> int:
     if "KVTARN_TOKEN" not in os.environ:
         sys.exit("play.py: put the pool's token in KVTARN_TOKEN")
     args.out.mkdir(parents=True)
-    shape = {name: vars(args)[name] for name in ("index", "metas", "racks", "nodes", "link", "mtu", "seconds")}
+    shape = {
+        name: vars(args)[name] for name in ("index", "metas", "racks", "nodes", "link", "mtu", "seconds")
+    }
     (args.out / "machine.shape").write_text(json.dumps(shape))
     start_gauges(args)
     with tempfile.TemporaryDirectory(prefix="kvtarn-machine-") as scratch:

@@ -1,4 +1,4 @@
-"""Says where the time of a step of the main job went: by request, by machine, and why the slowest were slow."""
+"""Where the time of a step of the main job went: by request, by machine, and for the slowest."""
 
 import csv
 import json
@@ -46,7 +46,9 @@ class Machine:
         return float(numpy.diff(numpy.interp([begin, end], self._at, counts))[0])
 
     def link_share(self, way: str, server: int, begin: float, end: float) -> float:
-        return self._growth(self._bytes[way][:, server], begin, end) * 8e-9 / self.shape["link"] / (end - begin)
+        return (
+            self._growth(self._bytes[way][:, server], begin, end) * 8e-9 / self.shape["link"] / (end - begin)
+        )
 
     def core_shares(self, begin: float, end: float) -> dict[str, float]:
         ticks = {state: self._growth(counts, begin, end) for state, counts in self._ticks.items()}
@@ -57,10 +59,18 @@ class Machine:
         return 1 - shares["idle"] > _BUSY_CORES or shares["steal"] > _STOLEN_CORES
 
     def disk_share(self, begin: float, end: float) -> float:
-        return self._growth(numpy.array([line["disk_ms"] for line in self._lines]), begin, end) / 1e3 / (end - begin)
+        return (
+            self._growth(numpy.array([line["disk_ms"] for line in self._lines]), begin, end)
+            / 1e3
+            / (end - begin)
+        )
 
     def cores_by_program(self, begin: float, end: float) -> dict[str, float]:
-        noted = [line for line, at in zip(self._lines, self._at, strict=True) if "programs" in line and begin <= at <= end]
+        noted = [
+            line
+            for line, at in zip(self._lines, self._at, strict=True)
+            if "programs" in line and begin <= at <= end
+        ]
         first, last = noted[0], noted[-1]
         return {
             name: (ticks - first["programs"][name]) / 100 / (last["at"] - first["at"])
@@ -72,7 +82,10 @@ class Machine:
 def _read_requests(path: Path) -> dict[str, Column]:
     with path.open() as file:
         rows = list(csv.DictReader(file))
-    return {name: numpy.array([row[name] for row in rows], dtype=str if name in _WORDS else float) for name in rows[0]}
+    return {
+        name: numpy.array([row[name] for row in rows], dtype=str if name in _WORDS else float)
+        for name in rows[0]
+    }
 
 
 def _half_most_last(values: Column | list[float]) -> list[float]:
@@ -122,12 +135,15 @@ class TimeSpent:
         bands = {"typical": (0.45, 0.55), "slowest": (0.99, 1), "mean": (0, 1)}
         rows = {name: self._band(total, among, *band) for name, band in bands.items()}
         return {
-            name: {phase: round(float(self._requests[column][rows[name]].mean())) for phase, column in columns.items()}
+            name: {
+                phase: round(float(self._requests[column][rows[name]].mean()))
+                for phase, column in columns.items()
+            }
             for name in bands
         }
 
     def _finished(self) -> Figures:
-        """When half of the servers or racks had ended their last request's phase, when 90% had, and when all."""
+        """When half of the servers or racks had ended each phase of their requests, when 90%, and all."""
         requests = self._requests
         published = self._ended + _PUBLISH_DELAY_S + requests["publish_ms"] / 1e3
         ends = {
@@ -157,7 +173,10 @@ class TimeSpent:
         for way in ("sent", "received"):
             servers = range(self._shape["nodes"])
             links = [rack.link_share(way, n, 0, until) for rack in self._racks for n in servers]
-            shares[f"link_{way}"] = {"mean": round(float(numpy.mean(links)), 3), "spread": _half_most_last(links)}
+            shares[f"link_{way}"] = {
+                "mean": round(float(numpy.mean(links)), 3),
+                "spread": _half_most_last(links),
+            }
         rows = numpy.flatnonzero(self._measured & self._wanted)
         busy = [self._own_link_share(row) for row in rows]
         weights = self._requests["wait_ms"][rows]
@@ -193,7 +212,8 @@ class TimeSpent:
             "relay tree and own link busy": relayed and own_link_busy,
             "relay tree": relayed,
             "own link busy": own_link_busy,
-            "source's link busy": server is not None and source.link_share("sent", server, *span) > _BUSY_LINK,
+            "source's link busy": server is not None
+            and source.link_share("sent", server, *span) > _BUSY_LINK,
             "neither link busy": True,
         }
         words = [next(cause for cause, applies in causes.items() if applies)]

@@ -109,11 +109,12 @@ class Player {
       return false;
     }
     computing_.pop_front();
-    Store::Publishing call{.ids = {sample.ids().begin() + sample.restored(), sample.ids().end()},
-                           .deadline = Now() + stage_.timeout,
-                           .done = [this, &sample](const auto& results) { Published(sample, results); },
-                           .prefix = {sample.held_ids().begin(), sample.held_ids().end()},
-                           .explain = [this, &sample](const auto& account) { ExplainPublish(sample, account); }};
+    Store::Publishing call{
+        .ids = {sample.ids().begin() + sample.restored(), sample.ids().end()},
+        .deadline = Now() + stage_.timeout,
+        .done = [this, &sample](const auto& results) { Published(sample, results); },
+        .prefix = {sample.held_ids().begin(), sample.held_ids().end()},
+        .explain = [this, &sample](const auto& account) { ExplainPublish(sample, account); }};
     call.prefix.insert(call.prefix.end(), sample.ids().begin(), sample.ids().begin() + sample.restored());
     for (const uint64_t id : call.ids) call.chunks.push_back(stage_.tape.Chunk(id, sample.chunk_bytes()));
     lock.unlock();
@@ -124,14 +125,16 @@ class Player {
 
   void ExplainRestore(Sample& sample, const Store::Account& account) {
     const std::lock_guard lock(mutex_);
-    for (const Duration time : account.phases) sample.add_restore_phases_s(static_cast<float>(ToSeconds(time)));
+    for (const Duration time : account.phases)
+      sample.add_restore_phases_s(static_cast<float>(ToSeconds(time)));
     sample.set_slowest_node(account.slowest_node);
     sample.set_slowest_node_s(static_cast<float>(ToSeconds(account.slowest_node_time)));
   }
 
   void ExplainPublish(Sample& sample, const Store::Account& account) {
     const std::lock_guard lock(mutex_);
-    for (const Duration time : account.phases) sample.add_publish_phases_s(static_cast<float>(ToSeconds(time)));
+    for (const Duration time : account.phases)
+      sample.add_publish_phases_s(static_cast<float>(ToSeconds(time)));
   }
 
   void Restored(Sample& sample, const Buffers& buffers, size_t count, StopReason stopped_by) {

@@ -9,7 +9,8 @@ namespace kvtarn::bench {
 namespace {
 
 void AppendPhases(const google::protobuf::RepeatedField<float>& seconds, int count, std::string& table) {
-  for (int i = 0; i < count; ++i) absl::StrAppendFormat(&table, ",%.2f", i < seconds.size() ? seconds[i] * 1e3 : 0);
+  for (int i = 0; i < count; ++i)
+    absl::StrAppendFormat(&table, ",%.2f", i < seconds.size() ? seconds[i] * 1e3 : 0);
 }
 
 }  // namespace
@@ -32,7 +33,8 @@ std::string RequestTable(const Record& record) {
                           s->ideal(), s->restored(), RestoredBytes(*s), AnswerMs(*s), limit.Ms(*s),
                           LateMs(*s), std::string(ToString(StoppedBy(*s))), Puts(*s, PutResult::kStored),
                           Puts(*s, PutResult::kRefused), PublishMs(*s));
-    absl::StrAppendFormat(&table, ",%x,%s,%.2f", s->ids().empty() ? 0 : s->ids(0), s->slowest_node(), s->slowest_node_s() * 1e3);
+    absl::StrAppendFormat(&table, ",%x,%s,%.2f", s->ids().empty() ? 0 : s->ids(0), s->slowest_node(),
+                          s->slowest_node_s() * 1e3);
     AppendPhases(s->restore_phases_s(), Store::kRestorePhases.size(), table);
     AppendPhases(s->publish_phases_s(), Store::kPublishPhases.size(), table);
     table += '\n';

@@ -20,8 +20,10 @@ std::vector<std::string> KeysOfPrompt(std::vector<uint64_t> prefix, const std::v
 }
 
 Store::Account AccountOf(const RestoreReport& report) {
-  return {{report.lookup, report.writers, report.queue, report.near, report.memory, report.ssd, report.copying},
-          report.slowest_node, report.slowest_node_time};
+  return {
+      {report.lookup, report.writers, report.queue, report.near, report.memory, report.ssd, report.copying},
+      report.slowest_node,
+      report.slowest_node_time};
 }
 
 class PoolStore : public Store {
@@ -45,11 +47,14 @@ class PoolStore : public Store {
     const std::vector<std::string> keys = KeysOfPrompt(call.prefix, call.ids);
     CallOptions options = Until(call.deadline);
     options.prefix = std::span(keys).first(call.prefix.size());
-    client_.PublishAsync(std::span(keys).last(call.ids.size()), InOnePiece(call.chunks),
-        [this, done = std::move(call.done), explain = std::move(call.explain)](std::vector<PutResult> results) {
+    client_.PublishAsync(
+        std::span(keys).last(call.ids.size()), InOnePiece(call.chunks),
+        [this, done = std::move(call.done),
+         explain = std::move(call.explain)](std::vector<PutResult> results) {
           if (explain) explain(AccountOfLastPublish());
           done(std::move(results));
-        }, options);
+        },
+        options);
   }
 
   std::map<std::string, uint64_t> Counters() const override { return client_.Counters(); }

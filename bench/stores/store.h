@@ -21,7 +21,8 @@ namespace kvtarn::bench {
 class Store {
  public:
   // Where a call's time went, in the order of kRestorePhases or kPublishPhases.
-  static constexpr std::array kRestorePhases = {"lookup", "writers", "queue", "near", "memory", "ssd", "copying"};
+  static constexpr std::array kRestorePhases = {"lookup", "writers", "queue",  "near",
+                                                "memory", "ssd",     "copying"};
   static constexpr std::array kPublishPhases = {"claim", "rival", "send", "commit"};
   struct Account {
     std::vector<Duration> phases;

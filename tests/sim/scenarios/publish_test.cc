@@ -146,6 +146,31 @@ TEST_F(Publish, ArrivesAfterItsClaimHasLapsedAndAnotherWriterHasWon) {
   EXPECT_EQ(Get(item), StopReason::kNone);
 }
 
+TEST_F(Publish, ItsTimeIsChargedToWhatItWaitsFor) {
+  using client::PublishWait;
+  Boot({});
+  const auto waited = [&](size_t by, PublishWait cause) {
+    return FromMicros(client(by).counters().publish_microseconds[static_cast<size_t>(cause)]);
+  };
+  const Item item = NewItem();
+  Hold([](const Packet& packet) { return !packet.message->publishes().empty(); });
+  std::vector<PutResult> results[2];
+  client(0).Publish({item}, 5s, [&](const auto& outcome) { results[0] = outcome; });
+  ASSERT_TRUE(RunUntil([&] { return !held_.empty(); }));
+  client(1).Publish({item}, 5s, [&](const auto& outcome) { results[1] = outcome; });
+  const Duration held = kTiming.claim_term / 4;
+  RunFor(held);
+  Release();
+  ASSERT_TRUE(RunUntil([&] { return !results[0].empty() && !results[1].empty(); }));
+
+  EXPECT_GT(waited(0, PublishWait::kClaim), 0s);
+  EXPECT_GT(waited(0, PublishWait::kSend), 0s);
+  EXPECT_GE(waited(0, PublishWait::kCommit), held);
+  EXPECT_EQ(waited(0, PublishWait::kRival), 0s);
+  EXPECT_GT(waited(1, PublishWait::kRival), held / 2);
+  EXPECT_EQ(waited(1, PublishWait::kCommit), 0s);
+}
+
 TEST_F(Publish, TwoBatchesEachHoldAClaimThatTheOtherAwaits) {
   Boot({.shards = 2});
   Item first = NewItem();
