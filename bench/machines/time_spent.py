@@ -178,7 +178,7 @@ class TimeSpent:
                 "spread": _half_most_last(links),
             }
         rows = numpy.flatnonzero(self._measured & self._wanted)
-        busy = [self._own_link_share(row) for row in rows]
+        busy = [self._own_link_share(int(row)) for row in rows]
         weights = self._requests["wait_ms"][rows]
         shares["own_link_during_restores"] = round(float(numpy.average(busy, weights=weights)), 3)
         return shares

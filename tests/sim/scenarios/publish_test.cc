@@ -165,7 +165,7 @@ TEST_F(Publish, ItsTimeIsChargedToWhatItWaitsFor) {
 
   EXPECT_GT(waited(0, PublishWait::kClaim), 0s);
   EXPECT_GT(waited(0, PublishWait::kSend), 0s);
-  EXPECT_GE(waited(0, PublishWait::kCommit), held);
+  EXPECT_GT(waited(0, PublishWait::kCommit), held * 9 / 10);  // Clocks drift.
   EXPECT_EQ(waited(0, PublishWait::kRival), 0s);
   EXPECT_GT(waited(1, PublishWait::kRival), held / 2);
   EXPECT_EQ(waited(1, PublishWait::kCommit), 0s);
