@@ -1,5 +1,7 @@
 # One order for a server's link
 
+*This shipped, and 0.4.0 replaced it with [one window](one-window.md).*
+
 ## The problem, and how we knew
 
 The first round was tuned on loopback, where memory is the limit. Commit `aa06c51` made the standard benchmark a fleet: eight servers,
@@ -106,7 +108,7 @@ them for reading pieces.
 
 The table of Puts' shares was measured while long restores could still pass for short ones. With that mended, chat came to 1.14 to 1.33.
 Its slowest restores come in bursts that ask more than all eight links can send, and the link limit counts only the receiver's link.
-Puts still do not fill a link. [The final figures](../docs/performance.md) are of three seeds.
+Puts still do not fill a link. [The final figures](results/release-0-5.md) are of three seeds.
 
 ## Notices that lie
 

@@ -4,6 +4,7 @@
 #include <absl/strings/str_cat.h>
 #include <cxxabi.h>
 
+#include <boost/sort/spreadsort/integer_sort.hpp>
 #include <future>
 
 #include "base/log.h"
@@ -81,7 +82,9 @@ bool Overlap(std::span<const Buffer> buffers) {
       if (!piece.empty()) ranges.emplace_back(reinterpret_cast<uintptr_t>(piece.data()), piece.size());
     }
   }
-  std::ranges::sort(ranges);
+  // By radix, since a restore may have 100,000 pieces, and moves nothing until they are sorted.
+  boost::sort::spreadsort::integer_sort(ranges.begin(), ranges.end(),
+                                        [](const auto& range, unsigned bits) { return range.first >> bits; });
   const auto runs_into = [](const auto& one, const auto& next) {
     return one.first + one.second > next.first;
   };
