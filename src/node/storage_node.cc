@@ -41,7 +41,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   if (routes_.TakeNewDetour()) next_heartbeat_ = {};  // That server is about to call this node absent.
   if (message.has_map() && JoinOrMatchPool(now, from, message.map())) {
     if (leaders_.shard_count() == 0) next_heartbeat_ = {};  // To ask for sessions.
-    leaders_.Learn(message.map());
+    if (leaders_.Learn(message.map())) verdict_poller_.NoteNewLeader(now);
     sessions_.Learn(leaders_.map());
     if (message.map().version() == leaders_.map().version())
       SetDraining(std::ranges::count(message.map().draining(), config_.name) > 0);

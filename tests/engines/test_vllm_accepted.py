@@ -147,6 +147,8 @@ def test_a_restored_prompt_is_answered_as_without_the_connector(name, tmp_path, 
         pytest.skip("its ring is refused on 0.32")
     if case.model == "deepseek_v4" and not torch.cpu._is_avx512_bf16_supported():
         pytest.skip("its kernels need AVX-512 with bfloat16")
+    if name == "fp8_cache" and not torch.cpu._is_avx512_supported():
+        pytest.skip("vLLM refuses it without AVX-512")
     if case.model in SAVERS:
         SAVERS[case.model](model)
     else:

@@ -5,7 +5,7 @@
 namespace kvtarn::node {
 
 void VerdictPoller::Ask(Instant now, Line& line, Instant due_by) {
-  const Duration wait = patient_ ? 4 * wait_ : wait_;
+  const Duration wait = patient_ ? kPatience * wait_ : wait_;
   while (!line.empty() && line.front().first + wait <= due_by) {
     const Replica* replica = table_.Find(line.front().second);
     line.pop_front();

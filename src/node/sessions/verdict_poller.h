@@ -23,8 +23,12 @@ class VerdictPoller {
   // A leader says "published" unasked, so an answer nearly always serves only to free space. While `patient`,
   // that is in no demand, and every question waits four times as long and goes with a heartbeat.
   void Tick(Instant now, bool patient) {
-    patient_ = patient;
-    if (!patient) Ask(now, first_, now);
+    patient_ = patient && now >= hurried_until_;
+    if (!patient_) Ask(now, first_, now);
+  }
+  // A question may have been lost with its leader, and a dead writer's space is promised back in time.
+  void NoteNewLeader(Instant now) {
+    if (!repeats_.empty()) hurried_until_ = now + kPatience * wait_;
   }
   // A repeat goes with the nearest heartbeat. On slow links, frames of their own were a quarter of all
   // packets at the metadata servers.
@@ -39,6 +43,8 @@ class VerdictPoller {
  private:
   using Line = std::deque<std::pair<Instant, ReplicaId>>;  // By when each was added, or last asked about.
 
+  static constexpr int kPatience = 4;
+
   void Ask(Instant now, Line& line, Instant due_by);
 
   ReplicaTable& table_;
@@ -46,6 +52,7 @@ class VerdictPoller {
   Duration wait_;
   Duration heartbeat_;
   bool patient_ = false;
+  Instant hurried_until_ = Instant::min();
   Line first_;
   Line repeats_;
 };

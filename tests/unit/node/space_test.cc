@@ -131,6 +131,21 @@ TEST_F(NodeTest, InALargePoolItAsksSeldomUntilAWriterNeedsTheSpace) {
   EXPECT_EQ(TakeSent().verdict_requests_size(), 1);
 }
 
+TEST_F(NodeTest, InALargePoolANewLeaderIsAskedAtTheUsualPace) {
+  wire::Message pong;
+  pong.mutable_pong()->set_crowded(true);
+  Deliver(1, pong);
+  ASSERT_EQ(Finish(Begin(1, kQuarter)), wire::OK);
+  Pass(4 * timing_.verdict_wait + timing_.node_heartbeat);
+  ASSERT_EQ(TakeSent().verdict_requests_size(), 1);
+
+  wire::Message failover = MapOf(1);
+  failover.mutable_map()->mutable_shards(1)->set_epoch(2);
+  Deliver(1, failover);
+  Pass(timing_.verdict_wait + timing_.node_heartbeat);
+  EXPECT_GE(TakeSent().verdict_requests_size(), 1);
+}
+
 TEST_F(NodeTest, AWriteThatFindsNoRoomHasTheColdestProposedAtOnce) {
   FillNode();
   EXPECT_TRUE(Holds(1));
