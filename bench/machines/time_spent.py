@@ -1,4 +1,4 @@
-"""Says where the time of a step of the main job went: by request, by machine, and why the slowest were slow."""
+"""Where the time of a step of the main job went: by request, by machine, and for the slowest."""
 
 import csv
 import json
@@ -143,7 +143,7 @@ class TimeSpent:
         }
 
     def _finished(self) -> Figures:
-        """When half of the servers or racks had ended their last request's phase, when 90% had, and when all."""
+        """When half of the servers or racks had ended each phase of their requests, when 90%, and all."""
         requests = self._requests
         published = self._ended + _PUBLISH_DELAY_S + requests["publish_ms"] / 1e3
         ends = {
@@ -178,7 +178,7 @@ class TimeSpent:
                 "spread": _half_most_last(links),
             }
         rows = numpy.flatnonzero(self._measured & self._wanted)
-        busy = [self._own_link_share(row) for row in rows]
+        busy = [self._own_link_share(int(row)) for row in rows]
         weights = self._requests["wait_ms"][rows]
         shares["own_link_during_restores"] = round(float(numpy.average(busy, weights=weights)), 3)
         return shares
