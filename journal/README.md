@@ -183,6 +183,7 @@ If you read only three, read the first of each of the first three tables.
 - [Where a near hit's time goes](near-hits.md)
 - [Small publishes, capped flows and scattered buffers](filling-fast-links.md)
 - [The promises, checked before 0.6.0](promises-at-0-6.md)
+- [An outside check of the last changes](check-of-the-last-changes.md)
 - [Near hits verified and unpacked on the GPU](gpu.md)
 - [Erasing near copies, relays' copies and free memory](erasing-copies.md)
 - [Hits that end with a block](engines-tails.md)

@@ -25,6 +25,8 @@ its leader therefore costs 2 s. A writer was killed after its bytes were sealed,
 | One failover, 16 rounds | not run | 4.9 s |
 | Two failovers 2 s apart, 6 rounds | under 2.9 s | 6.9 s, and over 5 s in three rounds |
 
+**That was mended before the release.** A node with an open question now asks at the usual pace for 2 s after any leader has changed. The same six rounds then took 2.7 to 4.6 s.
+
 Nobody waits for that space, since a waiting writer ends the node's patience.
 
 ## A cost
