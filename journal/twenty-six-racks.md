@@ -12,6 +12,8 @@ so the smallest cluster that can answer has 70 in each of 26 racks, and three ma
 
 **No.** At a quarter of the links' rate the pool outlived a metadata machine and a rack with no loss, but 3 to 7% of restores timed out, where plain sockets failed none. At half, the metadata machines could not pass its packets.
 
+[Later runs](where-the-time-goes.md) carry a quarter, and say where the time goes. They also found that 638 restores of the sixth row had waited for the harness's buffers.
+
 Each row is one run of [the schedule](../bench/machines/README.md), in this order, and none is left out. [These are the reports.](results/twenty-six-racks/) No byte was wrong. All had these flags:
 
 ```sh
