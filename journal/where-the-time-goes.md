@@ -98,6 +98,7 @@ They are in order, and none is left out. [These are the reports.](results/where-
 | 18 | After | `losses` | 25% | 0 | 1.8; 25 | 0.06 | 46% | 42% | 27,000 | 37% |
 | 19 | After | `shrink` | 25% | 5.5% | 2.0; 24 | 0.07 | 41% | 41% | 24,000 | 17% |
 | 20 | Plain sockets | `sockets` | 50% | 0 | 2.6; 17 | | 56% | 58% | | 19% |
+| 21 | After | `losses` | 50% | 26% | 3.7; 40 | 2.73 | 19% | 63% | 44,000 | 32% |
 
 A run of `shrink` was also ended while its pool started, to change the build. "After" is a5fbe952, which has both changes and the rest of 0.6.0's.
 
@@ -118,7 +119,7 @@ The thing to try is to relay only what the holders cannot send. Today a prompt t
 On half as many nodes (run 12), the metadata machines had room, and lookups took 89 ms. Still 2.0% timed out, and a typical publish took 12 s. Links were sending 66% of the time.
 113 of the slowest 126 waited for relays. **So this limit is the product's, and not the tunnel's.**
 
-Plain sockets carry 50% on all 1,820 (run 20), with no failure and a p99 of 17 s, where the limit is 9.4. They have no parity, and no prompt of theirs has holders to swamp. Nothing above 50% was run.
+Plain sockets carry 50% on all 1,820 (run 20), with no failure and a p99 of 17 s, where the limit is 9.4. They have no parity, and spread each prompt over the whole pool. Nothing above 50% was run.
 
 ### Then the metadata machines' packets
 
@@ -160,8 +161,11 @@ In runs 16 and 18 a metadata machine and then a rack went silent, and returned e
 
 In `shrink` (run 19), 5.5% of restores failed, against 24% last time, when nodes had 10 MB. All but one were unavailable, and most came within 20 s of the loss of a third of the nodes.
 
+At 50% (run 21), 26% failed, and sound nodes of another rack were given up. The checker objected to 122 keys that calls did not get, none of them with the answer "miss". It found no lost object among the recorded ones, and the pool was healthy afterwards.
+The other runs at 50% had no recording clients, so their objects were not checked.
+
 ## A fault of the last runs' harness
 
 Their clients had buffers for 6 MB of restores, and 638 restores waited for one, for up to 17 s at the p99. That counted as the pool's time. Here they had 64 MB, and none waited.
 
-All this took 340 core-hours.
+All this took 344 core-hours.
