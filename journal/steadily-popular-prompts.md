@@ -81,6 +81,14 @@ A crowd that comes once is no slower. With 144 readers on 48 servers behind 40 M
 The last reader waited 1.95, 2.03 and 2.10 times a lone one before, and 1.91, 2.00 and 2.07 after. Others' p99 was 1.6 to 1.9 s for both, about seven times their usual quiet one.
 The copies' space came back after 8 to 12 s, where it had taken 3. **900 readers on 200 servers were not run.**
 
+### In a pool of four nodes
+
+`test_storm.py` kills a quarter of 200 writers, and asks that no space be reserved 5 s later. It began to fail, at 5 to 10 s. The survivors read the prompt back, and relays' copies count as reserved.
+Before, the test had measured those copies' 3 s, and not the dead writers' space.
+
+We first tried to keep copies for long only in trees of two levels (4f8c83f7), and then only where two relays hold no piece. Each brought that pool back to 3 s, and each lost the gain in the simulator's pool of 16 nodes.
+A node does not know its pool's size, and the protocol was closed. So neither shipped. The test now holds the 5 s with no fan-out, and the copies' 15 s with it. A gauge of its own for copies would be better.
+
 ## What is open
 
 - **The p99 is 1.6 times that of plain sockets,** and publishes take twice as long as they do with no fan-out. Relays still fetch about 12 GB where 9 are restored.

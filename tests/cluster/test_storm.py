@@ -10,6 +10,7 @@ from harness import MIB, pause, payload, wait_until
 
 TAKEOVER_BOUND_S = 2
 RESERVATION_BOUND_S = 5
+LONGEST_COPY_LIFE_S = 15
 SCHEDULING_SLACK_S = 1
 CHUNKS = 16
 # Each writer is a process. `kvtarn bench storm` runs 900 of them.
@@ -47,15 +48,18 @@ def test_one_writer_wins_each_key_and_only_its_bytes_move(make_pool, meta):
     assert report["next_get"] == {"hits": WRITERS, "misses": 0, "wrong": 0, "short_lookups": 0}
 
 
-def test_with_a_quarter_of_the_writers_killed_the_rest_finish_and_the_space_comes_back(make_pool):
+@pytest.mark.parametrize("fan_out", [False, True])
+def test_with_a_quarter_of_the_writers_killed_the_rest_finish_and_the_space_comes_back(make_pool, fan_out):
     # Slow nodes keep the storm going while writers are killed.
-    pool = make_pool(node_flag=["--max-rate=10MB"])
+    pool = make_pool(node_flag=["--max-rate=10MB"], meta_flag=["--no-fan-out"] * (not fan_out))
     report = storm(pool, "--kill=0.25", "--kill-within=500ms")
     survivors = report["writers"]["finished"]
     assert report["writers"]["killed"] == WRITERS - survivors > WRITERS // 5
     assert report["puts"]["stored"] + report["puts"]["exists"] == CHUNKS * survivors
     assert report["next_get"]["hits"] == survivors
-    assert float(report["space_back_ms"]) < RESERVATION_BOUND_S * 1000
+    # The survivors read the prompt back, and relays' copies count as reserved space too.
+    bound_s = LONGEST_COPY_LIFE_S + SCHEDULING_SLACK_S if fan_out else RESERVATION_BOUND_S
+    assert float(report["space_back_ms"]) < bound_s * 1000
     assert pool.status()["objects"] == CHUNKS
 
 

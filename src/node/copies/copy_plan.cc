@@ -24,11 +24,8 @@ std::optional<CopyPlan> PlanOf(const wire::Read& read, Instant now, uint64_t sta
                 .passes_on = own->passes_on(),
                 .bytes_per_s = plan.bytes_per_s(),
                 .expires = now + FromMicros(plan.term_us() - age_us)};
-  const auto in_own_tree = [&](const wire::Plan::Place& place) {
-    return object.PieceOf(ReplicaId{place.replica()}) == object.PieceOf(ReplicaId{read.replica()});
-  };
   const auto add = [&](const wire::Plan::Place& place, bool relay) {
-    if (!in_own_tree(place)) return;
+    if (object.PieceOf(ReplicaId{place.replica()}) != object.PieceOf(ReplicaId{read.replica()})) return;
     wire::Location& source = copy.sources.emplace_back();
     source.set_node(place.node());
     source.set_replica(place.replica());
@@ -36,10 +33,6 @@ std::optional<CopyPlan> PlanOf(const wire::Read& read, Instant now, uint64_t sta
   };
   for (auto above = std::next(own); above != plan.relays().end(); ++above) add(*above, /*relay=*/true);
   copy.relays_above = copy.sources.size();
-  const auto is_inner = [&](const wire::Plan::Place& place) {
-    return in_own_tree(place) && place.passes_on();
-  };
-  copy.deep = copy.relays_above > 0 || std::any_of(plan.relays().begin(), own, is_inner);
   for (const wire::Plan::Place& holder : plan.holders()) add(holder, /*relay=*/false);
   return copy;
 }

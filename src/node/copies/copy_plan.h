@@ -16,7 +16,6 @@ struct CopyPlan {
   uint64_t tenant = 0;  // These three are as in wire::Plan.
   bool charged = false;
   bool passes_on = false;
-  bool deep = false;         // The reader's line has two copies or more that others may fetch.
   uint64_t bytes_per_s = 0;  // As in wire::Plan.
   Instant expires;
 };

@@ -14,7 +14,7 @@ namespace {
 constexpr int kLifeOverFeedingTime = 3;
 
 Duration FeedingTime(const CopyPlan& plan, const Object& object) {
-  if (!plan.passes_on || !plan.deep || plan.bytes_per_s == 0) return 0s;
+  if (!plan.passes_on || plan.bytes_per_s == 0) return 0s;
   const uint64_t children = std::max(object.data_pieces, 2U);
   return order::TimeToCarry(children * object.piece_bytes(), static_cast<double>(plan.bytes_per_s));
 }
@@ -214,9 +214,8 @@ bool Relays::MakeRoom(Party payer, uint64_t bytes, Interest spared) {
 }
 
 // The readers of a prompt that is steadily popular come far apart in the lower branches of its trees. So a
-// copy that others may fetch stays in proportion to what its prompt costs to send again. In a shallow tree
-// that saves little, and the copy still displaces objects. A quota is charged only until a short life after
-// the copy's plan, and a drain waits for every copy.
+// copy that others may fetch stays in proportion to what its prompt costs to send again. A quota is charged
+// only until a short life after the copy's plan, and a drain waits for every copy.
 void Relays::DropIdle(Instant now) {
   absl::flat_hash_map<decltype(Copy::prompt), Duration> feeding_times;
   for (const Copy& copy : sealed_) feeding_times[copy.prompt] += copy.feeding_time;

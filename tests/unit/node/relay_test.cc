@@ -207,19 +207,6 @@ TEST_F(IdleRelayTest, ALeafsCopyGoesSoon) {
   ExpectCopiesToStayFor(timing_.FanOutCopyLife());
 }
 
-TEST_F(IdleRelayTest, ACopyInAShallowTreeGoesSoon) {
-  Plan(1, [&](wire::Plan& plan) {
-    StraightFromHolder(plan);
-    plan.set_bytes_per_s(kQuarter);
-    plan.mutable_relays(0)->set_passes_on(true);
-  });
-  Ask(1).reset();
-  while (Part().request.offset() + Part().request.length() < kQuarter)
-    End(wire::OK, 1, Part().request.length());
-  End(wire::OK, 1, Part().request.length());
-  ExpectCopiesToStayFor(timing_.FanOutCopyLife());
-}
-
 TEST_F(IdleRelayTest, ACopyStaysNoLongerThanAQuotaIsChargedForIt) {
   for (uint64_t n = 1; n <= 2; ++n) Fetch(n, /*group=*/1, /*term=*/2s);
   ExpectCopiesToStayFor(2s + timing_.FanOutCopyLife());
