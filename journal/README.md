@@ -184,6 +184,8 @@ If you read only three, read the first of each of the first three tables.
 - [Small publishes, capped flows and scattered buffers](filling-fast-links.md)
 - [The promises, checked before 0.6.0](promises-at-0-6.md)
 - [An outside check of the last changes](check-of-the-last-changes.md)
+- [The figures of 0.6.0](release-0-6-figures.md)
+- [The last checks of 0.6.0](checks-of-0.6.md)
 - [Near hits verified and unpacked on the GPU](gpu.md)
 - [Erasing near copies, relays' copies and free memory](erasing-copies.md)
 - [Hits that end with a block](engines-tails.md)

@@ -87,7 +87,9 @@ The copies' space came back after 8 to 12 s, where it had taken 3. **900 readers
 Before, the test had measured those copies' 3 s, and not the dead writers' space.
 
 We first tried to keep copies for long only in trees of two levels (4f8c83f7), and then only where two relays hold no piece. Each brought that pool back to 3 s, and each lost the gain in the simulator's pool of 16 nodes.
-A node does not know its pool's size, and the protocol was closed. So neither shipped. The test now holds the 5 s with no fan-out, and the copies' 15 s with it. A gauge of its own for copies would be better.
+A node does not know its pool's size, and the protocol was closed. So neither shipped. The test now holds the 5 s with no fan-out, and the copies' 15 s with it.
+A second reader agreed that the old test was wrong, but found those two less strict where fan-out is on. So a third case holds the 5 s with fan-out, on a prompt short enough for its copies to go in 3 s.
+The reader's own cure was a gauge for copies, which needs a new field.
 
 ## What is open
 
