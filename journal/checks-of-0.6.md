@@ -38,7 +38,7 @@ What the five earlier commits stored opens whole, stopped or killed, and so does
 
 ## Nodes that are wrongly given up
 
-[The first runs on 1,820 nodes](twenty-six-racks.md) counted two objects as lost, when a rack died while sound nodes had been given up. Those runs ended before the nodes were heard again.
+[The first runs on 1,820 nodes](twenty-six-racks.md) counted two objects as lost, when a rack died while sound nodes had been given up.
 A scenario now gives up four sound nodes beside a dead rack for over two minutes. Objects miss meanwhile. Once the nodes are heard, all 60 are read, repaired, and outlive a second rack.
 So that is a miss and not a loss, and no code was changed. The two objects of that run were not looked for afterwards.
 
