@@ -198,7 +198,15 @@ void ClientActor::Receive(Instant now, const Address& from, const wire::Message&
 }
 
 void ClientActor::Dialled(Instant now, const Address& peer, const std::vector<Address>& pinned) {
-  context_.pending_requests.Dialled(now, peer, pinned);
+  context_.pending_requests.pool_choice().Dialled(now, peer, pinned);
+}
+
+std::set<Address> ClientActor::TakeToResolve() {
+  return context_.pending_requests.pool_choice().TakeToResolve();
+}
+
+void ClientActor::Resolved(Instant now, const Aliases& aliases) {
+  context_.pending_requests.pool_choice().Resolved(now, aliases);
 }
 
 void ClientActor::Disconnected(Instant now, const Address& peer) {

@@ -37,7 +37,6 @@ class ClientActor final : public Actor {
   bool HasMovedOnFrom(const Whereabouts& earlier) const {
     return context_.pending_requests.HasMovedOnFrom(earlier);
   }
-  Mandate& mandate() { return context_.pending_requests.mandate(); }
   void SeekMap() { context_.pending_requests.SeekMap(); }
   Rank& rank() { return context_.rank; }
   PoolId pool() const { return context_.pending_requests.pool(); }
@@ -45,6 +44,8 @@ class ClientActor final : public Actor {
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
   void Dialled(Instant now, const Address& peer, const std::vector<Address>& pinned) override;
+  std::set<Address> TakeToResolve() override;
+  void Resolved(Instant now, const Aliases& aliases) override;
   void Disconnected(Instant now, const Address& peer) override;
   Instant Poll(Instant now) override;
 

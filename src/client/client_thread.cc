@@ -3,7 +3,6 @@
 #include <sys/resource.h>
 
 #include "base/log.h"
-#include "net/aliases.h"
 #include "net/clock.h"
 #include "net/thread.h"
 
@@ -71,6 +70,7 @@ void ClientThread::Cancel(CallId call) {
 
 void ClientThread::Receive(Instant now, const Address& from, const wire::Message& message) {
   failed_.clear();
+  if (rejected_) NoteRejection(absl::OkStatus());
   logic_.Receive(now, from, message);
   if (!message.has_map()) return;
   NoteWhereabouts();
@@ -90,11 +90,23 @@ void ClientThread::Disconnected(Instant now, const Address& peer) {
   logic_.Disconnected(now, peer);
   // One server's refusal may be that server's fault, so every address gets its chance.
   failed_.insert(peer);
-  if (!loop_.rejection().ok() &&
+  NoteRejection(loop_.RefusalByMostOf(logic_.whereabouts().servers));
+  if (rejected_ &&
       std::ranges::all_of(seeds_, [&](const Address& seed) { return failed_.contains(seed); })) {
     failed_.clear();
     logic_.CancelAll(StopReason::kUnavailable);
   }
+}
+
+void ClientThread::NoteRejection(const absl::Status& rejection) {
+  rejected_ = !rejection.ok();
+  const std::lock_guard lock(rejection_mutex_);
+  rejection_ = rejection;
+}
+
+absl::Status ClientThread::rejection() const {
+  const std::lock_guard lock(rejection_mutex_);
+  return rejection_;
 }
 
 void ClientThread::EndCallsAfterShortage(Instant now) {
@@ -116,11 +128,6 @@ Instant ClientThread::Poll(Instant now) {
   if (logic_.HasMovedOnFrom(whereabouts_.back())) NoteWhereabouts();  // Before any call can report.
   const Instant wake = logic_.Poll(now);
   if (logic_.HasMovedOnFrom(whereabouts_.back())) NoteWhereabouts();
-  if (const std::set<Address> names = logic_.mandate().TakeToResolve(); !names.empty()) {
-    net::FindAliases(loop_.io(), names, [this](Aliases aliases) {
-      loop_.Post([this, aliases = std::move(aliases)](Instant) { logic_.mandate().Resolved(aliases); });
-    });
-  }
   mover_.EndTurn();
   outbox() = std::exchange(logic_.outbox(), {});
   if (closing_ && logic_.idle()) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <mutex>
 #include <set>
 #include <thread>
 
@@ -28,7 +29,8 @@ class ClientThread : private Actor {
   void Cancel(CallId call);
 
   bool IsCurrent() const { return std::this_thread::get_id() == thread_.get_id(); }
-  absl::Status rejection() const { return loop_.rejection(); }
+  // Why most of its pool's servers turn it away. Otherwise OK.
+  absl::Status rejection() const;
   const Counters& counters() const { return counters_; }
   // It takes no lock, so a forked child may ask too.
   Whereabouts whereabouts() const { return *latest_whereabouts_.load(); }
@@ -36,9 +38,12 @@ class ClientThread : private Actor {
  private:
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
   void Dialled(Instant now, const Address& peer, const std::vector<Address>& pinned) override;
+  std::set<Address> TakeToResolve() override { return logic_.TakeToResolve(); }
+  void Resolved(Instant now, const Aliases& aliases) override { logic_.Resolved(now, aliases); }
   void Disconnected(Instant now, const Address& peer) override;
   Instant Poll(Instant now) override;
   void NoteWhereabouts();
+  void NoteRejection(const absl::Status& rejection);
   void EndCallsAfterShortage(Instant now);
 
   std::atomic<uint64_t> last_call_ = 0;
@@ -51,6 +56,9 @@ class ClientThread : private Actor {
   std::set<Address> failed_;            // Since a server was last heard.
   std::list<Whereabouts> whereabouts_;  // One for each change of the pool's servers.
   std::atomic<const Whereabouts*> latest_whereabouts_ = &whereabouts_.back();
+  bool rejected_ = false;
+  mutable std::mutex rejection_mutex_;
+  absl::Status rejection_;
   net::ActorLoop loop_;
   SharedMover mover_;
   ClientActor logic_;

@@ -19,7 +19,7 @@ class CommandCall final : public Call {
   CommandCall(Context& context, Instant now, Instant deadline, const Key& key, Writer request,
               std::function<void(bool)> done)
       : Call(context, deadline), request_(std::move(request)), done_(std::move(done)) {
-    tag_ = context_.pending_requests.AskToChange(
+    tag_ = context_.pending_requests.Ask(
         now, key,
         [this](uint64_t tag, wire::Message& batch) {
           if (cutoff_from_ != context_.pending_requests.pool())

@@ -8,7 +8,6 @@
 #include <functional>
 #include <variant>
 
-#include "client/mandate.h"
 #include "peer/leaders.h"
 #include "peer/routes.h"
 #include "wire/meant_pool.h"
@@ -20,9 +19,9 @@ enum class Tag : uint64_t {};
 
 // The leader is shedding load. Or it has been stalled or has refused connections for longer than a failover
 // takes, or the client was already cut off from every server when the request was asked. Or the request was
-// for one leader alone, which has gone, and which certainly did not act on it. Or it would change a
-// pool that may not be the one that was meant.
-enum class NoAnswer { kOverloaded, kUnreachable, kUnheard, kUnmeant };
+// for one leader alone, which has gone, and which certainly did not act on it. Or the client cannot tell
+// which pool its addresses mean.
+enum class NoAnswer { kOverloaded, kUnreachable, kUnheard };
 
 using Answer = std::variant<const wire::LookupAnswer*, const wire::ClaimAnswer*, const wire::PublishAnswer*,
                             const wire::Cutoff*, const wire::Done*, const wire::GroupAnswer*, NoAnswer>;
@@ -31,8 +30,7 @@ using Answer = std::variant<const wire::LookupAnswer*, const wire::ClaimAnswer*,
 struct Whereabouts {
   PoolId pool{};
   std::vector<Address> servers;
-  bool used = false;     // That pool has answered a request.
-  bool mandate = false;  // The client may change it.
+  bool used = false;  // That pool has answered a request.
 
   bool operator==(const Whereabouts&) const = default;
 };
@@ -49,8 +47,6 @@ class PendingRequests {
   // If only the leader of one epoch can carry the request out, give that as `meant_for`. Later leaders are
   // then asked only if it may have done so.
   Tag Ask(Instant now, const Key& key, Writer writer, Listener listener, Epoch meant_for = {});
-  // The same for a request that changes the pool. It is not sent without a mandate.
-  Tag AskToChange(Instant now, const Key& key, Writer writer, Listener listener);
   // The leader has it in hand: stay silent until `when`, then ask again.
   void RepeatAt(Tag tag, Instant when);
   // Clears `tag`, which may be none.
@@ -63,24 +59,18 @@ class PendingRequests {
   void ReportSlow(const Address& node);
   void ReportUnreachable(const std::vector<Address>& nodes, uint64_t machine);
 
-  // The first that it hears of, until that has been made anew (docs/client.md). Zero before.
+  // The one that its addresses mean, until that has been made anew (docs/client.md). Zero before.
   PoolId pool() const { return PoolId{leaders_.map().pool()}; }
-  Whereabouts whereabouts() const { return {pool(), leaders_.servers(), used_, mandate_.granted()}; }
-  // Whether it has come to use the pool, or got or lost its mandate, since it had those whereabouts.
-  bool HasMovedOnFrom(const Whereabouts& earlier) const {
-    return used_ != earlier.used || mandate_.granted() != earlier.mandate;
-  }
-  Mandate& mandate() { return mandate_; }
+  Whereabouts whereabouts() const { return {pool(), leaders_.servers(), used_}; }
+  // Whether it has come to use the pool since it had those whereabouts.
+  bool HasMovedOnFrom(const Whereabouts& earlier) const { return used_ != earlier.used; }
+  PoolChoice& pool_choice() { return pool_choice_; }
   // Before it has heard of any.
   void BelongTo(const Whereabouts& known);
   // Before the first Poll: has it ask for the map though no request waits, so that it can follow the servers.
   void SeekMap() { seeks_map_ = true; }
 
   void Receive(Instant now, const Address& connection, const wire::Message& message);
-  void Dialled(Instant now, const Address& peer, const std::vector<Address>& pinned) {
-    pool_choice_.Dialled(now, peer, pinned);
-    mandate_.Dialled(peer, pinned);
-  }
   void Disconnected(Instant now, const Address& connection);
   Instant Poll(Instant now);
 
@@ -98,12 +88,10 @@ class PendingRequests {
     bool asked_while_cut_off = false;
     Epoch meant_for{};
     bool was_sent = false;  // To anybody.
-    bool changes_pool = false;
   };
 
   bool IsFromAnotherPool(Instant now, const Address& connection, const wire::Message& message);
   bool HasBeenReplacedBy(PoolId other) const;
-  Instant PollMandate(Instant now);
   void NoteRefusal(Instant now, const Address& connection);
   void Deliver(Instant now, uint64_t tag, Answer answer);
   void CheckAt(Tag tag, PendingRequest& pending_request, Instant when);
@@ -132,7 +120,7 @@ class PendingRequests {
   // The open connections on which another pool has answered.
   absl::btree_map<Address, PoolId> strangers_;
   PoolChoice pool_choice_{leaders_.seeds()};
-  Mandate mandate_{leaders_, outbox_};
+  bool choosing_ = false;  // Its first pool, or whether to go on with one that has replaced its own.
 };
 
 }  // namespace kvtarn::client

@@ -129,6 +129,10 @@ std::vector<std::string> Problems(const Survey& survey) {
   const auto name = [&](const std::string& names, const char* trouble) {
     if (!names.empty()) problems.push_back(absl::StrCat(names, ": ", trouble));
   };
+  if (!survey.mandate.ok()) {
+    problems.push_back(absl::StrCat("This may be the wrong pool, and new clients, nodes and commands are refused, since ",
+                                    survey.mandate.message(), "."));
+  }
   if (survey.closed()) {
     problems.emplace_back(
         "The pool is closed, so any server may stop at once. If it is to go on, run `kvtarn close "
@@ -259,8 +263,6 @@ std::vector<std::string> Problems(const Survey& survey) {
 
 std::vector<std::string> Remarks(const Survey& survey) {
   std::vector<std::string> remarks;
-  if (!survey.mandate.ok())
-    remarks.push_back(absl::StrCat("Removes, Clears and orders are ", survey.mandate.message(), "."));
   const std::string debtors =
       Naming(survey.nodes, [](const auto& n) { return n.up() && n.stats().ssd_loan_bytes() > 0; });
   if (!debtors.empty()) {

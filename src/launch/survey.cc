@@ -8,12 +8,12 @@
 #include <thread>
 
 #include "base/parallel.h"
+#include "base/status.h"
+#include "launch/find_pool.h"
 #include "launch/tally.h"
-#include "net/aliases.h"
 #include "net/ask.h"
 #include "net/clock.h"
 #include "net/socket.h"
-#include "wire/meant_pool.h"
 
 namespace kvtarn::launch {
 namespace {
@@ -98,39 +98,21 @@ void AskServersAgain(const net::Identity& identity, Duration patience, Survey& s
   });
 }
 
-// The pool that the seeds mean. If their answers leave that open, a name's other addresses are asked too.
-uint64_t ChoosePool(const std::vector<std::string>& seeds, const net::Identity& identity, Duration patience,
-                    Survey& survey) {
-  PoolChoice choice(seeds);
-  for (const Survey::Meta& server : survey.meta) choice.Dialled(Now(), server.address, server.pinned);
-  Canvass& canvass = choice.canvass();
-  const auto weigh_answers = [&] {
-    bool settled = false;
+// Asks the servers at these addresses, and at a name's further ones. Returns the likeliest pool, or zero.
+absl::StatusOr<uint64_t> AskSeeds(const std::vector<std::string>& seeds, const net::Identity& identity,
+                                  Duration patience, Survey& survey) {
+  Canvass canvass(seeds);
+  absl::Status status;
+  const wire::ShardMap* map = TakeCanvass(canvass, patience, [&](const std::vector<std::string>& some) {
+    status.Update(AskServers({some.begin(), some.end()}, identity, patience, survey));
     for (const Survey::Meta& server : survey.meta) {
-      const wire::ShardMap& map = server.status.map();
-      if (map.shards_size() > 0)
-        settled |= choice.Takes(Now(), server.address, map) && canvass.AllowsChange(map);
+      canvass.Dialled(server.address, server.pinned);
+      canvass.answers()[server.address] = server.status.map();
     }
-    return settled;
-  };
-  if (!weigh_answers()) {
-    const std::vector<std::string> all = canvass.Addresses();
-    AskServers({all.begin() + std::ssize(seeds), all.end()}, identity, patience, survey).IgnoreError();
-    weigh_answers();
-  }
-  const Canvass::Answers& answers = canvass.answers();
-  const auto may_change = [&](const auto& answer) {
-    return canvass.AllowsChange(answer.second, /*waited=*/true);
-  };
-  if (!answers.empty() && std::ranges::none_of(answers, may_change))
-    canvass.Resolved(net::FindAliases(canvass.ToResolve(), patience));
-  if (const auto meant = std::ranges::find_if(answers, may_change); meant != answers.end())
-    return meant->second.pool();
-  const uint64_t best = choice.Best();
-  for (const auto& [address, map] : answers) {
-    if (map.pool() == best) survey.mandate = canvass.Refusal(map);
-  }
-  return best;
+  });
+  if (!status.ok()) return status;
+  if (map != nullptr && !canvass.Means(map->pool(), /*waited=*/true)) survey.mandate = canvass.Doubt();
+  return map != nullptr ? map->pool() : 0;
 }
 
 void DisregardOtherPools(uint64_t pool, Survey& survey) {
@@ -200,13 +182,12 @@ absl::StatusOr<Survey> SurveyMeta(const std::string& addresses, const net::Ident
   ShardReports reports;
   for (const Instant give_up_at = Now() + kLongestHandover;;) {
     Survey survey;
-    absl::Status status = AskServers({seeds->begin(), seeds->end()}, identity, patience, survey);
-    const uint64_t pool = ChoosePool(*seeds, identity, patience, survey);
-    DisregardOtherPools(pool, survey);
-    status.Update(AskServers(Unasked(NewestMap(survey), survey), identity, patience, survey));
-    if (!status.ok()) return status;
+    const absl::StatusOr<uint64_t> pool = AskSeeds(*seeds, identity, patience, survey);
+    KVTARN_TRY(pool.status());
+    DisregardOtherPools(*pool, survey);
+    KVTARN_TRY(AskServers(Unasked(NewestMap(survey), survey), identity, patience, survey));
     AskServersAgain(identity, patience, survey);
-    DisregardOtherPools(pool, survey);
+    DisregardOtherPools(*pool, survey);
     TallyMap(survey);
 
     const bool all_up = std::ranges::all_of(survey.meta, &Survey::Meta::up);

@@ -7,12 +7,8 @@
 #include <thread>
 
 #include "launch/problems.h"
-#include "net/aliases.h"
 #include "net/ask.h"
 #include "net/clock.h"
-#include "net/socket.h"
-#include "wire/meant_pool.h"
-#include "wire/pinned.h"
 
 namespace kvtarn::launch {
 namespace {
@@ -113,56 +109,6 @@ Listing AddUp(const std::vector<absl::StatusOr<wire::Message>>& answers, uint32_
 }
 
 }  // namespace
-
-absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net::Identity& identity,
-                                         Duration patience, Purpose purpose) {
-  const absl::StatusOr<std::vector<std::string>> seeds = net::ParseAddressList(addresses);
-  if (!seeds.ok()) return absl::InvalidArgumentError(seeds.status().message());
-  wire::Message question;
-  question.mutable_map_request();
-  absl::Status failure = absl::UnavailableError("the pool is down; see `kvtarn status`");
-  PoolChoice choice(*seeds);
-  Canvass& canvass = choice.canvass();
-  std::optional<wire::ShardMap> taken;
-  std::vector<std::string> to_ask = *seeds;
-  std::set<std::string> given_up;
-  const Instant until = Now() + 2 * PoolChoice::kPatience;
-  for (; !to_ask.empty() && Now() < until + 2 * patience * std::ssize(canvass.Addresses());
-       std::this_thread::sleep_for(kRetakePause)) {
-    for (const std::string& address : to_ask) {
-      std::vector<Address> pinned;
-      choice.Asked(Now(), address);
-      const absl::StatusOr<wire::Message> answer =
-          net::AskMeta(address, identity, question, patience, &pinned);
-      choice.Dialled(Now(), address, pinned);
-      if (net::IsRefusal(answer.status())) failure = answer.status();
-      wire::ShardMap map = answer.ok() ? answer->map() : wire::ShardMap();
-      if (map.shards_size() > 0 && !choice.HasOffer()) given_up.clear();
-      if (map.shards_size() > 0 && choice.Takes(Now(), address, map)) {
-        if (purpose == Purpose::kRead || canvass.AllowsChange(map)) return map;
-        taken = map;
-      }
-      if (map.rival() == wire::ShardMap::HAS_RIVAL)
-        failure = absl::UnavailableError("two pools list the server at " + PinnedEnd(address) +
-                                         "; check its --etcd");
-      else if (map.shards_size() > 0 && !map.has_nodes())
-        failure =
-            absl::UnavailableError("the pool at " + PinnedEnd(address) +
-                                   " has no nodes, and lacks most of these addresses; check its --etcd");
-      if (map.shards_size() > 0) continue;
-      choice.Failed(address);
-      given_up.insert(address);
-    }
-    const auto may_change = [&](const auto& answer) { return canvass.AllowsChange(answer.second); };
-    if (taken && canvass.complete() && std::ranges::none_of(canvass.answers(), may_change)) {
-      canvass.Resolved(net::FindAliases(canvass.ToResolve(), patience));
-      if (std::ranges::none_of(canvass.answers(), may_change)) return canvass.Refusal(*taken);
-    }
-    to_ask = canvass.Addresses();
-    std::erase_if(to_ask, [&](const std::string& address) { return given_up.contains(address); });
-  }
-  return failure;
-}
 
 absl::StatusOr<Listing> ListNamespaces(const std::string& addresses, const net::Identity& identity,
                                        const std::string& pattern, Duration patience) {

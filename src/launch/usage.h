@@ -7,17 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "launch/find_pool.h"
 #include "launch/survey.h"
 
 namespace kvtarn::launch {
-
-enum class Purpose { kRead, kChange };
-
-// The metadata servers' map, from the first of these addresses to answer for the pool that they mean. Any
-// token may ask for it. Name its pool in each request to its servers, since another pool may have one's
-// address. For a change, the pool must have most of the addresses (wire/canvass.h).
-absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net::Identity& identity,
-                                         Duration patience, Purpose purpose = Purpose::kRead);
 
 struct Listing {
   std::vector<wire::Usage> namespaces;       // By name. Those whose names are unknown come first.

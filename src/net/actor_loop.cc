@@ -13,6 +13,7 @@
 #include "base/log.h"
 #include "base/timing.h"
 #include "net/admission.h"
+#include "net/aliases.h"
 #include "net/clock.h"
 #include "net/forward.h"
 #include "net/lane_threads.h"
@@ -105,9 +106,13 @@ class ActorLoop::Impl {
     asio::post(io_, [this] { stations_.front()->io_thread.Sweep(); });
   }
 
-  absl::Status rejection() const {
-    const std::lock_guard lock(rejection_mutex_);
-    return rejection_;
+  absl::Status RefusalByMostOf(const std::vector<Address>& servers) const {
+    std::vector<absl::Status> refusals;
+    for (const Address& server : servers) {
+      const auto last = handshakes_.find(server);
+      if (last != handshakes_.end() && !last->second.ok()) refusals.push_back(last->second);
+    }
+    return admitted_by_.empty() && 2 * refusals.size() > servers.size() ? refusals.back() : absl::OkStatus();
   }
 
  private:
@@ -182,6 +187,11 @@ class ActorLoop::Impl {
     }
     actor_->HasUnread(inbox_.WaitOfNodes(now) + WaitOfShipments(now));
     const Instant wake = actor_->Poll(now);
+    if (const std::set<Address> names = actor_->TakeToResolve(); !names.empty()) {
+      FindAliases(io_, names, [this](Aliases aliases) {
+        Post([this, aliases = std::move(aliases)](Instant then) { actor_->Resolved(then, aliases); });
+      });
+    }
     for (auto& [peer, batch] : actor_->outbox().Take()) Send(peer, *batch);
     stint_mail_.Join([&](size_t io_thread) -> Shipment& { return stations_[io_thread]->shipment; });
     Ship();
@@ -317,13 +327,9 @@ class ActorLoop::Impl {
   }
 
   void NoteHandshake(const Address& server, const absl::Status& outcome) {
-    const std::string reason(outcome.message());
     if (outcome.ok()) admitted_by_.insert(server);
-    if (std::exchange(last_reasons_[server], reason) != reason && !outcome.ok()) {
-      KVTARN_LOG(kError, "turned away", {"reason", reason});
-    }
-    const std::lock_guard lock(rejection_mutex_);
-    rejection_ = admitted_by_.empty() ? outcome : absl::OkStatus();
+    if (std::exchange(handshakes_[server], outcome) != outcome && !outcome.ok())
+      KVTARN_LOG(kError, "turned away", {"reason", std::string(outcome.message())});
   }
 
   const Identity identity_;
@@ -342,9 +348,7 @@ class ActorLoop::Impl {
   absl::flat_hash_map<Address, LinePtr> lines_;
   std::vector<std::unique_ptr<Station>> stations_;
   absl::flat_hash_set<Address> admitted_by_;
-  absl::flat_hash_map<Address, std::string> last_reasons_;
-  mutable std::mutex rejection_mutex_;
-  absl::Status rejection_;
+  absl::flat_hash_map<Address, absl::Status> handshakes_;  // The last that each server answered.
   std::optional<Admission> admission_;
 };
 
@@ -358,6 +362,8 @@ asio::io_context& ActorLoop::io() { return impl_->io(); }
 void ActorLoop::Stop() { impl_->Stop(); }
 void ActorLoop::Post(std::function<void(Instant)> event) { impl_->Post(std::move(event)); }
 void ActorLoop::CheckTokens() { impl_->CheckTokens(); }
-absl::Status ActorLoop::rejection() const { return impl_->rejection(); }
+absl::Status ActorLoop::RefusalByMostOf(const std::vector<Address>& servers) const {
+  return impl_->RefusalByMostOf(servers);
+}
 
 }  // namespace kvtarn::net

@@ -44,15 +44,16 @@ class ActorLoop {
   // For coroutines that are to run on the actor's thread.
   asio::io_context& io();
 
+  // On the actor's thread: why most of these servers turned this process away, if they did and none has it
+  // connected. Otherwise OK. One refusal may be a neighbouring pool's, at an address that has gone stale.
+  absl::Status RefusalByMostOf(const std::vector<Address>& servers) const;
+
   // The rest may be called from any thread.
   void Stop();
   // Runs `event` on the loop's thread, as part of a turn: the actor is polled afterwards.
   void Post(std::function<void(Instant now)> event);
   // Hangs up at once, and not within half a second, on servers that were dialled with a token now withdrawn.
   void CheckTokens();
-  // Why the server that last answered a handshake turned this process away, if it did and no other had it
-  // connected. Otherwise OK.
-  absl::Status rejection() const;
 
  private:
   class Impl;

@@ -3,8 +3,9 @@
 
 #include <functional>
 
+#include "base/time.h"
 #include "net/task.h"
-#include "wire/canvass.h"
+#include "wire/pinned.h"
 
 namespace kvtarn::net {
 

@@ -330,9 +330,9 @@ void StorageNode::Dialled(Instant now, const Address& peer, const std::vector<Ad
   pool_choice_.Dialled(now, peer, pinned);
 }
 
-void StorageNode::Disconnected(Instant, const Address& peer) {
+void StorageNode::Disconnected(Instant now, const Address& peer) {
   notebooks_.NoteBrokenConnection();
-  if (pool_ == PoolId{}) pool_choice_.Failed(peer);
+  if (pool_ == PoolId{}) pool_choice_.Disconnected(now, peer);
   if (const std::optional<Address> server = routes_.Disconnected(peer)) leaders_.Doubt(*server);
 }
 
@@ -389,7 +389,7 @@ Instant StorageNode::Poll(Instant now) {
       now, [&] { return ServersInTouch(now); }, outbox());
   next = std::min({next, next_heartbeat_, trials_.due(), leaders_.Poll(now, outbox())});
   if (pool_ == PoolId{}) {
-    for (const Address& server : pool_choice_.TakeDue(now)) leaders_.Ask(server, outbox());
+    for (const Address& server : pool_choice_.Poll(now)) leaders_.Ask(server, outbox());
     next = std::min(next, pool_choice_.due());
   }
   next = std::min(next, routes_.Poll(now, leaders_.known(), outbox()));

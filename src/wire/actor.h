@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "wire/outbox.h"
+#include "wire/pinned.h"
 
 namespace kvtarn {
 
@@ -28,6 +29,10 @@ class Actor {
   // A connection to `peer`, a host's name, has opened. These are the name's addresses (pinned.h), and it
   // leads to the first. This comes before its first message.
   virtual void Dialled(Instant /*now*/, const Address& /*peer*/, const std::vector<Address>& /*pinned*/) {}
+
+  // After each Poll: addresses whose names the actor wants looked up. It is told in a later turn.
+  virtual std::set<Address> TakeToResolve() { return {}; }
+  virtual void Resolved(Instant /*now*/, const Aliases& /*aliases*/) {}
 
   // A connection to or from `peer` failed. It is only a hint: a peer can also fall silent without one.
   virtual void Disconnected(Instant now, const Address& peer) = 0;

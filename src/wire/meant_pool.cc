@@ -1,128 +1,87 @@
 #include "wire/meant_pool.h"
 
+#include <absl/strings/str_format.h>
+
 #include <algorithm>
+
+#include "base/log.h"
+#include "base/probe.h"
 
 namespace kvtarn {
 namespace {
 
 constexpr Duration kShortestPause = 100ms;
 constexpr Duration kLongestPause = 1s;
-
-bool IsMeant(const wire::ShardMap& map, bool lists_all) {
-  if (map.rival() == wire::ShardMap::NO_RIVAL) return true;
-  return lists_all && (map.has_nodes() || map.rival() == wire::ShardMap::TOO_SOON_TO_TELL);
-}
+constexpr Duration kResolveEvery = 10s;
 
 }  // namespace
 
-bool IsMeantBy(const std::vector<std::string>& addresses, const wire::ShardMap& map) {
-  return IsMeant(map, std::ranges::all_of(addresses, [&](const auto& each) { return Lists(map, each); }));
-}
-
 void PoolChoice::Dialled(Instant now, const std::string& peer, const std::vector<std::string>& pinned) {
-  if (canvass_.Dialled(peer, pinned) && pinned.size() > 1) ask_at_ = std::min(ask_at_, now + kShortestPause);
+  if (canvass_.Dialled(peer, pinned)) ask_at_ = chance_began_at_ = now;
 }
 
-void PoolChoice::Asked(Instant now, const std::string& address) {
-  if (HasOffer()) asked_at_.try_emplace(address, now);
+void PoolChoice::Disconnected(Instant now, const std::string& peer) {
+  const bool was_complete = canvass_.complete();
+  canvass_.answers()[peer].Clear();
+  if (!was_complete && canvass_.complete() && canvass_.HasOffer()) ask_at_ = now;  // It may now do.
 }
 
-void PoolChoice::Failed(const std::string& address) {
-  const auto asked = asked_at_.find(address);
-  if (asked == asked_at_.end()) {
-    canvass_.answers().erase(address);
-  } else if (canvass_.answers().insert_or_assign(address, wire::ShardMap()).second) {
-    ask_at_ = asked->second;  // An offer may now be good enough.
-  }
+void PoolChoice::Resolved(Instant now, Aliases aliases) {
+  canvass_.Resolved(std::move(aliases));
+  resolve_at_ = now + kResolveEvery;
+  ask_at_ = now;
 }
 
-bool PoolChoice::Takes(Instant now, const std::string& from, const wire::ShardMap& map) {
+void PoolChoice::Begin(Instant now) {
+  canvass_.answers().clear();
+  ask_at_ = now;
+}
+
+bool PoolChoice::Takes(Instant now, const std::string& from, wire::ShardMap map) {
+  const uint64_t pool = map.pool();
   // A message that names no pool leaves nothing to choose.
-  if (map.pool() == 0 && map.rival() == wire::ShardMap::NO_RIVAL) return true;
-  if (!map.shards().empty() && !HasOffer()) {
-    // An outage may just have ended, so every address gets a new chance.
-    canvass_.answers().clear();
-    asked_at_.clear();
-    asking_since_ = kNever;
+  if (pool == 0 && map.rival() == wire::ShardMap::NO_RIVAL) return true;
+  if (!canvass_.HasOffer()) {
+    canvass_.answers().clear();  // Failures from before the first offer prove nothing.
+    offered_at_ = chance_began_at_ = resolve_at_ = now;
+    ask_at_ = now + kShortestPause / 10;  // The others' answers may be on their way.
   }
-  canvass_.answers()[from] = map;
-  if (!map.shards().empty()) {
-    if (std::exchange(last_pool_, map.pool()) != map.pool()) alone_since_ = now;
-    if (WillDo(now, map)) return true;
+  if (node_ && now >= offered_at_ + kPatience && pool != 0) map.clear_rival();
+  canvass_.answers()[from] = std::move(map);
+  if (pool == 0) return false;
+  if (KVTARN_MUTANT("first_pool_is_taken")) return true;
+  const bool waited = now >= chance_began_at_ + kChance;
+  const bool holds_anothers =
+      node_ && !node_->pools.empty() && std::ranges::count(node_->pools, PoolId{pool}) == 0;
+  if (holds_anothers ? canvass_.MeansOnly(pool, waited) : canvass_.Means(pool, waited)) return true;
+  if ((waited || canvass_.complete()) && now >= resolve_at_) {
+    resolve_at_ = kNever;
+    to_resolve_ = canvass_.ToResolve();
   }
-  if (asking_since_ == kNever) ask_at_ = now;
   return false;
 }
 
-bool PoolChoice::WillDo(Instant now, const wire::ShardMap& map) const {
-  const std::vector<std::string> addresses = canvass_.Addresses();
-  const Claim claim = ClaimOf(map);
-  if (map.rival() != wire::ShardMap::NO_RIVAL) {
-    const bool lists_all =
-        std::ranges::all_of(addresses, [&](const auto& each) { return canvass_.IsListed(each, map); });
-    if (IsMeant(map, lists_all) || (claim.has_nodes && claim.own == addresses.size())) return true;
-    return (claim.has_nodes || lists_all) && now >= alone_since_ + kPatience &&
-           AllHaveHad(kBriefPatience, now);
-  }
-  if (const auto [best, pool] = BestClaim(); pool != map.pool() && claim <= best) return false;
-  if (caller_ != Caller::kNode && !claim.has_nodes &&
-      2 * std::max(claim.own, claim.listed_without_nodes) < addresses.size())
-    return false;
-  return 2 * claim.own > addresses.size() || AllHaveHad(claim.has_nodes ? kBriefPatience : kPatience, now);
-}
-
-bool PoolChoice::HasOffer() const {
-  return std::ranges::any_of(canvass_.answers(),
-                             [](const auto& answer) { return !answer.second.shards().empty(); });
-}
-
-bool PoolChoice::AllHaveHad(Duration patience, Instant now) const {
-  return std::ranges::all_of(canvass_.Addresses(), [&](const std::string& address) {
-    const auto asked = asked_at_.find(address);
-    return canvass_.answers().contains(address) ||
-           (asked != asked_at_.end() && now >= asked->second + patience);
-  });
-}
-
-uint64_t PoolChoice::Best() const { return BestClaim().second; }
-
-std::vector<std::string> PoolChoice::TakeDue(Instant now) {
+std::vector<std::string> PoolChoice::Poll(Instant now) {
   if (now < ask_at_) return {};
-  asking_since_ = std::min(asking_since_, now);
-  ask_at_ = now + std::clamp((now - asking_since_) / 8, kShortestPause, kLongestPause);
-  std::vector<std::string> addresses = canvass_.Addresses();
-  for (const std::string& address : addresses) Asked(now, address);
-  return addresses;
+  // Until a pool answers, the caller's own search for a map goes on, at its pace.
+  ask_at_ = canvass_.HasOffer() ? now + std::clamp((now - offered_at_) / 8, kShortestPause, kLongestPause)
+                                : kNever;
+  Log(now);
+  return canvass_.Addresses();
 }
 
-PoolChoice::Claim PoolChoice::ClaimOf(const wire::ShardMap& map) const {
-  Claim claim{.has_nodes = map.has_nodes()};
-  const std::vector<std::string> addresses = canvass_.Addresses();
-  bool lists_all = true;
-  for (size_t i = 0; i < addresses.size(); ++i) {
-    const bool listed = canvass_.IsListed(addresses[i], map);
-    const auto answer = canvass_.answers().find(addresses[i]);
-    const bool answered = answer != canvass_.answers().end() && answer->second.pool() == map.pool();
-    lists_all &= listed;
-    if (listed && !map.has_nodes()) ++claim.listed_without_nodes;
-    if (answered || (listed && map.has_nodes())) {
-      ++claim.own;
-      claim.earliness = std::max(claim.earliness, addresses.size() - i);
-    }
+void PoolChoice::Log(Instant now) {
+  if (!CannotTell(now)) return;
+  const wire::ShardMap* likeliest = canvass_.Likeliest();
+  std::string reason(canvass_.Doubt().message());
+  if (node_ && !node_->pools.empty() && likeliest != nullptr && canvass_.Means(likeliest->pool(), true)) {
+    reason = absl::StrFormat(
+        "its kept memory or SSD is of pool %016x, and pool %016x does not have all of --address. To move the "
+        "node there, give it only that pool's addresses",
+        Raw(node_->pools.front()), likeliest->pool());
   }
-  claim.meant = IsMeant(map, lists_all);
-  return claim;
-}
-
-std::pair<PoolChoice::Claim, uint64_t> PoolChoice::BestClaim() const {
-  std::pair<Claim, uint64_t> best;
-  for (const std::string& address : canvass_.Addresses()) {
-    const auto answer = canvass_.answers().find(address);
-    if (answer == canvass_.answers().end() || answer->second.pool() == 0) continue;
-    if (const Claim claim = ClaimOf(answer->second); claim > best.first)
-      best = {claim, answer->second.pool()};
-  }
-  return best;
+  if (std::exchange(logged_, reason) != reason)
+    KVTARN_LOG(kError, "cannot tell which pool is meant", {"reason", reason});
 }
 
 }  // namespace kvtarn

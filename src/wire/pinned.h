@@ -1,9 +1,14 @@
 // IP@HOST:PORT is one address of a name that has several. The server there must still prove to be HOST.
 #pragma once
 
+#include <map>
+#include <set>
 #include <string>
 
 namespace kvtarn {
+
+// For each of some addresses, every IP:PORT that it stands for.
+using Aliases = std::map<std::string, std::set<std::string>>;
 
 inline std::string Pinned(const std::string& ip, const std::string& address) { return ip + '@' + address; }
 

@@ -117,6 +117,9 @@ Generation PoolRecord::GenerationForClears(Generation generation, Epoch epoch) c
 void PoolRecord::Succeed(const PoolRecord& previous) {
   ++version;
   absl::erase_if(unfenced, [&](Incarnation server) { return Server(server) == nullptr; });
+  for (const ServerRecord& server : previous.servers) former_addresses.push_back(server.address);
+  for (const ServerRecord& server : servers) std::erase(former_addresses, server.address);
+  while (former_addresses.size() > kMostFormerAddresses) former_addresses.erase(former_addresses.begin());
   stamp = Raw(HashNamespace(Serialize(*this)));
   if (FactsOf(*this) == FactsOf(previous)) return;
   facts_changed_in = version;
@@ -127,6 +130,7 @@ PoolRecord FactsOf(PoolRecord record) {
   record.version = record.facts_changed_in;
   record.stamp = record.facts_stamp;
   record.servers.clear();
+  record.former_addresses.clear();
   std::ranges::fill(record.shards, ShardRecord{});
   record.clear_nonce = record.mark = record.written_back_in = record.slack_noted_in = 0;
   record.least_slack = 0;
@@ -190,6 +194,7 @@ std::string Serialize(const PoolRecord& record) {
     out.set_generation(Raw(cleared.generation));
     out.set_cleared_before(Raw(cleared.cleared_before));
   }
+  for (const Address& address : record.former_addresses) pool.add_former_addresses(address);
   pool.set_clear_nonce(record.clear_nonce);
   WriteQuotas(record, pool);
   WriteEras(record.eras, pool);
@@ -246,6 +251,7 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
     record.servers.push_back({server.name(), server.address(), Incarnation{server.id()}, server.retiring(),
                               server.challenged_in(), server.sole()});
   }
+  record.former_addresses.assign(pool.former_addresses().begin(), pool.former_addresses().end());
   for (const uint64_t server : pool.unfenced()) {
     if (record.Server(Incarnation{server}) != nullptr) record.unfenced.insert(Incarnation{server});
   }
@@ -309,6 +315,7 @@ wire::ShardMap MapOf(const PoolRecord& record) {
   for (const auto& [node, order] : record.orders) {
     if (order.kind == NodeOrder::Kind::kDrain) map.add_draining(node);
   }
+  for (const Address& address : record.former_addresses) map.add_former_addresses(address);
   map.set_has_quotas(!record.quotas.empty());
   return map;
 }

@@ -23,6 +23,7 @@ namespace kvtarn::meta {
 inline constexpr uint32_t kMaxShards = 1024;
 // The in-sync copies that a shard wants, the leader's included.
 inline constexpr size_t kCopies = 3;
+inline constexpr size_t kMostFormerAddresses = 32;
 // The room for what has been cleared: about 8,000 namespaces. It keeps a swap, which carries the record
 // twice, under etcd's limit on the size of a request.
 inline constexpr size_t kMaxClearedBytes = 256 << 10;
@@ -80,6 +81,7 @@ struct PoolRecord {
   uint32_t default_replicas = 0;
   Shape shape = {};
   std::vector<ServerRecord> servers;
+  std::vector<Address> former_addresses;  // Of the latest to leave or move. Callers may still have them.
   std::vector<ShardRecord> shards;
   NodeOrders orders;
   uint64_t orders_changed_in = 0;  // The version in which an operator last gave or cancelled one.

@@ -200,6 +200,9 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Driv
   const auto post = [&loop, run](FileDisk::Event event) {
     loop.Post([run, event = std::move(event)](Instant) { run(event); });
   };
+  std::vector<PoolId> former_pools = keeper.Pools();
+  for (const Folder& folder : folders) former_pools.push_back(folder.pool());
+  std::erase(former_pools, PoolId{});
   const BufferPlan buffers = BuffersFor(memory.size(), folders.size());
   drives.Attach(std::move(folders), options.ssd_bytes / std::max<size_t>(options.ssd_folders.size(), 1),
                 buffers, {.post = post, .run = run});
@@ -212,6 +215,7 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Driv
                    .rack = options.rack,
                    .machine = net::MachineId(),
                    .meta_servers = options.meta_servers,
+                   .former_pools = std::move(former_pools),
                    .link_bytes_per_s = options.max_bytes_per_s,
                    .ssd = options.ssd_policy,
                    .drives_failed_at_start = static_cast<uint32_t>(options.ssd_folders.size() - disks.size()),

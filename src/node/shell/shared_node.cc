@@ -14,6 +14,11 @@ void SharedNode::Dialled(Instant, const Address& peer, const std::vector<Address
   node_.Dialled(Now(), peer, pinned);
 }
 
+void SharedNode::Resolved(Instant, const Aliases& aliases) {
+  const std::lock_guard lock(carrier_.mutex());
+  node_.Resolved(Now(), aliases);
+}
+
 void SharedNode::Disconnected(Instant, const Address& peer) {
   const std::lock_guard lock(carrier_.mutex());
   node_.Disconnected(Now(), peer);
@@ -29,6 +34,7 @@ Instant SharedNode::Poll(Instant now) {
   for (const SocketCarrier::Event& report : carrier_.TakeReports()) report(Now());
   const Instant next = node_.Poll(Now());
   std::swap(outbox(), node_.outbox());
+  to_resolve_ = node_.TakeToResolve();
   const Instant wipe_at = node_.PoolOnceReady() == PoolId{} ? kNever : wiper_.Poll(Now());
   return std::min({next, wipe_at, chore_done_at_ + period * 5 / 4});
 }

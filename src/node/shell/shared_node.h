@@ -35,6 +35,8 @@ class SharedNode final : public Actor {
 
   void Receive(Instant now, const Address& from, const wire::Message& message) override;
   void Dialled(Instant now, const Address& peer, const std::vector<Address>& pinned) override;
+  std::set<Address> TakeToResolve() override { return std::exchange(to_resolve_, {}); }
+  void Resolved(Instant now, const Aliases& aliases) override;
   void Disconnected(Instant now, const Address& peer) override;
   Instant Poll(Instant now) override;
 
@@ -43,6 +45,7 @@ class SharedNode final : public Actor {
   SocketCarrier& carrier_;
   std::function<void()> chore_;
   Instant chore_done_at_{};
+  std::set<Address> to_resolve_;
   StorageNode node_;
   MemoryWiper wiper_;
 };

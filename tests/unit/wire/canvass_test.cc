@@ -20,6 +20,10 @@ wire::ShardMap MapOf(uint64_t pool, const Addresses& servers) {
   return map;
 }
 
+bool Lists(const wire::ShardMap& map, const std::string& address) {
+  return std::ranges::count(map.servers(), address, &wire::ShardMap::Server::address) > 0;
+}
+
 // Two pools, and for each of a caller's addresses: which of them answers there, and which list it.
 struct World {
   static constexpr int kSilent = 2;
@@ -46,7 +50,7 @@ struct World {
       canvass.answers()[addresses[i]] = answerer[i] == kSilent ? wire::ShardMap() : maps[answerer[i]];
       known |= answerer[i] == pool;
     }
-    return known && canvass.AllowsChange(maps[pool]);
+    return known && canvass.Means(maps[pool].pool());
   }
 
   size_t Count(const auto& holds) const {
@@ -95,20 +99,20 @@ TEST(Canvass, HungServersCountOnceTheyHaveHadTheirChance) {
   const wire::ShardMap pool = MapOf(1, all);
   Canvass canvass(all);
   canvass.answers()["c:1"] = pool;
-  EXPECT_FALSE(canvass.AllowsChange(pool));
-  EXPECT_TRUE(canvass.AllowsChange(pool, /*waited=*/true));
+  EXPECT_FALSE(canvass.Means(pool.pool()));
+  EXPECT_TRUE(canvass.Means(pool.pool(), /*waited=*/true));
   canvass.answers()["a:1"] = pool;
-  EXPECT_TRUE(canvass.AllowsChange(pool));
+  EXPECT_TRUE(canvass.Means(pool.pool()));
 }
 
 TEST(Canvass, ADeadServerCountsUnderAnyOfItsNames) {
   const wire::ShardMap pool = MapOf(1, {"a:1", "b:1", "10.0.0.3:1"});
   Canvass canvass({"a:1", "10.0.0.2:1", "c:1", "stale:1", "10.0.0.9:1"});
   canvass.answers()["a:1"] = pool;
-  EXPECT_FALSE(canvass.AllowsChange(pool, /*waited=*/true));
+  EXPECT_FALSE(canvass.Means(pool.pool(), /*waited=*/true));
   EXPECT_TRUE(canvass.ToResolve().contains("b:1") && canvass.ToResolve().contains("c:1"));
   canvass.Resolved({{"b:1", {"10.0.0.2:1"}}, {"c:1", {"10.0.0.3:1"}}, {"stale:1", {"10.0.0.4:1"}}});
-  EXPECT_TRUE(canvass.AllowsChange(pool, /*waited=*/true));
+  EXPECT_TRUE(canvass.Means(pool.pool(), /*waited=*/true));
 }
 
 TEST(Canvass, AServerWithTheWrongEtcdHasNoAddress) {
@@ -117,7 +121,21 @@ TEST(Canvass, AServerWithTheWrongEtcdHasNoAddress) {
   stranger.set_rival(wire::ShardMap::HAS_RIVAL);
   Canvass canvass({"a:1"});
   canvass.answers()["a:1"] = stranger;
-  EXPECT_FALSE(canvass.AllowsChange(stranger));
+  EXPECT_FALSE(canvass.Means(stranger.pool()));
+}
+
+TEST(Canvass, ARetiredAddressCountsUnlessAnotherPoolHasAServerThere) {
+  wire::ShardMap pool = MapOf(1, {"a:1"});
+  Canvass canvass({"a:1", "b:1", "c:1", "d:1"});
+  canvass.answers()["a:1"] = pool;
+  EXPECT_FALSE(canvass.Means(1, /*waited=*/true));
+  for (const char* former : {"b:1", "c:1"}) pool.add_former_addresses(former);
+  canvass.answers()["a:1"] = pool;
+  EXPECT_FALSE(canvass.Means(1));
+  EXPECT_TRUE(canvass.Means(1, /*waited=*/true));
+  canvass.answers()["d:1"] = MapOf(2, {"b:1", "c:1", "d:1"});
+  EXPECT_FALSE(canvass.Means(1, /*waited=*/true));
+  EXPECT_TRUE(canvass.Means(2, /*waited=*/true));
 }
 
 TEST(Canvass, AnAddressCountsOnceHoweverItIsGiven) {
@@ -125,7 +143,7 @@ TEST(Canvass, AnAddressCountsOnceHoweverItIsGiven) {
   Canvass canvass({"10.0.0.1:1", "10.0.0.1:1", "name:1", "10.0.0.2:1"});
   canvass.Dialled("name:1", {Pinned("10.0.0.1", "name:1")});
   canvass.answers() = {{"10.0.0.1:1", neighbour}, {"name:1", neighbour}, {"10.0.0.2:1", {}}};
-  EXPECT_FALSE(canvass.AllowsChange(neighbour));
+  EXPECT_FALSE(canvass.Means(neighbour.pool()));
 }
 
 }  // namespace

@@ -10,6 +10,8 @@ namespace {
 using Addresses = std::vector<std::string>;
 
 constexpr Instant kStart = Instant{} + 1h;
+constexpr Instant kAfterChance = kStart + PoolChoice::kChance;
+constexpr Instant kAfterPatience = kStart + PoolChoice::kPatience;
 
 wire::ShardMap MapOf(uint64_t pool, const Addresses& servers, bool has_nodes = true) {
   wire::ShardMap map;
@@ -20,111 +22,125 @@ wire::ShardMap MapOf(uint64_t pool, const Addresses& servers, bool has_nodes = t
   return map;
 }
 
-TEST(PoolChoice, TakesAtOnceAPoolThatListsMostAddresses) {
-  PoolChoice choice({"a:1", "b:1", "stale:1"});
-  EXPECT_TRUE(choice.Takes(kStart, "a:1", MapOf(1, {"a:1", "b:1", "c:1"})));
-  EXPECT_EQ(choice.due(), kNever);
-}
-
-TEST(PoolChoice, DoesNotWaitForOneSilentAliasOfThree) {
-  PoolChoice choice({"x:1", "y:1", "z:1"});
+TEST(PoolChoice, AsksEveryAddressAndTakesAPoolAsSoonAsMostHaveAnsweredForIt) {
+  const Addresses all = {"x:1", "y:1", "z:1"};
+  PoolChoice choice(all);
+  choice.Begin(kStart);
+  EXPECT_EQ(choice.Poll(kStart), all);
+  EXPECT_TRUE(choice.Poll(kStart).empty());
   const wire::ShardMap map = MapOf(1, {"a:1", "b:1", "c:1"});
   EXPECT_FALSE(choice.Takes(kStart, "x:1", map));
-  EXPECT_EQ(choice.TakeDue(kStart), (Addresses{"x:1", "y:1", "z:1"}));
-  EXPECT_TRUE(choice.TakeDue(kStart).empty());
   EXPECT_TRUE(choice.Takes(kStart, "y:1", map));
 }
 
-TEST(PoolChoice, WaitsForStaleAddressesOnlyUntilTheyFailOrHaveHadTheirTime) {
-  PoolChoice silent({"a:1", "b:1", "c:1"});
-  const wire::ShardMap map = MapOf(1, {"a:1"});
+TEST(PoolChoice, CountsItsDeadServersOnceTheyHaveFailedOrHadTheirChance) {
+  const Addresses all = {"a:1", "b:1", "c:1"};
+  const wire::ShardMap map = MapOf(1, all);
+  PoolChoice silent(all);
   EXPECT_FALSE(silent.Takes(kStart, "a:1", map));
-  EXPECT_EQ(silent.TakeDue(kStart).size(), 3U);
   PoolChoice refused = silent;
-  refused.Failed("b:1");
+  refused.Disconnected(kStart, "b:1");
   EXPECT_FALSE(refused.Takes(kStart, "a:1", map));
-  refused.Failed("c:1");
+  refused.Disconnected(kStart, "c:1");
+  EXPECT_EQ(refused.Poll(kStart), all);
   EXPECT_TRUE(refused.Takes(kStart, "a:1", map));
-  EXPECT_TRUE(silent.Takes(kStart + PoolChoice::kBriefPatience, "a:1", map));
+  EXPECT_FALSE(silent.Takes(kAfterChance - 1ms, "a:1", map));
+  EXPECT_TRUE(silent.Takes(kAfterChance, "a:1", map));
 }
 
-TEST(PoolChoice, OnlyANodeTakesAPoolWithNoNodesAndFewOfItsAddresses) {
-  for (const auto caller : {PoolChoice::Caller::kClient, PoolChoice::Caller::kNode}) {
-    PoolChoice choice({"a:1", "b:1", "c:1"}, caller);
-    const wire::ShardMap map = MapOf(1, {"a:1"}, /*has_nodes=*/false);
-    EXPECT_FALSE(choice.Takes(kStart, "a:1", map));
-    EXPECT_EQ(choice.TakeDue(kStart).size(), 3U);
-    EXPECT_EQ(choice.Takes(kStart + PoolChoice::kPatience, "a:1", map), caller == PoolChoice::Caller::kNode);
+TEST(PoolChoice, NeverTakesAPoolWithHalfOfTheAddressesOrFewer) {
+  for (const auto& node : {std::optional<PoolChoice::Node>(), std::optional(PoolChoice::Node())}) {
+    for (const Addresses& all : {Addresses{"stale:1", "a:1"}, Addresses{"stale:1", "a:1", "b:1"},
+                                 Addresses{"stale:1", "stale:1", "stale:1", "a:1"}}) {
+      PoolChoice choice(all, node);
+      for (Instant now = kStart; now < kStart + 1min; now += 100ms) {
+        ASSERT_FALSE(choice.Takes(now, "stale:1", MapOf(2, {"stale:1"})));
+        for (const std::string& address : choice.Poll(now)) {
+          if (address != "stale:1") choice.Disconnected(now, address);
+        }
+        ASSERT_EQ(choice.CannotTell(now), now >= kAfterPatience);
+      }
+    }
   }
 }
 
-TEST(PoolChoice, NeverTakesTheWorseOfTwoClaims) {
+TEST(PoolChoice, GoesOnAskingAndTakesItsPoolOnceThatIsBack) {
+  const Addresses all = {"stale:1", "a:1", "b:1"};
+  PoolChoice choice(all);
+  EXPECT_FALSE(choice.Takes(kStart, "stale:1", MapOf(2, {"stale:1"})));
+  for (const Instant now : {kAfterPatience, kStart + 1h}) {
+    EXPECT_EQ(choice.Poll(now), all);
+    EXPECT_LE(choice.due(), now + 1s);
+  }
+  EXPECT_TRUE(choice.Takes(kStart + 1h, "a:1", MapOf(1, {"a:1", "b:1"})));
+}
+
+TEST(PoolChoice, LooksNamesUpBeforeItSaysNo) {
+  PoolChoice choice({"10.0.0.1:1", "10.0.0.2:1"});
+  const wire::ShardMap map = MapOf(1, {"a:1", "b:1"});
+  EXPECT_FALSE(choice.Takes(kStart, "10.0.0.1:1", map));
+  EXPECT_TRUE(choice.TakeToResolve().empty());
+  EXPECT_FALSE(choice.Takes(kAfterChance, "10.0.0.1:1", map));
+  EXPECT_TRUE(choice.TakeToResolve().contains("b:1"));
+  choice.Resolved(kAfterChance, {{"b:1", {"10.0.0.2:1"}}});
+  EXPECT_TRUE(choice.Takes(kAfterChance, "10.0.0.1:1", map));
+}
+
+TEST(PoolChoice, OnlyANodeTakesAPoolWithARivalAndNoNodes) {
+  wire::ShardMap map = MapOf(1, {"a:1"}, /*has_nodes=*/false);
+  map.set_rival(wire::ShardMap::HAS_RIVAL);
+  for (const auto& node : {std::optional<PoolChoice::Node>(), std::optional(PoolChoice::Node())}) {
+    PoolChoice choice({"a:1"}, node);
+    EXPECT_FALSE(choice.Takes(kStart, "a:1", map));
+    EXPECT_FALSE(choice.Takes(kAfterPatience - 1ms, "a:1", map));
+    EXPECT_EQ(choice.Takes(kAfterPatience, "a:1", map), node.has_value());
+  }
+}
+
+TEST(PoolChoice, ANodeWaitsForThePoolWhoseDataItHoldsWhileAnyAddressMayBeThatOnes) {
+  const PoolChoice::Node holds_first{{PoolId{1}}};
+  const wire::ShardMap other = MapOf(2, {"b:1", "c:1"});
+  PoolChoice waits({"a:1", "b:1", "c:1"}, holds_first), moved({"b:1", "c:1"}, holds_first);
+  for (const Instant now : {kStart, kStart + 1h}) {
+    for (const char* address : {"b:1", "c:1"}) EXPECT_FALSE(waits.Takes(now, address, other));
+  }
+  EXPECT_FALSE(moved.Takes(kStart, "b:1", other));
+  EXPECT_TRUE(moved.Takes(kStart, "c:1", other));
+}
+
+TEST(PoolChoice, PassesOverAServerThatItsFormerPoolStillLists) {
   const Addresses all = {"a:1", "b:1", "c:1"};
   PoolChoice choice(all);
   const wire::ShardMap former = MapOf(2, all, /*has_nodes=*/false);
   const wire::ShardMap real = MapOf(1, {"x:1", "y:1", "z:1"});
   EXPECT_FALSE(choice.Takes(kStart, "a:1", former));
-  EXPECT_EQ(choice.TakeDue(kStart), all);
   EXPECT_FALSE(choice.Takes(kStart, "b:1", real));
+  EXPECT_TRUE(choice.Takes(kStart, "c:1", real));
   EXPECT_FALSE(choice.Takes(kStart + 1min, "a:1", former));
-  EXPECT_TRUE(choice.Takes(kStart + 1min, "b:1", real));
-  EXPECT_EQ(choice.Best(), 1U);
 }
 
 TEST(PoolChoice, AsksTheOtherAddressesOfAName) {
   PoolChoice choice({"name:1"});
   const Addresses pinned = {Pinned("fd::1", "name:1"), Pinned("fd::2", "name:1"), Pinned("fd::3", "name:1")};
   choice.Dialled(kStart, "name:1", pinned);
-  EXPECT_TRUE(choice.TakeDue(kStart).empty());
-  EXPECT_EQ(choice.TakeDue(kStart + 1s), (Addresses{"name:1", pinned[1], pinned[2]}));
-  wire::ShardMap neighbour = MapOf(2, {"[fd::1]:1"});
-  neighbour.set_rival(wire::ShardMap::HAS_RIVAL);
-  EXPECT_FALSE(choice.Takes(kStart + 1s, "name:1", neighbour));
-  EXPECT_TRUE(choice.Takes(kStart + 1s, pinned[1], MapOf(1, {"[fd::1]:1", "[fd::2]:1", "[fd::3]:1"})));
-}
-
-TEST(PoolChoice, GivesATieToTheAddressListedFirst) {
-  const Addresses seeds = {"z:1", "a:1"};
-  for (const uint64_t pool : {1U, 3U}) {
-    for (const char* listed_as : {"z:1", "alias:1"}) {
-      for (const size_t first : {0U, 1U}) {
-        const std::vector maps = {MapOf(pool, {listed_as}), MapOf(2, {"a:1"})};
-        PoolChoice choice(seeds);
-        EXPECT_FALSE(choice.Takes(kStart, seeds[first], maps[first]));
-        EXPECT_FALSE(choice.Takes(kStart, seeds[1], maps[1]));
-        EXPECT_TRUE(choice.Takes(kStart, seeds[0], maps[0]));
-        EXPECT_EQ(choice.Best(), pool);
-      }
-    }
-  }
-}
-
-TEST(PoolChoice, CountsAnAddressesTimeFromWhenItWasAsked) {
-  PoolChoice choice({"a:1", "b:1"});
-  const wire::ShardMap map = MapOf(1, {"a:1"});
-  choice.Asked(kStart, "b:1");
-  EXPECT_FALSE(choice.Takes(kStart, "a:1", map));
-  const Instant later = kStart + 1min;
-  EXPECT_FALSE(choice.Takes(later, "a:1", map));
-  choice.Asked(later, "b:1");
-  EXPECT_FALSE(choice.Takes(later + PoolChoice::kBriefPatience - 1ms, "a:1", map));
-  choice.Asked(later + PoolChoice::kBriefPatience, "b:1");
-  EXPECT_TRUE(choice.Takes(later + PoolChoice::kBriefPatience, "a:1", map));
+  EXPECT_EQ(choice.Poll(kStart), (Addresses{"name:1", pinned[1], pinned[2]}));
+  EXPECT_FALSE(choice.Takes(kStart, "name:1", MapOf(2, {"[fd::1]:1"})));
+  const wire::ShardMap pool = MapOf(1, {"[fd::1]:1", "[fd::2]:1", "[fd::3]:1"});
+  EXPECT_FALSE(choice.Takes(kStart, pinned[1], pool));
+  EXPECT_TRUE(choice.Takes(kStart, pinned[2], pool));
 }
 
 TEST(PoolChoice, ForgetsTheFailuresOfAnOutage) {
   const Addresses all = {"stale:1", "a:1", "b:1"};
-  const wire::ShardMap neighbour = MapOf(2, {"stale:1"});
   PoolChoice choice(all);
   for (const Instant end : {kStart, kStart + 1min}) {
-    for (const std::string& address : all) choice.Failed(address);
-    EXPECT_FALSE(choice.Takes(end, "stale:1", neighbour));
-    choice.Failed("a:1");
-    choice.Failed("b:1");
-    EXPECT_FALSE(choice.Takes(end, "stale:1", neighbour));
-    EXPECT_EQ(choice.TakeDue(end), all);
+    for (const std::string& address : all) choice.Disconnected(end, address);
+    EXPECT_FALSE(choice.Takes(end, "stale:1", MapOf(2, all)));
+    EXPECT_EQ(choice.Poll(end + 100ms), all);
   }
-  EXPECT_TRUE(choice.Takes(kStart + 1min, "a:1", MapOf(1, {"a:1", "b:1"})));
+  const wire::ShardMap pool = MapOf(1, {"a:1", "b:1"});
+  EXPECT_FALSE(choice.Takes(kStart + 1min + 100ms, "a:1", pool));
+  EXPECT_TRUE(choice.Takes(kStart + 1min + 100ms, "b:1", pool));
 }
 
 }  // namespace

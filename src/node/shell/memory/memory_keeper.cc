@@ -86,6 +86,13 @@ void MemoryKeeper::SortWaiting() {
   });
 }
 
+std::vector<PoolId> MemoryKeeper::Pools() const {
+  std::vector<PoolId> pools;
+  if (loaded_) pools.push_back(loaded_->pool);
+  for (const Found& found : waiting_) pools.push_back(found.verdict.pool);
+  return pools;
+}
+
 bool MemoryKeeper::IsReadyFor(PoolId pool) const {
   return touched_ && (!loaded_ || loaded_->pool == pool) &&
          std::ranges::none_of(waiting_, [&](const Found& found) { return found.verdict.pool == pool; });

@@ -30,6 +30,9 @@ class MemoryKeeper {
   Arena& arena() { return *arena_; }
   ImageSigners& signers() { return signers_; }
 
+  // Those whose images Start has found.
+  std::vector<PoolId> Pools() const;
+
   // The node may join a pool if the first is true, or once the second has succeeded. That one blocks.
   // After it, only another call of it can make the node ready for another pool.
   bool IsReadyFor(PoolId pool) const;
