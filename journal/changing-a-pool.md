@@ -1,5 +1,7 @@
 # A change needs most of the caller's addresses
 
+[The same rule now decides reads too](one-rule-for-the-pool.md), and retired addresses count.
+
 **The problem.** A caller names its pool only by addresses, and guessed when they led to several. With a stale first address, `clear` emptied a neighbour and exited with 0, and a Remove
 was confirmed that removed nothing (`tests/bugs/stale_first_address.py`). A server with a wrong `--etcd` did the same once a node had joined it (`unreached_stranger down node`).
 Earlier fixes had each refined the guess.

@@ -10,4 +10,5 @@
 It now prepares again for whichever pool has won, and first looks for images anew, since it may just have written the one that it needs.
 `tests/bugs/starting_node_joins_nothing.py` forces the order, and finds all ten objects.
 
-If the silence outlasts the preparation, the node still joins the other pool until it is restarted. Its image waits for that. Waiting longer for the pool that the image names was not tried.
+If the silence outlasted the preparation, the node joined the other pool until it was restarted. [One rule for all callers](../one-rule-for-the-pool.md) ended that in 0.7.0, and the script's case `long` shows it.
+One address of three no longer makes a node prepare for another pool. So the first case now changes the pool at the node's only address.

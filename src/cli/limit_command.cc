@@ -50,8 +50,7 @@ absl::Status LimitCommand::Change() const {
   if (ScopeOf(pool_).level != Scope::Level::kPool)
     return absl::PermissionDeniedError("only the pool's own token may change a " + words_.limit);
   const net::Identity identity = pool_.identity();
-  const absl::StatusOr<wire::ShardMap> map =
-      launch::AskForMap(pool_.address, identity, kServerPatience);
+  const absl::StatusOr<wire::ShardMap> map = launch::AskForMap(pool_.address, identity, kServerPatience);
   KVTARN_TRY(map.status());
   const auto before = launch::ListNamespaces(pool_.address, identity, pattern_, kServerPatience);
   KVTARN_TRY(before.status());

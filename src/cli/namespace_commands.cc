@@ -129,8 +129,7 @@ absl::StatusOr<wire::Message> AskAny(const wire::ShardMap& map, const net::Ident
 
 // The two steps of wire::ClearNamespace.
 absl::Status SendClear(const NamespaceFlags& flags, const net::Identity& identity) {
-  const absl::StatusOr<wire::ShardMap> map =
-      launch::AskForMap(flags.pool.address, identity, kServerPatience);
+  const absl::StatusOr<wire::ShardMap> map = launch::AskForMap(flags.pool.address, identity, kServerPatience);
   KVTARN_TRY(map.status());
   wire::Message request;
   request.set_pool(map->pool());

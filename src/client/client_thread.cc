@@ -91,8 +91,7 @@ void ClientThread::Disconnected(Instant now, const Address& peer) {
   // One server's refusal may be that server's fault, so every address gets its chance.
   failed_.insert(peer);
   NoteRejection(loop_.RefusalByMostOf(logic_.whereabouts().servers));
-  if (rejected_ &&
-      std::ranges::all_of(seeds_, [&](const Address& seed) { return failed_.contains(seed); })) {
+  if (rejected_ && std::ranges::all_of(seeds_, [&](const Address& seed) { return failed_.contains(seed); })) {
     failed_.clear();
     logic_.CancelAll(StopReason::kUnavailable);
   }

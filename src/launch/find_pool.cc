@@ -34,7 +34,8 @@ absl::StatusOr<wire::ShardMap> AskForMap(const std::string& addresses, const net
   const wire::ShardMap* map = TakeCanvass(canvass, patience, [&](const std::vector<std::string>& some) {
     InParallel(some.size(), some.size(), [&](size_t i) {
       std::vector<Address> pinned;
-      const absl::StatusOr<wire::Message> answer = net::AskMeta(some[i], identity, question, patience, &pinned);
+      const absl::StatusOr<wire::Message> answer =
+          net::AskMeta(some[i], identity, question, patience, &pinned);
       const std::lock_guard lock(mutex);
       canvass.Dialled(some[i], pinned);
       if (answer.ok()) canvass.answers()[some[i]] = answer->map();

@@ -130,8 +130,9 @@ std::vector<std::string> Problems(const Survey& survey) {
     if (!names.empty()) problems.push_back(absl::StrCat(names, ": ", trouble));
   };
   if (!survey.mandate.ok()) {
-    problems.push_back(absl::StrCat("This may be the wrong pool, and new clients, nodes and commands are refused, since ",
-                                    survey.mandate.message(), "."));
+    problems.push_back(
+        absl::StrCat("This may be the wrong pool, and new clients, nodes and commands are refused, since ",
+                     survey.mandate.message(), "."));
   }
   if (survey.closed()) {
     problems.emplace_back(

@@ -119,7 +119,8 @@ absl::StatusOr<std::string> RestartGate::Ask(const Names& names, bool nodes_only
   KVTARN_TRY(survey.status());
   // Without a mandate a closed pool gets no yes, as it may be another's. But it ends the long wait.
   at_stake_ = MayCountOn(*survey, names, nodes_only) && !survey->closed();
-  if (!survey->mandate.ok()) return absl::StrCat("The question is refused, since ", survey->mandate.message(), ".");
+  if (!survey->mandate.ok())
+    return absl::StrCat("The question is refused, since ", survey->mandate.message(), ".");
   if (survey->closed() && asker_ != Asker::kRoll) return "";
   absl::StatusOr<std::string> objection =
       ObjectionToRestart(*survey, names, FirstFindings(*survey), nodes_only);

@@ -34,7 +34,7 @@ struct Survey {
       just_returned;  // And of those whose restart or return some metadata server has yet to notice.
 
   wire::ShardMap map;  // The newest that any server has.
-  // Unless it is OK, this may not be the pool that the addresses mean, and must not be changed.
+  // Unless it is OK, this may not be the pool that the addresses mean, and is only to be shown.
   absl::Status mandate;
   uint32_t shards = 0;
   uint32_t leaderless_shards = 0;

@@ -11,7 +11,6 @@
 
 #include "base/check.h"
 #include "base/log.h"
-#include "base/timing.h"
 #include "net/admission.h"
 #include "net/aliases.h"
 #include "net/clock.h"
@@ -20,6 +19,7 @@
 #include "net/rejections.h"
 #include "net/stint_mail.h"
 #include "net/thread.h"
+#include "net/turn.h"
 #include "wire/frame.h"
 
 namespace kvtarn::net {
@@ -27,15 +27,6 @@ namespace {
 
 // Marks the name of a connection that the peer opened, which cannot be dialled.
 constexpr char kInboundMark = '#';
-// How long one turn spends on frames of one urgency, beyond the first. A lookup waits out a turn on its
-// leader, one on the backups and one on the leader again, so the other callers' queues get little of each
-// turn for as long as they keep up.
-constexpr Duration kUrgentSlice = 800us;
-constexpr Duration kBriefSlice = 50us;
-constexpr Duration kCatchUpSlice = 300us;
-// Once a frame has waited for the first, its queue is behind; for the second, the actor is overwhelmed.
-constexpr Duration kBehind = 5ms;
-constexpr Duration kFarBehind = 25ms;
 constexpr size_t kParsingBytes = 256 << 10;
 // So many connections stay on the actor's own thread, where a frame costs no other thread a wake. In a small
 // pool that is all of them. The other servers' always do, or their rounds would wait behind a crowd.
@@ -176,15 +167,11 @@ class ActorLoop::Impl {
     turn_scheduled_ = false;
     Instant now = Now();
     const bool crowded = serving_ && lines_.size() >= kLinesOfACrowd;
-    const size_t dropped = inbox_.Collect(now, /*heartbeats_wait=*/crowded);
-    if (dropped > 0 || WaitOfWorkUnderWay(now) > kFarBehind) actor_->Overwhelmed(dropped);
-    for (const Urgency urgency : {kReplication, kLookupsUnderWay, kNewLookups, kWorkUnderWay, kNodesWork,
-                                  kHeartbeats, kNewPuts, kMonitoring}) {
-      const Instant end = now + actor_->Backlog() + SliceOf(now, urgency);
-      for (; inbox_.Has(urgency) && now + actor_->Backlog() < end; now = Now())
-        Receive(now, inbox_.Take(urgency));
-      if (inbox_.Has(urgency)) ScheduleTurn();
-    }
+    const auto receive = [this](Instant then, const Inbox::Arrival& arrival) {
+      Receive(then, arrival);
+      return Now();
+    };
+    if (ServeTurn(inbox_, *actor_, {serving_, crowded}, now, receive)) ScheduleTurn();
     actor_->HasUnread(inbox_.WaitOfNodes(now) + WaitOfShipments(now));
     const Instant wake = actor_->Poll(now);
     if (const std::set<Address> names = actor_->TakeToResolve(); !names.empty()) {
@@ -197,26 +184,6 @@ class ActorLoop::Impl {
     Ship();
     parsed_.reset();
     WakeBy(crowded ? std::min(wake, now + kHeartbeatsWait) : wake);
-  }
-
-  Duration SliceOf(Instant now, Urgency urgency) const {
-    // A caller that polled with answers still unread would send their requests again.
-    if (!serving_) return Timing().resend / 10;
-    // A server that falls behind the others' logs is dropped as a backup, and then has to be sent everything.
-    if (urgency == kReplication && inbox_.LongestWait(now, urgency) > kBehind) return kFarBehind;
-    if (urgency == kNewLookups && inbox_.LongestWait(now, kLookupsUnderWay) > kBehind) return kBriefSlice;
-    if (urgency == kReplication || urgency == kLookupsUnderWay || urgency == kNewLookups) return kUrgentSlice;
-    if (urgency <= kNodesWork && inbox_.LongestWait(now, urgency) > kFarBehind) return kUrgentSlice;
-    // Each Put that is begun brings several more frames, so few are while those are behind. None is begun
-    // while the proposals to evict that come with heartbeats are about to be dropped.
-    if (urgency == kNewPuts && inbox_.LongestWait(now, kHeartbeats) > 2 * kFarBehind) return 0ns;
-    if (urgency == kNewPuts && WaitOfWorkUnderWay(now) > kFarBehind) return 1ns;
-    return inbox_.LongestWait(now, urgency) > kBehind ? kCatchUpSlice : kBriefSlice;
-  }
-
-  // A large node's evictions come with its heartbeats.
-  Duration WaitOfWorkUnderWay(Instant now) const {
-    return std::max(inbox_.LongestWait(now, kWorkUnderWay), inbox_.WaitOfNodes(now));
   }
 
   // An I/O thread that is late with its sending is as late with its reading.
@@ -271,7 +238,9 @@ class ActorLoop::Impl {
     if (peer.front() == kInboundMark) return stint_mail_.Add(line, batch);
     auto& [parcels, frames] = stations_[line.io_thread]->shipment;
     const size_t before = frames.size();
-    if (identity_.name_space.empty()) {
+    if (!batch.node().empty()) {
+      AppendNodesFrames(batch, frames);
+    } else if (identity_.name_space.empty()) {
       wire::AppendFrame(batch, frames);
     } else {
       wire::AppendFrames(batch, wire::kMaxClientFrameBytes, frames);

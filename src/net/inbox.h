@@ -21,22 +21,11 @@
 
 #include "base/time.h"
 #include "net/fair_queue.h"
+#include "net/urgency.h"
 #include "wire/actor.h"
 #include "wire/rights.h"
 
 namespace kvtarn::net {
-
-enum Urgency {
-  kReplication,
-  kHeartbeats,
-  kNodesWork,  // What a node sends between its heartbeats.
-  kWorkUnderWay,
-  kLookupsUnderWay,
-  kNewLookups,
-  kNewPuts,
-  kMonitoring,
-  kUrgencies
-};
 
 class Buffered;
 

@@ -84,9 +84,9 @@ absl::Status Canvass::Doubt() const {
     findings.push_back(absl::StrCat(NameOf(answer == answers_.end() ? wire::ShardMap() : answer->second),
                                     " answers at ", PinnedEnd(Leading(address))));
   }
-  return absl::AbortedError(absl::StrCat(
-      "no pool has most of the addresses that were given: ", absl::StrJoin(findings, "; "),
-      ". Give the addresses of one pool, as `kvtarn status` shows them"));
+  return absl::AbortedError(
+      absl::StrCat("no pool has most of the addresses that were given: ", absl::StrJoin(findings, "; "),
+                   ". Give the addresses of one pool, as `kvtarn status` shows them"));
 }
 
 const std::string& Canvass::Leading(const std::string& address) const {

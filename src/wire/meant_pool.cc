@@ -64,8 +64,8 @@ bool PoolChoice::Takes(Instant now, const std::string& from, wire::ShardMap map)
 std::vector<std::string> PoolChoice::Poll(Instant now) {
   if (now < ask_at_) return {};
   // Until a pool answers, the caller's own search for a map goes on, at its pace.
-  ask_at_ = canvass_.HasOffer() ? now + std::clamp((now - offered_at_) / 8, kShortestPause, kLongestPause)
-                                : kNever;
+  ask_at_ =
+      canvass_.HasOffer() ? now + std::clamp((now - offered_at_) / 8, kShortestPause, kLongestPause) : kNever;
   Log(now);
   return canvass_.Addresses();
 }

@@ -21,8 +21,8 @@ class PoolChoice {
   // By then a caller that has taken no pool says that it cannot tell. It goes on asking.
   static constexpr Duration kPatience = 2s;
 
-  // A node differs in two ways. Some node must be a new pool's first, so after kPatience it overlooks a rival.
-  // And if it holds what `pools` stored, it takes another only if that one has all of its addresses.
+  // A node differs in two ways. Some node must be a new pool's first, so after kPatience it overlooks a
+  // rival. And if it holds what `pools` stored, it takes another only if that one has all of its addresses.
   struct Node {
     std::vector<PoolId> pools;
   };

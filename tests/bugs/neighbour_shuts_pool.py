@@ -41,6 +41,10 @@ urls = [f"--listen-client-urls={URL}", f"--advertise-client-urls={URL}", f"--lis
 subprocess.Popen(["etcd", f"--data-dir={other.folder}/own", *urls], stderr=NULL)
 start("meta", "--name=b", f"--listen={OWN}", f"--etcd={URL}", stderr=NULL)
 nodes = [start_node(i, OWN) for i in range(2)]
+if "stale" in sys.argv:
+    start("meta", "--name=leaves", "--listen=127.0.0.1:7999", f"--etcd={URL}", stderr=NULL)
+    wait_until(lambda: serving_nodes() == 2 and not status()["problems"], "both servers")
+    run("retire", "leaves", f"--address={address}")
 wait_until(lambda: serving_nodes() == 2 and not status()["problems"], "a healthy pool")
 objects = save(kvtarn.Client(OWN), "k", 3, KIB)
 time.sleep(3)

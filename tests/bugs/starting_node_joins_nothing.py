@@ -1,10 +1,11 @@
 """A node whose choice of pool changes while it prepares its memory never joins any pool.
 
-The node has kept memory. One of its three addresses leads to another pool. Its own servers are paused until
-it has begun to make room for that pool, which is after half a second. Passes if it is attached to some pool
-45 s later, with all its objects if that is its own. With `control` they are not paused.
+The node has kept memory. Its one address leads to another pool, until it has begun to make room for that one.
+A server of its own pool then takes the address. Passes if it is attached to some pool 45 s later, with all its
+objects if that is its own. With `control` it is given its own pool's addresses.
 
-With `long` they stay paused until it has joined the other pool, which its image should have ruled out.
+With `long` it is given all three, and its own servers are paused until it has said that it cannot tell which
+pool is meant, or for 30 s. It must then join its own.
 """
 
 import json
@@ -17,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 import kvtarn
-from harness import KIB, missing, run, save, start, wait_until
+from harness import KIB, missing, pause, run, save, start, wait_until
 from verdict import verdict
 
 NULL, folder = subprocess.DEVNULL, Path(tempfile.mkdtemp())
@@ -56,7 +57,7 @@ def is_attached(name: str, address: str) -> bool:
 
 own_etcd, other_etcd = start_etcd(2379), start_etcd(2479)
 metas = [start_meta(i, own_etcd) for i in range(2)]
-start_meta(2, other_etcd)
+stranger = start_meta(2, other_etcd)
 node = start_node(0, OWN, "2GiB")
 start_node(1, OTHER, "16MiB")
 wait_until(lambda: is_attached("n0", OWN) and is_attached("n1", OTHER), "both pools")
@@ -64,23 +65,40 @@ objects = save(kvtarn.Client(OWN), "k", 10, KIB)
 node.terminate()
 node.wait()
 
-paused = [] if "control" in sys.argv else metas
-for meta in paused:
-    meta.send_signal(signal.SIGSTOP)
-start_node(0, f"{OWN},{OTHER}", "2GiB")
-end = time.monotonic() + 30
-while paused and "putting it back" not in (folder / "log0").read_text() and time.monotonic() < end:
-    time.sleep(0.001)
-while "long" in sys.argv and not is_attached("n0", OTHER) and time.monotonic() < end:
-    time.sleep(0.1)
-for meta in paused:
-    meta.send_signal(signal.SIGCONT)
+
+def await_log(line: str) -> None:
+    end = time.monotonic() + 30
+    while line not in (folder / "log0").read_text() and time.monotonic() < end:
+        time.sleep(0.001)
+
+
+if "control" in sys.argv:
+    start_node(0, OWN, "2GiB")
+elif "long" in sys.argv:
+    for meta in metas:
+        pause(meta.pid)
+    start_node(0, f"{OWN},{OTHER}", "2GiB")
+    await_log("cannot tell which pool")
+    for meta in metas:
+        meta.send_signal(signal.SIGCONT)
+else:
+    node = start_node(0, OTHER, "2GiB")
+    await_log("putting it back")
+    pause(node.pid)
+    stranger.kill()
+    stranger.wait()
+    start_meta(2, own_etcd)
+    node.send_signal(signal.SIGCONT)
 end = time.monotonic() + 45
-while not (joined := [each for each in (OWN, OTHER) if is_attached("n0", each)]) and time.monotonic() < end:
+joined: list[str] = []
+while not joined and time.monotonic() < end:
     time.sleep(0.5)
+    joined = [each for each in (OWN, OTHER) if is_attached("n0", each)]
+    if "restart this node" in (folder / "log0").read_text():  # It had joined the other pool before the pause.
+        joined = joined or [OTHER]
 print((folder / "log0").read_text(), *(status(each)["problems"] for each in (OWN, OTHER)), sep="\n")
 lost = missing(kvtarn.Client(OWN), objects) if OWN in joined else []
-strayed = "long" in sys.argv and OTHER in joined
+strayed = "long" in sys.argv and joined != [OWN]
 verdict(
     not joined or lost or strayed, f"it has joined {joined or 'no pool'}, and lost {len(lost)} of 10 objects"
 )

@@ -101,13 +101,16 @@ void Network::Deliver(const Packet& packet) {
       scheduler_.Trace(packet.to.name(), " gets what ", packet.from.name(), " sent at ",
                        ToSeconds(packet.sent_at));
     }
-    for (const Tap& tap : on_received) tap(packet);
-    packet.to.actor().Receive(now,
-                              packet.is_reply
-                                  ? AddressOf(packet.from, packet.relay)
-                                  : NameOfConnection(packet.from, packet.connection, packet.relay),
-                              *packet.message);
+    if (intake == nullptr || !intake(packet)) Receive(now, packet);
   });
+}
+
+void Network::Receive(Instant now, const Packet& packet) {
+  for (const Tap& tap : on_received) tap(packet);
+  packet.to.actor().Receive(now,
+                            packet.is_reply ? AddressOf(packet.from, packet.relay)
+                                            : NameOfConnection(packet.from, packet.connection, packet.relay),
+                            *packet.message);
 }
 
 void Network::Carry(Process& from, Process& to, Process::Life life, std::function<bool()> wanted,

@@ -66,10 +66,13 @@ class Network {
   void Reset(Process& opener, Process& server);
   // Hands over a packet that a filter kept.
   void Deliver(const Packet& packet);
+  // The same for one that `intake` kept, in a turn of its receiver.
+  void Receive(Instant now, const Packet& packet);
 
   Weather weather;
   Ports ports;
   Filter filter;
+  std::function<bool(const Packet&)> intake;  // Returns true to keep a packet that has arrived.
   std::vector<Tap> on_sent;
   std::vector<Tap> on_received;  // Just before the receiver acts on it.
   // Makes the digest cover every byte of every message, which is slow.

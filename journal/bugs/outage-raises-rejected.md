@@ -1,0 +1,13 @@
+# An outage raised `Rejected`
+
+**Found by** a tester of the clients.
+
+**How it showed.** One of a running client's addresses led to a pool with another token. When its own pool's metadata servers died, calls raised `Rejected`, and did not say "unavailable".
+
+**Cause.** The last refusal of any address counted as the pool's, whenever no server was connected.
+
+**Fix.** A refusal counts only if most of the pool's servers give it, or most of the addresses while the client has no pool.
+
+**Cost.** A wrong token is "unavailable" while half of the servers are dead. The log has the refusal.
+
+**Test.** `test_a_neighbours_refusal_does_not_make_an_outage_a_rejection` in `tests/cluster/test_meant_pool.py`.
