@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(kvtarn VERSION 0.6.0 DESCRIPTION "A shared cache for attention state" LANGUAGES CXX)
+project(kvtarn VERSION 0.7.0 DESCRIPTION "A shared cache for attention state" LANGUAGES CXX)
 
 # Gives the unit tests and the simulator. Off, since they need GoogleTest and more time to build (not
 # measured), and a pool runs without them. Turn it on to test a change, as the preset `check` does. No journal

@@ -6,7 +6,7 @@
 namespace kvtarn::wire {
 
 // Among servers, and with operators' commands.
-inline constexpr uint32_t kProtocolVersion = 8;
+inline constexpr uint32_t kProtocolVersion = 9;
 // With clients, who are the callers that name a namespace. It grows by optional fields, and keeps its number.
 inline constexpr uint32_t kClientProtocolVersion = 8;
 

@@ -7,13 +7,14 @@ from pathlib import Path
 import kvtarn
 import pytest
 from harness import KIB, Pool, Valve, free_address, missing, run, save, start, wait_until
-from harness.wire import PROTOCOL, Line, Welcome, connect, frame
+from harness.wire import CLIENT_PROTOCOL, PROTOCOL, Line, Welcome, connect, frame
 
 BOTH_NAMED = f"protocol version {PROTOCOL - 1} and the caller version {PROTOCOL}"
 
 
 def etcd_flag(pool: Pool) -> str:
     return "--etcd=" + ",".join(member.listen for member in pool.servers("etcd"))
+BOTH_NAMED_TO_A_CLIENT = f"protocol version {CLIENT_PROTOCOL - 1} and the caller version {CLIENT_PROTOCOL}"
 
 
 @pytest.fixture
@@ -55,7 +56,7 @@ def test_a_client_misses_until_the_pool_matches(
         assert client.lookup(["key-0"]) == 0
         assert client.put("new", b"x") is kvtarn.PutResult.REFUSED
         assert not client.remove("key-0")
-        assert BOTH_NAMED in capfd.readouterr().err
+        assert BOTH_NAMED_TO_A_CLIENT in capfd.readouterr().err
 
         valve.protocols_behind = 0
         wait_until(lambda: not missing(client, objects), "the client to be let in")
@@ -75,7 +76,8 @@ def test_commands_say_why_and_change_nothing(pool: Pool, valve: Valve, tmp_path:
         (3, "remove", "key-0"),
         (5, "clear", "default"),
     ]:
-        assert BOTH_NAMED in run(*words, "--address", valve.address, code=int(code)).stderr
+        named = BOTH_NAMED if code == 5 else BOTH_NAMED_TO_A_CLIENT
+        assert named in run(*words, "--address", valve.address, code=int(code)).stderr
     assert not (tmp_path / "restarted").exists()
     assert not missing(client, objects)
 

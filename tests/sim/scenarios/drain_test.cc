@@ -91,6 +91,8 @@ TEST_F(Drains, EachReplicaIsAskedForOnce) {
     node(i).step_pause = 150ms;
     node(i).SetDraining(true);
   }
+  // The orders land one by one. A copy to the second node in between would rightly be declined, and repeated.
+  Hold([](const Packet& packet) { return packet.message->map().draining_size() == 1; });
   ASSERT_TRUE(RunUntil([&] { return node(0).held().empty() && node(1).held().empty(); }, 60s));
   EXPECT_GE(requests_->size(), before);
   for (const auto& [replica, count] : *requests_) EXPECT_EQ(count, 1) << replica;

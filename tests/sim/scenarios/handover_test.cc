@@ -255,8 +255,8 @@ TEST_F(Handover, BackupThatProposesItselfStopsAcknowledging) {
   MetaHost& old_leader = leader();
   MetaHost& usurper = backup(0);
   EtcdCluster::Landing late;
-  world().etcd.intercept = [&](Process& server, const auto&, const auto& landing) {
-    if (&server == &usurper) late = landing;
+  world().etcd.intercept = [&](Process& server, const auto& desired, const auto& landing) {
+    if (&server == &usurper && desired.shards.front().leader != shard().leader) late = landing;
     return true;
   };
   world().etcd.Cut(old_leader);
