@@ -4,6 +4,7 @@ KVTARN_TEST_BINARY names the program under test, so any build can be tested, a s
 tests/conftest.py gives every suite the fixtures `make_pool` and `pool`.
 """
 
+from harness.clients import connect
 from harness.outages import all_paused, all_stopped
 from harness.payload import KIB, MIB, missing, payload, save
 from harness.pool import PATIENCE_S, Pool, Server
@@ -34,6 +35,7 @@ __all__ = [
     "Valve",
     "all_paused",
     "all_stopped",
+    "connect",
     "fetch",
     "free_address",
     "is_running",

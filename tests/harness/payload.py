@@ -4,6 +4,8 @@ import hashlib
 
 import numpy
 
+from harness.clients import as_from_afar, near_bytes
+
 KIB = 1 << 10
 MIB = 1 << 20
 
@@ -23,8 +25,14 @@ def save(client, prefix: str, count: int, size: int) -> dict[str, bytes]:
 
 
 def missing(client, objects: dict[str, bytes]) -> list[str]:
-    """The keys that miss. Wrong bytes fail the test."""
-    found = {key: client.get(key) for key in objects}
+    """The keys that miss, here or on a machine that has no near copy of them. Wrong bytes fail the test."""
+    found, near = {}, []
+    for key in objects:
+        before = near_bytes(client)
+        found[key] = client.get(key)
+        if found[key] == objects[key] and near_bytes(client) > before:
+            near.append(key)
+    found |= {key: as_from_afar(client).get(key) for key in near}
     wrong = [key for key, data in found.items() if data not in (None, objects[key])]
     assert not wrong, f"wrong bytes for {wrong}"
     return [key for key, data in found.items() if data is None]

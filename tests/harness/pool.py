@@ -10,6 +10,7 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
+from harness.clients import connect
 from harness.program import free_address, is_running, pause, run, start, wait_until
 from harness.valve import Valve
 
@@ -104,12 +105,10 @@ class Pool:
 
     def client(self, **options):
         """A kvtarn.Client, patient enough for a busy machine. It is closed with the pool."""
-        import kvtarn
-
         options = {"timeout": PATIENCE_S, "token": self.settings.get("token"), "threads": 2} | options
         if "tls" in self.settings:
             options.setdefault("tls_dir", self.dir / "tls")
-        self._clients.append(kvtarn.Client(self.address, **options))
+        self._clients.append(connect(self.address, **options))
         return self._clients[-1]
 
     def token(self, *flags: str) -> str:
@@ -193,8 +192,8 @@ class Pool:
         sizes = ["--memory", self.settings["memory"], "--ssd-writes-per-day", 0]
         if "token" in self.settings and "--token-file" not in flags:
             where += ["--token-file", self.dir / "token"]
-        if self.settings.get("near_copies"):
-            sizes.append("--near-copies")
+        if "near_copies" in self.settings:
+            sizes.append(f"--near-copies={self.settings['near_copies']}")
         if "tls" in self.settings:
             where += ["--tls-dir", self.dir / "tls"]
         with open(self.dir / name / "log", "a") as log:

@@ -20,24 +20,21 @@ TREE = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("KVTARN_TEST_BINARY", TREE / "build/release/kvtarn")).resolve()
 # A sanitizer takes memory of its own and keeps what is freed, so no bound on memory holds under it.
 SANITIZED = BINARY.parent.name in ("asan", "tsan")
-# A test's nodes are all on its clients' machine, so near copies would answer the reads that it is about.
-# A flag outranks this, as in Pool(near_copies=True).
-_NO_NEAR_COPIES = {"KVTARN_NEAR_COPIES": "false"}
 _PORTS = range(3000, 10000)
 _started: weakref.WeakSet[subprocess.Popen] = weakref.WeakSet()
 
 
-def _environment(args: tuple[object, ...], extra: dict[str, str] | None) -> dict[str, str]:
+def _environment(extra: dict[str, str] | None) -> dict[str, str]:
     """A developer's own settings must not reach the servers under test."""
     own = {k: v for k, v in os.environ.items() if not k.startswith("KVTARN_") or k == "KVTARN_MUTANT"}
-    return own | ({} if args[:1] == ("bench",) else _NO_NEAR_COPIES) | (extra or {})
+    return own | (extra or {})
 
 
 def start(*args: object, env: dict[str, str] | None = None, **options) -> subprocess.Popen:
     """Starts `kvtarn ARGS`, with its output piped as text unless `options` say otherwise."""
     options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True} | options
     _started.add(
-        process := subprocess.Popen([BINARY, *map(str, args)], env=_environment(args, env), **options)
+        process := subprocess.Popen([BINARY, *map(str, args)], env=_environment(env), **options)
     )
     return process
 
@@ -61,7 +58,7 @@ def run(
     """Runs `kvtarn ARGS`, which must exit with `code` unless that is None."""
     command = [BINARY, *map(str, args)]
     options = {"capture_output": True, "text": True} | options
-    result = subprocess.run(command, env=_environment(args, env), timeout=timeout, **options)
+    result = subprocess.run(command, env=_environment(env), timeout=timeout, **options)
     assert code in (None, result.returncode), f"{command[1:]} exited {result.returncode}:\n{result.stderr}"
     return result
 
