@@ -7,7 +7,7 @@ import signal
 import uuid
 
 import pytest
-from harness import Pool
+from harness import Pool, turn_near_copies_off
 
 LOG_LINES_SHOWN = 15
 
@@ -16,6 +16,18 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 # Where either is set, pytest explains a failed comparison in full, which for megabytes takes many minutes.
 os.environ.pop("CI", None)
 os.environ.pop("BUILD_NUMBER", None)
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "without_near_copies(why): the nodes that it starts keep none")
+
+
+@pytest.fixture(autouse=True)
+def near_copies(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    """They are on, as users get them, unless the test is marked."""
+    if mark := request.node.get_closest_marker("without_near_copies"):
+        monkeypatch.setenv("KVTARN_NEAR_COPIES", "true")  # So that it is put back afterwards.
+        turn_near_copies_off(*mark.args)
 
 
 @pytest.fixture(autouse=True)

@@ -19,9 +19,11 @@ import time
 import kvtarn
 import numpy
 from greedy import FORK
-from harness import BINARY, MIB, run, save, wait_until
+from harness import BINARY, MIB, run, save, turn_near_copies_off, wait_until
 from lib import TOKEN
 from verdict import verdict
+
+turn_near_copies_off("its repeated reads must go through relays")
 
 META, SPACE, CHUNKS, SIZE, ROUNDS = "10.9.0.100:7001", "chat/model", 3, 4 * MIB, 5
 HOLDERS, BUSY, READERS = range(1, 3), range(3, 5), range(5, 11)

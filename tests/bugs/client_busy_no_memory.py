@@ -17,13 +17,13 @@ from lib import TOKEN, new_pool
 from verdict import verdict
 
 SOURCE = r"""
+#include <fcntl.h>
 #include <kvtarn/client.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
-#include <fstream>
 #include <thread>
 #include <utility>
 
@@ -34,6 +34,13 @@ void Expect(bool condition, const char* what) {
   if (condition) return;
   fprintf(stderr, "FAILED: %s\n", what);
   _exit(1);
+}
+
+size_t MappedBytes() {
+  static const int file = open("/proc/self/statm", O_RDONLY);
+  char text[100] = {};
+  Expect(pread(file, text, sizeof text - 1, 0) > 0, "its size is known");
+  return strtoull(text, nullptr, 10) * getpagesize();
 }
 
 void* hoard = nullptr;  // A list, through the blocks themselves.
@@ -60,9 +67,7 @@ int main(int argc, char** argv) {
   int cut_short = 0;
   for (int round = 0; round < 30; ++round) {
     if (!client) client = std::make_unique<kvtarn::Client>(options);
-    size_t pages = 0;
-    std::ifstream("/proc/self/statm") >> pages;
-    rlimit limit{pages * getpagesize() + (16 << 20), RLIM_INFINITY};
+    rlimit limit{0, RLIM_INFINITY};
     std::atomic<int> open = 3;
     std::atomic<size_t> restored = 0;
     std::vector<std::string> fresh(4);
@@ -72,7 +77,11 @@ int main(int argc, char** argv) {
     client->RestoreAsync(keys, buffers, [&](auto result) { restored = result.count, --open; });
     std::this_thread::sleep_for(round * round * 20us);
 
-    setrlimit(RLIMIT_AS, &limit);
+    // A new client maps its near copies at any moment. No reserve helps a process far past its limit.
+    while (MappedBytes() > limit.rlim_cur) {
+      limit.rlim_cur = MappedBytes() + (16 << 20);
+      setrlimit(RLIMIT_AS, &limit);
+    }
     UseUpMemory();
     if (round % 5 == 4) client->Cancel(publish);
     try {

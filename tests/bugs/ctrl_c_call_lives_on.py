@@ -16,9 +16,11 @@ import signal
 import time
 
 import numpy
-from harness import KIB
+from harness import KIB, turn_near_copies_off
 from lib import new_pool
 from verdict import verdict
+
+turn_near_copies_off("its read must last as long as the link takes")
 
 CHUNKS, LAYERS, TRIES = 32, 32, 100
 pool = new_pool(nodes=2, memory="256MiB")

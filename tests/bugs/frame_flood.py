@@ -9,9 +9,11 @@ import time
 from typing import Any
 
 from greedy import start, targets_of
-from harness import MIB, payload, save
+from harness import MIB, payload, save, turn_near_copies_off
 from lib import TOKEN, NodeMessage, framed, key_of, new_pool, tenant, time_restores
 from verdict import verdict
+
+turn_near_copies_off("its repeated reads must cross the nodes' links")
 
 EVIL, FLOWS, CONNECTIONS = "evil/model", range(1, 501), int(sys.argv[1]) if sys.argv[1:] else 64
 pool = new_pool(nodes=1, replicas=1, memory="256MiB", token=TOKEN)

@@ -8,8 +8,11 @@ import subprocess
 import time
 from signal import SIGTERM
 
+from harness import turn_near_copies_off
 from racked import RackedPool
 from verdict import verdict
+
+turn_near_copies_off("its reads must depend on the nodes that hold the pieces")
 
 pool = RackedPool(8, 0, "32MiB")
 keys = pool.store(40)

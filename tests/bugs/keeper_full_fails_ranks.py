@@ -12,9 +12,11 @@ import sys
 import time
 
 import numpy
-from harness import KIB
+from harness import KIB, turn_near_copies_off
 from lib import new_pool
 from verdict import verdict
+
+turn_near_copies_off("it is about the keeper that ranks run themselves")
 
 RANKS, CALLS = 8, 700
 pool = new_pool(nodes=1, memory="512MiB", node_flag=["--max-rate=100MB"])

@@ -12,9 +12,11 @@ import subprocess
 import sys
 import time
 
-from harness import BINARY, MIB, payload, wait_until
+from harness import BINARY, MIB, payload, turn_near_copies_off, wait_until
 from lib import judge_restores, new_pool, time_restores
 from verdict import verdict
+
+turn_near_copies_off("its repeated reads must cross the nodes' links")
 
 OWN_SHM = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs tmpfs /dev/shm && exec "$@"', "-"]
 # Entries, in the layout of src/peer/order/ledger.h, of processes that fill the window. They come true one after another.

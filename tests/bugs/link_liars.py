@@ -14,9 +14,11 @@ import sys
 import time
 
 from greedy import FORK, HOUR_US, flood, start, targets_of
-from harness import MIB, payload, save
+from harness import MIB, payload, save, turn_near_copies_off
 from lib import TOKEN, judge_restores, new_pool, tenant, time_restores
 from verdict import verdict
+
+turn_near_copies_off("its repeated reads must cross the nodes' links")
 
 SIZE = 128 * 1024
 shape = {"nodes": 6} if "pool" in sys.argv else {"nodes": 1, "replicas": 1}

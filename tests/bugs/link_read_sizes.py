@@ -11,9 +11,11 @@ import sys
 import time
 
 from greedy import FORK, HOUR_US, flood, start, targets_of
-from harness import MIB, payload, save
+from harness import MIB, payload, save, turn_near_copies_off
 from lib import TOKEN, new_pool, tenant, time_restores
 from verdict import verdict
+
+turn_near_copies_off("its repeated reads must cross the nodes' links")
 
 SIZE = 128 * 1024 if "control" in sys.argv else 2 * MIB
 CONNECTIONS = 8

@@ -10,9 +10,11 @@ import sys
 import time
 
 from greedy import HOUR_US, sit, start, targets_of
-from harness import MIB, payload, save
+from harness import MIB, payload, save, turn_near_copies_off
 from lib import TOKEN, judge_restores, new_pool, tenant, time_restores
 from verdict import verdict
+
+turn_near_copies_off("its repeated reads must cross the nodes' links")
 
 SHARED = "shared/prompt"
 OWNER = "chat" if "control" in sys.argv else "shared"

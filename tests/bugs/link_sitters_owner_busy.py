@@ -9,9 +9,11 @@ import threading
 import time
 
 from greedy import HOUR_US, sit, start, targets_of
-from harness import MIB, payload, save
+from harness import MIB, payload, save, turn_near_copies_off
 from lib import TOKEN, judge_restores, new_pool, tenant, time_restores
 from verdict import verdict
+
+turn_near_copies_off("its repeated reads must cross the nodes' links")
 
 SHARED = "shared/prompt"
 pool = new_pool(nodes=1, replicas=1, node_flag=["--max-rate=300MB"], memory="512MiB", token=TOKEN)

@@ -14,9 +14,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import kvtarn
-from harness import MIB
+from harness import MIB, turn_near_copies_off
 from lib import new_pool
 from verdict import verdict
+
+turn_near_copies_off("its reads must depend on the nodes that hold the pieces")
 
 pool, data = new_pool(nodes=6, memory="256MiB"), bytes(4 * MIB)
 assert pool.client().put("saved", data).cached

@@ -11,9 +11,11 @@ import subprocess
 import sys
 import time
 
-from harness import MIB, save
+from harness import MIB, save, turn_near_copies_off
 from lib import new_pool
 from verdict import verdict
+
+turn_near_copies_off("its repeated reads must cross the nodes' links")
 
 ENGINE = """
 import sys, time, kvtarn, numpy

@@ -20,7 +20,8 @@ if MOUNTED:
     sh("mkdir -m 1777 /run/kvtarn-links")
 site.start_metadata()
 flags = {f"gpu{i}": [f"--listen={site.machine(f'gpu{i}', 10 + i)}:7101"] for i in range(3)}
-flags["gpu0"].append("--near-copies")
+for far in ("gpu1", "gpu2"):  # They stand for other hosts, but see the same folder.
+    flags[far].append("--near-copies=false")
 nodes = [site.node(name, *own, on=name) for name, own in flags.items()]
 site.wait_healthy(3)
 keys, state = prompt()

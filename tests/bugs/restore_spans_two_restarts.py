@@ -18,8 +18,10 @@ from signal import SIGTERM
 import kvtarn
 import numpy
 import racked
-from harness import payload, start, wait_until
+from harness import payload, start, turn_near_copies_off, wait_until
 from verdict import verdict
+
+turn_near_copies_off("its reads must depend on the nodes that hold the pieces")
 
 PIECES = "pieces" in sys.argv
 SIZE, KEYS = 16_000_000 if PIECES else 8_000_000, [f"k{i}" for i in range(20)]

@@ -11,10 +11,12 @@ import contextlib
 import sys
 import time
 
-from harness import MIB, save
+from harness import MIB, save, turn_near_copies_off
 from harness.wire import namespace_id
 from lib import TOKEN, Key, Message, NodeLine, Raw, new_pool, quota, tenant
 from verdict import verdict
+
+turn_near_copies_off("its reads must depend on the nodes that hold the pieces")
 
 EVIL, NODES, COUNT, BATCH = "evil/model", 3, 100_000, 2000
 CONTROL = "control" in sys.argv  # The same, but for keys that differ in `high`.

@@ -11,9 +11,11 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import MIB, save
+from harness import MIB, save, turn_near_copies_off
 from lib import new_pool
 from verdict import verdict
+
+turn_near_copies_off("its repeated reads must go through relays")
 
 SIZE = 8 * MIB
 pool = new_pool(nodes=8, memory="128MiB", node_flag=["--max-rate=100MB"])

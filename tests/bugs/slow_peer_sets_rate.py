@@ -10,9 +10,11 @@ import time
 from typing import Any
 
 from greedy import start, targets_of, time_puts
-from harness import KIB, MIB, payload, save
+from harness import KIB, MIB, payload, save, turn_near_copies_off
 from lib import TOKEN, Message, Raw, key_of, new_pool, tenant, time_restores
 from verdict import verdict
+
+turn_near_copies_off("its repeated reads must cross the nodes' links")
 
 EVIL, STEP_BYTES, STEP_S = "evil/model", 20_000, 0.01
 pool = new_pool(nodes=1, replicas=1, memory="512MiB", token=TOKEN)

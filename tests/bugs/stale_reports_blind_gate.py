@@ -15,9 +15,11 @@ import sys
 import time
 from signal import SIGTERM
 
-from harness import MIB, save
+from harness import MIB, save, turn_near_copies_off
 from lib import TOKEN, Message, Raw, framed, key_of, new_pool, tenant
 from verdict import verdict
+
+turn_near_copies_off("its reads must depend on the nodes that hold the pieces")
 
 EVIL, ENGINES_GROUP = "evil/model", 4321
 pool = new_pool(nodes=6, token=TOKEN)

@@ -69,6 +69,7 @@ DAMAGES = {  # What is done, what the log then says, and how many of 60 objects 
 }
 
 
+@pytest.mark.without_near_copies("its reads must come from the drives")
 @pytest.mark.parametrize("name", DAMAGES)
 def test_a_disk_damaged_while_its_node_was_down(lone, name):
     damage, words, survivors = DAMAGES[name]
@@ -87,6 +88,7 @@ def test_a_disk_damaged_while_its_node_was_down(lone, name):
     assert not missing(client, save_on_ssd(client, "new", 30))
 
 
+@pytest.mark.without_near_copies("its reads must come from the drives")
 @pytest.mark.parametrize("rolled_back", ["catalogue*", "segment*", "[cs]*"])
 def test_a_disk_rolled_back_in_whole_or_in_part(lone, rolled_back, tmp_path):
     client, folder = lone.client(), lone[NODE].dir

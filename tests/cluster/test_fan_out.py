@@ -98,6 +98,7 @@ def test_a_plan_serves_only_its_own_namespace_copy_and_node(make_pool: Callable[
     assert outcome(relay.listen) == (NO_REPLICA, b"")
 
 
+@pytest.mark.without_near_copies("its repeated reads must go through relays")
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_losing_a_node_in_the_middle_of_the_tree_costs_only_time(make_pool, fault):
     pool = make_pool(nodes=12, memory="64MiB", node_flag=SLOW_LINKS)
@@ -143,6 +144,7 @@ def test_a_storm_on_a_full_pool_reads_right_and_leaves_the_replicas_sound(make_p
     assert pool.status()["under_replicated"] == 0
 
 
+@pytest.mark.without_near_copies("its repeated reads must go through relays")
 def test_a_prompt_larger_than_the_room_for_copies_passes_through_it(make_pool):
     # The prompt lies on eight nodes. Among only ten, those may be too evenly loaded for any copy to be made.
     pool = make_pool(meta=1, nodes=16, memory="16MiB", node_flag=["--max-rate=30MB", "--threads=1"])

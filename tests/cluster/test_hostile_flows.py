@@ -89,6 +89,7 @@ def assert_hung_up_on(line: NodeLine, payload: bytes = b"", **entries: Any) -> N
             pass
 
 
+@pytest.mark.without_near_copies("its reads must depend on the nodes that hold the pieces")
 def test_bytes_that_were_not_pulled(attacker: Attacker) -> None:
     line = attacker.connect()
     flow = attacker.pulled_write(line, "too long", KIB)

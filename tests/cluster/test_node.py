@@ -45,6 +45,7 @@ def test_memory_stays_bounded_under_tiny_objects_and_thousands_of_connections(ma
     assert peak_memory(node.pid) <= ALLOWED
 
 
+@pytest.mark.without_near_copies("its repeated reads must cross the nodes' links")
 def test_a_capped_node_keeps_to_its_rate_both_ways(make_pool):
     pool = make_pool(meta=1, nodes=1, replicas=1, node_flag=["--max-rate=16MiB"])
     client = pool.client()
@@ -69,6 +70,7 @@ def test_a_stalled_reader_is_cut_off_so_that_its_space_comes_back(make_pool, tmp
     assert 0 < pool.total("payload_bytes_sent") < 200 * MIB
 
 
+@pytest.mark.without_near_copies("its read must last as long as the link takes")
 def test_a_node_that_is_told_to_stop_finishes_its_transfers(make_pool):
     pool = make_pool(meta=1, nodes=1, replicas=1, node_flag=["--max-rate=1MiB"])
     client, data = pool.client(), payload("key", 2 * MIB)

@@ -75,6 +75,7 @@ def time_gets(client, objects: dict[str, bytes]) -> str:
     return f"p50 {statistics.median(waits):.2f} ms, p99 {statistics.quantiles(waits, n=100)[98]:.2f} ms"
 
 
+@pytest.mark.without_near_copies("its repeated reads must cross the nodes' links")
 @pytest.mark.parametrize(("role", "count"), [("node", 15_000), ("meta", 5_000)])
 def test_thousands_of_idle_connections_are_held_and_hinder_nobody(make_pool, role, count):
     most = raise_file_limit()
@@ -97,6 +98,7 @@ def test_thousands_of_idle_connections_are_held_and_hinder_nobody(make_pool, rol
     wait_until(lambda: sockets(server.pid) < 50, "the server to close its ends")
 
 
+@pytest.mark.without_near_copies("its repeated reads must cross the nodes' links")
 def test_readers_that_stall_hinder_nobody_and_are_cut_off(make_pool):
     pool = make_pool(meta=1, nodes=1, replicas=1)
     node, client = pool.servers("node")[0], pool.client()
@@ -134,6 +136,7 @@ def test_a_client_stays_within_its_sockets_however_many_nodes_it_uses(make_pool)
     assert 0 < max(most, sockets(os.getpid()) - before) <= 6 + 1
 
 
+@pytest.mark.without_near_copies("its repeated reads must cross the nodes' links")
 def test_a_newcomer_to_a_crowded_node_gives_up_at_once(make_pool):
     pool = make_pool(meta=1, nodes=1, replicas=1, memory="384MiB", node_flag=["--max-rate=8MiB"])
     data, long = payload("hot", 8 * MIB), payload("long", 48 * MIB)

@@ -46,6 +46,7 @@ def stored_bytes(pool: Pool) -> int:
     return sum(row["bytes"] for row in json.loads(pool.run("namespaces", "--json").stdout))
 
 
+@pytest.mark.without_near_copies("its reads must depend on the nodes that hold the pieces")
 def test_state_costs_nine_tenths_with_parity_and_outlives_one_node_after_another(make_pool: MakePool) -> None:
     pool = make_pool(meta=1, nodes=7)
     writer, reader = pool.client(layout=LAYOUT), pool.client()

@@ -62,6 +62,7 @@ def test_conversations_stay_on_few_nodes_and_not_all_on_the_same(make_pool, name
     assert len(set().union(*homes)) > 8
 
 
+@pytest.mark.without_near_copies("its reads must depend on the nodes that hold the pieces")
 def test_a_reader_that_misuses_its_buffers_takes_nothing_from_the_others(make_pool):
     pool = make_pool(meta=1, nodes=6, memory="256MiB")
     client, careless = pool.client(), pool.client(timeout=3)

@@ -14,6 +14,8 @@ BOTH_NAMED = f"protocol version {PROTOCOL - 1} and the caller version {PROTOCOL}
 
 def etcd_flag(pool: Pool) -> str:
     return "--etcd=" + ",".join(member.listen for member in pool.servers("etcd"))
+
+
 BOTH_NAMED_TO_A_CLIENT = f"protocol version {CLIENT_PROTOCOL - 1} and the caller version {CLIENT_PROTOCOL}"
 
 

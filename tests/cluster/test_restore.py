@@ -41,6 +41,7 @@ def test_a_restore_fills_the_longest_cached_prefix(pool):
     assert [b"".join(pieces) for pieces in buffers] == chunks
 
 
+@pytest.mark.without_near_copies("its read must last as long as the link takes")
 @pytest.mark.usefixtures("both_ways")
 def test_a_restore_says_which_leading_chunks_are_ready_while_it_runs(make_pool):
     pool = make_pool(nodes=1, replicas=1, memory="64MiB")

@@ -52,6 +52,7 @@ def push_to_drives(client: kvtarn.Client, name: str) -> None:
         publish(client, prompt(f"{name}{n}", 4, MIB))
 
 
+@pytest.mark.without_near_copies("its reads must come from the drives")
 @pytest.mark.parametrize(("replicas", "shards"), [(None, 4), (2, 3)])
 def test_any_choice_of_odd_members_is_read_from_memory_drives_and_parity(
     make_pool: Callable[..., Pool], replicas: int | None, shards: int
@@ -109,6 +110,7 @@ def test_overlapping_writers_have_one_winner_for_each_key(make_pool: Callable[..
         assert not absent(clients[0], winners)
 
 
+@pytest.mark.without_near_copies("its reads must come from the drives")
 def test_a_members_remove_outlives_a_failover_a_restart_and_old_drives(
     make_pool: Callable[..., Pool],
 ) -> None:
@@ -146,6 +148,7 @@ def test_a_members_remove_outlives_a_failover_a_restart_and_old_drives(
     assert set(removed) <= set(absent(client, chunks)) <= set(removed + renewed)
 
 
+@pytest.mark.without_near_copies("its reads must come from the drives")
 @pytest.mark.parametrize("replicas", [None, 2])
 def test_a_member_that_is_damaged_on_one_drive_is_still_read(
     make_pool: Callable[..., Pool], replicas: int | None

@@ -18,6 +18,21 @@ from harness import KIB, MIB, PATIENCE_S, Pool, Valve, pause, save, wait_until
 
 COUNT, SIZE = 32, 300 * KIB
 WHOLE_FROM_BUFFERS = (COUNT, COUNT * SIZE)
+OWN_KEEPER = pytest.mark.parametrize("shared_pool", ["false"], ids=["own keeper"], indirect=True)
+
+pytestmark = pytest.mark.without_near_copies("a test's own pool is for the keeper that ranks run themselves")
+
+
+@pytest.fixture(scope="module", params=["true", "false"], ids=["node", "own keeper"])
+def shared_pool(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Pool]:
+    """A node keeps the ranks' buffers, unless it has no near copies."""
+    folder = tmp_path_factory.mktemp("shared") / "pool"
+    pool = Pool(folder, meta=1, nodes=2, memory="512MiB", near_copies=request.param)
+    try:
+        pool.up()
+        yield pool
+    finally:
+        assert not pool.close()
 
 
 class Rank:
@@ -77,7 +92,7 @@ def read(client: kvtarn.Client, key: str, size: int) -> bytes | None:
 def test_the_pool_sends_a_prefix_once_for_all_ranks(
     shared_pool: Pool, new_rank: Callable[..., Rank], count: int
 ) -> None:
-    assert (writer := shared_pool.client(replicas=1)).clear()
+    assert (writer := shared_pool.client(replicas=1, near_copies=False)).clear()  # As if from afar.
     save(writer, "chunk", COUNT, SIZE)
     *ranks, late = (new_rank(shared_pool, 16 * MIB) for _ in range(count))
     before = shared_pool.total("payload_bytes_sent")
@@ -238,6 +253,7 @@ def with_meminfo(file: Path) -> list[str]:
     return ["unshare", "--mount", "--map-root-user", "sh", "-c", script, str(file)]
 
 
+@OWN_KEEPER
 def test_a_client_that_is_short_of_memory_restores_without_buffers(
     shared_pool: Pool, name: str, tmp_path: Path
 ) -> None:
@@ -253,6 +269,7 @@ def test_a_client_that_is_short_of_memory_restores_without_buffers(
     wait_until(lambda: restore_with(available_mib=32) == [1, SIZE], "it shares where there is room")
 
 
+@OWN_KEEPER
 def test_a_keeper_gives_up_if_another_group_takes_the_memory_that_it_counted_on(
     shared_pool: Pool, name: str, tmp_path: Path
 ) -> None:

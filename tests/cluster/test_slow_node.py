@@ -2,12 +2,14 @@
 
 import itertools
 
+import pytest
 from harness import MIB, missing, payload, repeatedly, save, wait_until
 from harness.wire import ask
 
 SIZE = 1 * MIB
 
 
+@pytest.mark.without_near_copies("its repeated reads must cross the nodes' links")
 def test_what_is_read_from_a_slow_node_comes_to_be_held_elsewhere(make_pool):
     pool = make_pool(nodes=3, replicas=1, memory="64MiB")
     pool.add_node("limping", "--max-rate", "2MB")

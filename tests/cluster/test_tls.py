@@ -93,6 +93,7 @@ def test_stock_openssl_writes_and_reads_and_a_closed_write_is_skipped(make_pool)
         assert line.read(key=key, replica=kept["target"].replica, length=len(data)) == (OK, data)
 
 
+@pytest.mark.without_near_copies("its repeated reads must cross the nodes' links")
 def test_a_node_changes_its_key_after_a_gibibyte(make_pool):
     pool = make_pool(meta=1, nodes=1, tls=True)
     tls, data, key = trusting(pool.dir / "tls"), payload("any", 4 * MIB), key_of("kept", "default")

@@ -10,6 +10,7 @@ from stored_pool import ABSENT_NODE, COMMITS, Load
 
 
 # Without horizons, a drive that is back for the first rebuild cannot be told from one that was never away.
+@pytest.mark.without_near_copies("its reads must come from the drives")
 @pytest.mark.parametrize(
     ("commit", "returns"), [*((each, "late") for each in COMMITS), ("7bf192d", "at once")]
 )

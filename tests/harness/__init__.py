@@ -4,7 +4,6 @@ KVTARN_TEST_BINARY names the program under test, so any build can be tested, a s
 tests/conftest.py gives every suite the fixtures `make_pool` and `pool`.
 """
 
-from harness.clients import connect
 from harness.outages import all_paused, all_stopped
 from harness.payload import KIB, MIB, missing, payload, save
 from harness.pool import PATIENCE_S, Pool, Server
@@ -19,6 +18,7 @@ from harness.program import (
     repeatedly,
     run,
     start,
+    turn_near_copies_off,
     wait_until,
 )
 from harness.valve import Valve
@@ -35,7 +35,6 @@ __all__ = [
     "Valve",
     "all_paused",
     "all_stopped",
-    "connect",
     "fetch",
     "free_address",
     "is_running",
@@ -49,5 +48,6 @@ __all__ = [
     "save",
     "scrape",
     "start",
+    "turn_near_copies_off",
     "wait_until",
 ]

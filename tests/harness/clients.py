@@ -1,9 +1,11 @@
-"""Clients with the shipped defaults, and a way to read past their near copies.
+"""A way to read past a client's near copies.
 
 A test's nodes are on its clients' machine, so a near copy can answer for an object whose pieces are gone.
+Tests make their clients as users do, so this notes the arguments of each, from which to make its twin.
 """
 
 import functools
+import importlib.util
 import weakref
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
@@ -14,14 +16,18 @@ if TYPE_CHECKING:
 _twins: "weakref.WeakKeyDictionary[Client, Callable[[], Client]]" = weakref.WeakKeyDictionary()
 
 
-def connect(address: str, *args: Any, **options: Any) -> "Client":
-    """As kvtarn.Client."""
-    import kvtarn
+def _note_clients() -> None:
+    from kvtarn import Client
 
-    client = kvtarn.Client(address, *args, **options)
-    afar = options | {"near_copies": False, "share_with": None}
-    _twins[client] = functools.cache(lambda: kvtarn.Client(address, *args, **afar))
-    return client
+    initialise = Client.__init__
+
+    @functools.wraps(initialise)
+    def noting(client: Client, *args: Any, **options: Any) -> None:
+        initialise(client, *args, **options)
+        afar = options | {"near_copies": False, "share_with": None}
+        _twins[client] = functools.cache(lambda: Client(*args, **afar))
+
+    Client.__init__ = noting  # type: ignore[assignment, method-assign]
 
 
 def near_bytes(client: "Client") -> int:
@@ -31,5 +37,8 @@ def near_bytes(client: "Client") -> int:
 
 def as_from_afar(client: "Client") -> "Client":
     """A client like this one that has no near copies."""
-    assert client in _twins, "near copies answered this client, so make it with harness.connect"
     return _twins[client]()
+
+
+if importlib.util.find_spec("kvtarn"):  # Some suites use only the program.
+    _note_clients()

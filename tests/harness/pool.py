@@ -10,7 +10,6 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness.clients import connect
 from harness.program import free_address, is_running, pause, run, start, wait_until
 from harness.valve import Valve
 
@@ -105,10 +104,12 @@ class Pool:
 
     def client(self, **options):
         """A kvtarn.Client, patient enough for a busy machine. It is closed with the pool."""
+        import kvtarn
+
         options = {"timeout": PATIENCE_S, "token": self.settings.get("token"), "threads": 2} | options
         if "tls" in self.settings:
             options.setdefault("tls_dir", self.dir / "tls")
-        self._clients.append(connect(self.address, **options))
+        self._clients.append(kvtarn.Client(self.address, **options))
         return self._clients[-1]
 
     def token(self, *flags: str) -> str:

@@ -20,22 +20,27 @@ TREE = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("KVTARN_TEST_BINARY", TREE / "build/release/kvtarn")).resolve()
 # A sanitizer takes memory of its own and keeps what is freed, so no bound on memory holds under it.
 SANITIZED = BINARY.parent.name in ("asan", "tsan")
+_PASSED_ON = "KVTARN_MUTANT", "KVTARN_NEAR_COPIES"
 _PORTS = range(3000, 10000)
 _started: weakref.WeakSet[subprocess.Popen] = weakref.WeakSet()
 
 
 def _environment(extra: dict[str, str] | None) -> dict[str, str]:
     """A developer's own settings must not reach the servers under test."""
-    own = {k: v for k, v in os.environ.items() if not k.startswith("KVTARN_") or k == "KVTARN_MUTANT"}
+    own = {k: v for k, v in os.environ.items() if not k.startswith("KVTARN_") or k in _PASSED_ON}
     return own | (extra or {})
+
+
+def turn_near_copies_off(why: str) -> None:
+    """For all the nodes that a script starts. Under pytest, use the mark `without_near_copies(why)`."""
+    assert why, "users get near copies, so a test needs a reason to do without"
+    os.environ["KVTARN_NEAR_COPIES"] = "false"
 
 
 def start(*args: object, env: dict[str, str] | None = None, **options) -> subprocess.Popen:
     """Starts `kvtarn ARGS`, with its output piped as text unless `options` say otherwise."""
     options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True} | options
-    _started.add(
-        process := subprocess.Popen([BINARY, *map(str, args)], env=_environment(env), **options)
-    )
+    _started.add(process := subprocess.Popen([BINARY, *map(str, args)], env=_environment(env), **options))
     return process
 
 

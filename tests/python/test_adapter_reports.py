@@ -14,7 +14,7 @@ from kvtarn.engines._trace import Trace
 
 
 def test_a_restore_says_where_its_bytes_came_from(shared_pool: Pool, namespace: str) -> None:
-    client = shared_pool.client(namespace=namespace)
+    client = shared_pool.client(namespace=namespace, near_copies=False)  # So that they come from a node.
     assert client.put("a", bytes(MIB)).cached
     result = client.restore(["a", "b"], [bytearray(MIB), bytearray(MIB)])
     report = result.report

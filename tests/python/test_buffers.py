@@ -97,7 +97,9 @@ def peak_memory_growth(action) -> int:
     return peak_memory(os.getpid()) - before
 
 
-def test_put_and_restore_make_no_copy(client):
+@pytest.mark.usefixtures("both_ways")
+def test_put_and_restore_make_no_copy(shared_pool, namespace):
+    client = shared_pool.client(namespace=namespace, near_copies=False)  # A near copy would be resident.
     size = 96 << 20
     chunk = np.ones(size, np.uint8)
     assert peak_memory_growth(lambda: client.put("key", chunk)) < size // 2
