@@ -12,4 +12,4 @@ The second starts later, takes the right pool, and has a Remove and a Clear conf
 **Tests.** `tests/bugs/wrong_guess_outlives_remove.py`, and `PoolChoice.NeverTakesAPoolWithHalfOfTheAddressesOrFewer`.
 
 **Tests that needed the guess.** `neighbour_shuts_pool stale` gave its callers an address that had never been the pool's, where its text speaks of a server that has left. It now retires a real one there.
-`test_meant_pool.py` expected a read from one of two tied pools, and now expects "unavailable". The unit tests of ties and of ranked claims went with that code.
+`test_meant_pool.py` expected a read from one of two tied pools, and now expects "unavailable". `test_one_server_that_refuses_does_not_fail_a_client` had the same tie, and its pool now has two servers. The unit tests of ties and of ranked claims went with that code.

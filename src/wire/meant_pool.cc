@@ -66,6 +66,8 @@ std::vector<std::string> PoolChoice::Poll(Instant now) {
   // Until a pool answers, the caller's own search for a map goes on, at its pace.
   ask_at_ =
       canvass_.HasOffer() ? now + std::clamp((now - offered_at_) / 8, kShortestPause, kLongestPause) : kNever;
+  if (canvass_.HasOffer() && !CannotTell(now))
+    ask_at_ = std::min(ask_at_, offered_at_ + kPatience);  // To log.
   Log(now);
   return canvass_.Addresses();
 }

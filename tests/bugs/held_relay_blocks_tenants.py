@@ -1,8 +1,8 @@
 """One tenant's crowd stops another tenant's restores on the servers that relay for it.
 
 Ten servers each have a node and a link of 100 Mbit/s. Two hold the crowd's prompts, and six restore them. On
-the other two an engine restores prompts of its own, and two ranks of another tenant restore 1 MiB together,
-and so through their own node.
+the other two an engine restores prompts of its own, and two ranks of another tenant restore 1 MiB that a crowd
+reads, and so through their own node.
 
 Passes if the ranks' restores are whole within 10 s. With `control`, the crowd has the pool's token.
 """
@@ -20,7 +20,7 @@ import kvtarn
 import numpy
 from greedy import FORK
 from harness import BINARY, MIB, run, save, turn_near_copies_off, wait_until
-from lib import TOKEN
+from lib import TOKEN, Raw, key_of
 from verdict import verdict
 
 turn_near_copies_off("its repeated reads must go through relays")
@@ -80,7 +80,9 @@ def reader(server: int) -> None:
 
 def ranks(server: int) -> None:
     clients = [client_on(server, "other/model") for _ in range(2)]
+    meta = Raw(META, others, "other/model")
     for key in itertools.cycle(theirs[server]):
+        meta.join_crowd(key_of(key, "other/model"), f"node-{server:02}")
         began = time.monotonic()
         for call in [client.start_restore([key], [bytearray(MIB)], timeout=10) for client in clients]:
             end = call.result().stopped_by or "whole"
@@ -104,14 +106,16 @@ with kvtarn.Client(META, "other/model", token=others, timeout=30) as writer:
     theirs = {s: list(save(writer, f"theirs{s}", 16, MIB)) for s in BUSY}
 
 together, results = FORK.Barrier(len(READERS) + 1), FORK.Queue()
-for work, servers in ((reader, READERS), (engine, BUSY), (ranks, BUSY)):
-    for server in servers:
-        FORK.Process(target=work, args=(server,), daemon=True).start()
+roles = (reader, READERS), (engine, BUSY), (ranks, BUSY)
+workers = [FORK.Process(target=work, args=(s,), daemon=True) for work, servers in roles for s in servers]
+for worker in workers:
+    worker.start()
 for _ in prompts:
     time.sleep(3)
     together.wait()
     together.wait()
 time.sleep(3)
+assert all(worker.is_alive() for worker in workers[-len(BUSY) :]), "the ranks were not sent through a relay"
 restores = [results.get() for _ in range(results.qsize())]
 ends, longest = collections.Counter(end for end, _ in restores), max(wait for _, wait in restores)
 verdict(set(ends) != {"whole"}, f"the ranks' restores ended as {dict(ends)}, in up to {longest:.1f} s")

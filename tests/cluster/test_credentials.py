@@ -16,9 +16,9 @@ import pytest
 from harness import KIB, Pool, Valve, free_address, missing, run, save, start, wait_until
 from harness.wire import (
     BUSY,
+    CLIENT_PROTOCOL,
     NO_REPLICA,
     OK,
-    VERSION,
     Hello,
     Line,
     NodeLine,
@@ -357,14 +357,14 @@ def test_a_server_on_every_address_holds_its_port_on_ipv6_too(make_pool):
 
 @pytest.mark.parametrize("trick", ["no challenge", "echo", "empty proof"])
 def test_a_fake_server_is_found_out_and_asked_nothing(trick):
-    asked = []
+    asked, version = [], bytes([0x08, CLIENT_PROTOCOL])
 
     def impersonate():
         with contextlib.suppress(OSError):
             while True:
                 with listener.accept()[0] as link:
                     link.recv(65536)
-                    link.sendall(frame(VERSION + (b"" if trick == "no challenge" else field(3, bytes(32)))))
+                    link.sendall(frame(version + (b"" if trick == "no challenge" else field(3, bytes(32)))))
                     proof = link.recv(65536)
                     link.sendall(proof if trick == "echo" else frame(b""))
                     asked.append(link.recv(65536))

@@ -52,7 +52,10 @@ def test_state_costs_nine_tenths_with_parity_and_outlives_one_node_after_another
     writer, reader = pool.client(layout=LAYOUT), pool.client()
     objects = publish(writer, states("chunk", 16, 4 * MIB))
     size = 16 * 4 * MIB
-    assert 1.25 * PACKED_SHARE * size <= pool.total("payload_bytes_received") < size
+    # On busy cores a Put may give a node up, and send its pieces again.
+    sent_again = writer.counters()["slow_transfers_moved"] + writer.counters()["broken_transfers"]
+    excess = pool.total("payload_bytes_received") - 1.25 * PACKED_SHARE * size
+    assert 0 <= excess <= sent_again * 1.25 * PACKED_SHARE * 4 * MIB
     wait_until(lambda: stored_bytes(pool) == PACKED_SHARE * size, "the namespace's count")
     assert "packed from 4 MiB" in pool.run("explain", "chunk-0").stdout
     check_restored(reader, objects)

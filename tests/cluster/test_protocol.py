@@ -78,7 +78,7 @@ def test_commands_say_why_and_change_nothing(pool: Pool, valve: Valve, tmp_path:
         (3, "remove", "key-0"),
         (5, "clear", "default"),
     ]:
-        named = BOTH_NAMED if code == 5 else BOTH_NAMED_TO_A_CLIENT
+        named = BOTH_NAMED_TO_A_CLIENT if words[0] in ("namespaces", "get", "remove", "clear") else BOTH_NAMED
         assert named in run(*words, "--address", valve.address, code=int(code)).stderr
     assert not (tmp_path / "restarted").exists()
     assert not missing(client, objects)

@@ -149,7 +149,7 @@ def test_a_client_recovers_once_its_token_is_accepted(make_pool):
 
 
 def test_one_server_that_refuses_does_not_fail_a_client(make_pool):
-    pool, stranger = make_pool(meta=1, nodes=2, token=OLD), make_pool(meta=1, nodes=0, token=NEW)
+    pool, stranger = make_pool(meta=2, nodes=2, token=OLD), make_pool(meta=1, nodes=0, token=NEW)
     objects = save(pool.client(), "key", 4, KIB)
     for _ in range(12):  # Each begins at an address of its own choosing.
         with kvtarn.Client(f"{stranger.address},{pool.address}", token=OLD, timeout=30) as client:

@@ -101,12 +101,15 @@ def test_pages_that_the_old_process_lent_are_not_reused_by_the_new(lone):
     assert data.startswith(received)
 
 
-@pytest.mark.parametrize("damaged", ["table", "part-00"])
+@pytest.mark.parametrize("damaged", ["table", "part"])
 def test_a_damaged_image_costs_only_hits(lone, damaged):
     client = lone.client()
     objects = save(client, "key", 10, MIB)
     stop(lone)
-    with open(image_of(lone) / damaged, "r+b") as file:
+    head = objects["key-0"][:64]
+    [path] = (p for p in image_of(lone).glob(f"{damaged}*") if damaged == "table" or head in p.read_bytes())
+    with open(path, "r+b") as file:
+        file.seek(0 if damaged == "table" else path.read_bytes().index(head))
         file.write(b"damage")
     start(lone)
     lost = missing(client, objects)

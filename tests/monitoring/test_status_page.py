@@ -47,6 +47,7 @@ def page(tmp_path):
         assert not [entry for entry in browser.get_log("browser") if entry["source"] != "network"]
 
 
+@pytest.mark.without_near_copies("its reads must cross links, and each be counted once")
 def test_it_follows_a_pool_through_the_death_of_a_node(make_pool, page, tmp_path):
     pool = make_pool()
     client = pool.client()
