@@ -1,8 +1,8 @@
 """One tenant's crowd stops another tenant's restores on the servers that relay for it.
 
 Ten servers each have a node and a link of 100 Mbit/s. Two hold the crowd's prompts, and six restore them. On
-the other two an engine restores prompts of its own, and two ranks of another tenant restore 1 MiB that a crowd
-reads, and so through their own node.
+the other two an engine restores prompts of its own, and two ranks of another tenant restore 1 MiB that a
+crowd reads, and so through their own node.
 
 Passes if the ranks' restores are whole within 10 s. With `control`, the crowd has the pool's token.
 """

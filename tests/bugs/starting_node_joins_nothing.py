@@ -1,8 +1,8 @@
 """A node whose choice of pool changes while it prepares its memory never joins any pool.
 
 The node has kept memory. Its one address leads to another pool, until it has begun to make room for that one.
-A server of its own pool then takes the address. Passes if it is attached to some pool 45 s later, with all its
-objects if that is its own. With `control` it is given its own pool's addresses.
+A server of its own pool then takes the address. Passes if it is attached to some pool 45 s later, with all
+its objects if that is its own. With `control` it is given its own pool's addresses.
 
 With `long` it is given all three, and its own servers are paused until it has said that it cannot tell which
 pool is meant, or for 30 s. It must then join its own.
