@@ -16,25 +16,17 @@ namespace fs = std::filesystem;
 
 absl::Status MemoryKeeper::Start(KeptMemory& kept) {
   KVTARN_TRY(FindInOwnFolders());
-  const bool one_usable = waiting_.size() == 1 && waiting_.front().verdict.kind == ImageVerdict::kUsable;
   FindUnderOtherAddresses();
-  const auto pool_of = [](const Found& found) { return found.verdict.pool; };
-  std::optional<Found> lone;
-  if (one_usable && std::ranges::count(waiting_, pool_of(waiting_.front()), pool_of) == 1) {
-    lone = waiting_.front();
-    waiting_.erase(waiting_.begin());
-  }
   SortWaiting();
 
   uint64_t largest = 0;
   for (const Found& found : waiting_) largest = std::max(largest, found.bytes);
-  KVTARN_TRY(CheckMemoryFits(options_.memory_bytes, lone ? lone->bytes : largest));
+  KVTARN_TRY(CheckMemoryFits(options_.memory_bytes, largest));
   absl::StatusOr<std::unique_ptr<Arena>> arena = Arena::Map(options_.memory_bytes);
   KVTARN_TRY(arena.status());
   arena_ = *std::move(arena);
-  if (lone) KVTARN_TRY(Take(*lone, kept));
   // Otherwise an image may be about to move in, and the machine would need the memory twice.
-  if (lone || waiting_.empty()) Touch(kept);
+  if (waiting_.empty()) Touch(kept);
   if (touched_) return absl::OkStatus();
   if (auto image = MemoryImage::Pin(waiting_.front().folder, Owner()); image.ok())
     pinned_ = *std::move(image);
@@ -194,6 +186,7 @@ void MemoryKeeper::Touch(const KeptMemory& kept) {
 bool MemoryKeeper::BeginKeeping() {
   const std::lock_guard lock(mutex_);
   stopping_ = true;
+  if (!touched_) return true;  // Its image still waits.
   absl::StatusOr<MemoryImage> created = MemoryImage::Create(options_.memory_folder);
   if (!created.ok()) {
     KVTARN_LOG(kWarn, "memory cannot be kept", {"error", std::string(created.status().message())});
