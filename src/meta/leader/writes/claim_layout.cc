@@ -55,15 +55,15 @@ std::variant<Placement::Layout, Claims::NoLayout> Claims::FindLayout(const Write
   if (usual)
     layout = PlaceWhereRoomIs(leadership_.shared_state(), *usual, group, writer.wanted.size_bytes,
                               place_for(writer));
-  // A writer rules out the nodes that have kept it waiting, as a lagging drive does. That is no cause to
-  // evict from a far smaller one. Once refused, the writer tries them again.
+  // A writer rules out the nodes that have failed it or kept it waiting. That is no cause to evict from
+  // others. Once refused, the writer tries them again.
   const bool rules_out = !writer.avoid_nodes.empty() || !writer.unreachable_nodes.empty();
   if (layout && rules_out && !KVTARN_MUTANT("impatient_put_evicts")) {
     Writer patient = writer;
     patient.avoid_nodes.clear();
     patient.unreachable_nodes.clear();
-    if (EvictsBesideAmpleRoom(leadership_.shared_state(), *layout, writer.wanted.size_bytes,
-                              place_for(patient)))
+    if (EvictsBesideRoom(leadership_.shared_state(), *layout, group, writer.wanted.size_bytes,
+                         place_for(patient)))
       return NoLayout::kRefused;
   }
 

@@ -13,15 +13,21 @@ constexpr uint64_t kSlackShare = 32;
 // would be flooded, first by the Puts and then by the reads of all that is new.
 constexpr double kLeastShareToFill = 0.195;
 
-// Zero if all have room.
-uint64_t LargestWithoutRoom(const SharedState& shared_state, const Placement::Layout& layout,
-                            uint64_t bytes) {
+// Nodes that fill together differ a little, which is no reason to cut an object into fewer pieces. So others
+// must have this much more room than it needs. Zero if all of the layout's have room.
+uint64_t MarginOver(const SharedState& shared_state, const Placement::Layout& layout, uint64_t bytes) {
   uint64_t capacity = 0;
   for (const NodeId node : layout.nodes) {
     if (!HasRoomForPut(shared_state, node, bytes))
       capacity = std::max(capacity, CapacityOf(shared_state.fleet[node].stats));
   }
-  return capacity;
+  return capacity / kRoomShare;
+}
+
+// Whether the pool is full, but for enough new nodes.
+bool HasGrown(const SharedState& shared_state, GroupId group) {
+  return !shared_state.fleet.most_have_room() && !KVTARN_MUTANT("new_nodes_wait_their_turn") &&
+         shared_state.placement.ShareWithRoom(group) >= kLeastShareToFill;
 }
 
 // What all the servers have done, if this one has done so much.
@@ -63,16 +69,13 @@ Placement::Layout PlaceWhereRoomIs(const SharedState& shared_state, const Placem
   const Fleet& fleet = shared_state.fleet;
   if (KVTARN_MUTANT("put_ignores_room")) return usual;
 
-  // Nodes that fill together differ a little, which is no reason to cut an object into fewer pieces. So the
-  // others must have this much more room than it needs.
-  const uint64_t margin = LargestWithoutRoom(shared_state, usual, bytes) / kRoomShare;
+  const uint64_t margin = MarginOver(shared_state, usual, bytes);
   const auto prompt = [&](NodeId node) { return !IsBlockedFor(fleet[node].stats, bytes); };
   const auto roomy = [&](NodeId node) { return HasRoomForPut(shared_state, node, bytes + margin); };
   const bool blocked = !std::ranges::all_of(usual.nodes, prompt);
 
   std::optional<Placement::Layout> better;
-  const bool grown = margin > 0 && !fleet.most_have_room() && !KVTARN_MUTANT("new_nodes_wait_their_turn") &&
-                     shared_state.placement.ShareWithRoom(group) >= kLeastShareToFill;
+  const bool grown = margin > 0 && HasGrown(shared_state, group);
   if (grown || ((margin > 0 || blocked) && fleet.most_have_room())) {
     better = place([&](NodeId node) { return roomy(node) && prompt(node); });
     if (!better) better = place(roomy);
@@ -87,11 +90,18 @@ Placement::Layout PlaceWhereRoomIs(const SharedState& shared_state, const Placem
   return *better;
 }
 
-bool EvictsBesideAmpleRoom(const SharedState& shared_state, const Placement::Layout& layout, uint64_t bytes,
-                           Placer place) {
-  const uint64_t ample = LargestWithoutRoom(shared_state, layout, bytes);
-  return ample > 0 && shared_state.fleet.most_have_room() &&
-         place([&](NodeId node) { return HasRoomForPut(shared_state, node, bytes + ample); });
+// A node that only counts as full is good enough for a writer that cannot use the others, for one of them may
+// just have died.
+bool EvictsBesideRoom(const SharedState& shared_state, const Placement::Layout& layout, GroupId group,
+                      uint64_t bytes, Placer place) {
+  const auto fits = [&](NodeId node) {
+    return HasRoomForPut(shared_state, node, bytes) ||
+           HasRoomForPut(shared_state, node, bytes, Brim::kNearlyEvicts);
+  };
+  if (std::ranges::all_of(layout.nodes, fits)) return false;
+  const uint64_t margin = MarginOver(shared_state, layout, bytes);
+  return (shared_state.fleet.most_have_room() || HasGrown(shared_state, group)) &&
+         place([&](NodeId node) { return HasRoomForPut(shared_state, node, bytes + margin); });
 }
 
 }  // namespace kvtarn::meta

@@ -25,9 +25,8 @@ using Placer = absl::FunctionRef<std::optional<Placement::Layout>(Placement::Fil
 Placement::Layout PlaceWhereRoomIs(const SharedState& shared_state, const Placement::Layout& usual,
                                    GroupId group, uint64_t bytes, Placer place);
 
-// Whether the layout would evict from a node, while `place` finds others that each have room for all of that
-// node.
-bool EvictsBesideAmpleRoom(const SharedState& shared_state, const Placement::Layout& layout, uint64_t bytes,
-                           Placer place);
+// Whether the layout may evict, while PlaceWhereRoomIs would find room with `place`.
+bool EvictsBesideRoom(const SharedState& shared_state, const Placement::Layout& layout, GroupId group,
+                      uint64_t bytes, Placer place);
 
 }  // namespace kvtarn::meta
