@@ -8,7 +8,7 @@
 
 namespace kvtarn {
 
-// Copies displace cached objects, so together they get half the memory at most.
+// Copies may push replicas out to SSD, so together they get half the memory at most.
 constexpr uint64_t FanOutRoom(uint64_t memory_bytes) { return memory_bytes / 2; }
 
 // A lookup is enough to cause a copy, and a reader can name any node as its own. So the copies that one

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include "base/memory_limits.h"
+#include "base/probe.h"
 #include "base/units.h"
 
 namespace kvtarn::near {
@@ -15,6 +16,10 @@ namespace {
 
 constexpr uint64_t kBoardBytes = 1 << 20;
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
+
+bool Allocate(const net::Fd& file, uint64_t offset, uint64_t bytes) {
+  return TEMP_FAILURE_RETRY(fallocate(file.get(), 0, offset, bytes)) == 0;
+}
 
 }  // namespace
 
@@ -76,12 +81,17 @@ absl::Status SharedMemory::CheckRoom(uint64_t size_bytes, uint64_t taken_bytes) 
   return absl::OkStatus();
 }
 
-// Most hosts give shared memory no huge pages by themselves. A collapse does, if the range has a page.
-void SharedMemory::MakeHuge(uint64_t offset) {
+// Most hosts give shared memory no huge pages by themselves. A collapse does, if the range has a page. It
+// needs Linux 6.1, and a huge page that is free.
+bool SharedMemory::MakePage(uint64_t offset) {
   const std::span<std::byte> rest = region_.slots.subspan(offset);
+  const uint64_t bytes = std::min(kHugePageBytes, rest.size());
   madvise(rest.data(), 1, MADV_POPULATE_WRITE);
-  madvise(rest.data(), std::min(kHugePageBytes, rest.size()), MADV_COLLAPSE);
+  if (bytes == kHugePageBytes && madvise(rest.data(), bytes, MADV_COLLAPSE) == 0) return true;
+  return KVTARN_MUTANT("ranks_make_small_pages") || Allocate(file_, offset, bytes);
 }
+
+bool SharedMemory::MakeBoard() { return Allocate(file_, region_.slots.size(), kBoardBytes); }
 
 void SharedMemory::GiveBack(uint64_t offset, uint64_t bytes) {
   fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes);

@@ -29,8 +29,12 @@ class SharedMemory {
   // OK if all of so many bytes are taken already, or would be at most half of the available memory.
   static absl::Status CheckRoom(uint64_t size_bytes, uint64_t taken_bytes);
   uint64_t taken_bytes() const;
-  // Asks for one huge page at this offset. Its bytes stay, and may be written meanwhile.
-  void MakeHuge(uint64_t offset);
+  // Makes one huge page at this offset, or else as many small ones. Its bytes stay, and may be written
+  // meanwhile. Linux charges a page to the cgroup of whoever makes it, for as long as it exists, so none may
+  // be left for a rank to make. False if there is no memory for them.
+  [[nodiscard]] bool MakePage(uint64_t offset);
+  // The same for the board, of which a rank would make a page just by reading it.
+  [[nodiscard]] bool MakeBoard();
   // Frees these pages of the slots. They then read as zeros.
   void GiveBack(uint64_t offset, uint64_t bytes);
 

@@ -180,7 +180,10 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
       replica->object.members = std::move(members);
     table_.Publish(*replica);
     ssd_.Published(*replica, now);
-    if (replica->counterpart == ReplicaId{}) near_loan_.Arrived(replica->object);
+    if (replica->counterpart == ReplicaId{}) {
+      eviction_rule_.Arrived(replica->object.piece_bytes(), now);
+      near_loan_.Arrived(replica->object);
+    }
     drainer_.Published(*replica);
   }
 
@@ -342,6 +345,7 @@ Instant StorageNode::Poll(Instant now) {
   // Until a kept replica is taken up, its memory looks free, and a loan would wipe it.
   if (!taking_up()) table_.SettleLoan();
   reservation_queue_.Grant(now);
+  eviction_rule_.Poll(now);
   near_loan_.Poll();
   if (now >= next_tick_) {
     next_tick_ = now + config_.timing.resend / 2;
@@ -363,15 +367,17 @@ Instant StorageNode::Poll(Instant now) {
   // Until they hear of its drives, the leaders take the node for much smaller than it is.
   if (std::exchange(drives_opening_, ssd_.opening()) && !drives_opening_) next_heartbeat_ = {};
   copier_.Poll(now, routine_waits);
-  relays_.Poll(now, drainer_.draining(), ssd_.LendsToCopies());
+  const uint64_t displaceable = ssd_.LendsToCopies() ? eviction_rule_.RoomToDisplace() : 0;
+  relays_.Poll(now, drainer_.draining(), {displaceable, headroom_.WantedBytes()});
   ssd_.NoteCopies(relays_.bytes(), reservation_queue_.waiting_bytes());
   tickets_.Poll(now);
   unlisted_.ReportNew();
   for (size_t i = 0; i < ssd_.drive_count(); ++i)
     drainer_.SetEvacuating(static_cast<DriveId>(i), drive(i).evacuating());
   const Instant drainer_due = taking_up() || ssd_.opening() ? kNever : drainer_.Poll(now);
+  const uint64_t lent = relays_.bytes() - std::min(relays_.bytes(), eviction_rule_.RoomToDisplace());
   Instant next =
-      std::min({ssd_due, drainer_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict))});
+      std::min({ssd_due, drainer_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict, lent))});
   if (!outbox().batches().empty() || reservation_queue_.size() > 0 || drainer_.draining() ||
       relays_.bytes() > 0)
     rest_.Stir();

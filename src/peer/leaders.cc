@@ -24,6 +24,7 @@ bool Leaders::Learn(const wire::ShardMap& map) {
     }
   }
   map_.set_version(map.version());
+  map_.set_has_quotas(map.has_quotas());
   *map_.mutable_servers() = map.servers();
   std::vector<Address> servers;
   for (const auto& server : map.servers()) servers.push_back(server.address());

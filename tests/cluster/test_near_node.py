@@ -1,9 +1,11 @@
 """Near copies in the nodes of real pools. Some clients have store-a as their node, and others have none."""
 
 import contextlib
+import ctypes
 import shutil
 import signal
 import time
+import uuid
 from collections.abc import Callable
 from pathlib import Path
 
@@ -195,8 +197,6 @@ def test_memory_is_kept_over_a_restart_while_copies_have_some(make_pool: MakePoo
 def test_under_a_quota_a_narrow_token_displaces_nothing(make_pool: MakePool) -> None:
     pool = near_pool(make_pool, nodes=1, replicas=1, token=TOKEN)
     pool.run("quota", "guest/*", "8MiB")
-    pool.restart(NODE)  # So it has heard of that.
-    pool.wait_healthy()
     guest = near(pool, namespace="guest/model", token=pool.token("--write=guest/*"))
     warm(guest, prompt := save(guest, "prompt", 4, MIB))
     others = save(far(pool), "other", 58, MIB)
@@ -206,3 +206,70 @@ def test_under_a_quota_a_narrow_token_displaces_nothing(make_pool: MakePool) -> 
     # The same reads do earn memory for the pool's own token.
     warm(near(pool, namespace="guest/model"), prompt)
     assert stat(pool, "near_earned_bytes") > 0
+
+
+def mapped_bytes() -> bytes:
+    """The start of each region that this process maps."""
+    spans = [
+        line.split()[0].split("-")
+        for line in Path("/proc/self/maps").read_text().splitlines()
+        if "memfd:" in line
+    ]
+    return b"".join(
+        ctypes.string_at(int(low, 16), min(int(high, 16) - int(low, 16), 8 * MIB)) for low, high in spans
+    )
+
+
+def test_a_client_that_may_only_read_shares_its_region_with_nobody(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool, token=TOKEN)
+    token = pool.token("--read=default")
+    theirs, own = save(far(pool), "theirs", 1, MIB), save(far(pool), "own", 1, MIB)
+    with near(pool, token=token) as first, near(pool, token=token) as second:
+        warm(first, theirs)
+        warm(second, own)
+        mapped = mapped_bytes()
+        assert [mapped.count(data) for data in (theirs | own).values()] == [1, 1]
+        assert restore(second, theirs) == 0
+    wait_until(lambda: not regions_of(pool), "their regions to go with them")
+
+
+def ranks_of(pool: Pool, **options: object) -> list[kvtarn.Client]:
+    return [near(pool, share_with=pool.dir.name, shared_bytes=16 * MIB, **options) for _ in range(2)]
+
+
+def await_sharing(ranks: list[kvtarn.Client], objects: Objects) -> None:
+    """Until the second rank finds what the first has fetched."""
+    size = sum(map(len, objects.values()))
+    wait_until(lambda: [restore(rank, objects) for rank in ranks][1] == size, "the ranks to share")
+
+
+def test_ranks_go_on_sharing_when_a_quota_takes_their_room(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool, nodes=1, replicas=1, token=TOKEN)
+    ranks = ranks_of(pool, token=pool.token("--write=default"))
+    await_sharing(ranks, save(far(pool), "early", 1, MIB))
+    wait_until(lambda: stat(pool, "near_earned_bytes") > 0, "the node to keep room for them")
+    pool.run("quota", "guest/*", "8MiB")
+    wait_until(lambda: stat(pool, "near_earned_bytes") == 0, "the node to hear of the quota")
+    save(far(pool), "filler", 80, MIB)
+    wait_until(lambda: stat(pool, "near_limit_bytes") == 0, "the region to lose its pages")
+    await_sharing(ranks, save(far(pool), "late", 1, MIB))
+
+
+def test_ranks_beside_a_full_node_share_at_once_and_get_its_memory_only_with_puts(
+    make_pool: MakePool,
+) -> None:
+    pool = near_pool(make_pool, nodes=1, replicas=1, memory="256MiB")
+    writer = far(pool)
+    save(writer, "filler", 280, MIB)
+    prompt = save(writer, "prompt", 1, MIB)
+    time.sleep(1.5)  # Those Puts may evict for a second.
+    evictions = stat(pool, "evictions")
+    ranks = ranks_of(pool)
+    await_sharing(ranks, prompt)
+    assert (stat(pool, "evictions"), stat(pool, "near_limit_bytes")) == (evictions, 0)
+
+    def node_has_their_copies() -> bool:
+        await_sharing(ranks, save(writer, uuid.uuid4().hex, 1, MIB))
+        return stat(pool, "near_bytes") > 0
+
+    wait_until(node_has_their_copies, "the ranks to move to the node")

@@ -129,8 +129,10 @@ void Ledger::Sent(const wire::Message& message, Process& to) {
   for (const auto& answer : message.lookup_answers()) {
     wire::Plan plan;
     plan.ParseFromString(answer.plan().plan());
-    for (const wire::Plan::Place& relay : plan.relays())
+    for (const wire::Plan::Place& relay : plan.relays()) {
       AddReplica(object(plan.object().id()), relay.replica(), network_.Find(relay.node()));
+      replica(relay.replica()).relayed = true;
+    }
   }
 }
 

@@ -60,6 +60,7 @@ struct ReplicaFacts {
   bool lost = false;           // To a crash or to damage.
   bool torn = false;           // Its bytes were wrong when its node last started on a torn disk.
   bool moving = false;         // Its node wants to be rid of it, but not of the object.
+  bool relayed = false;        // It is a fan-out copy.
 };
 
 struct ObjectFacts {

@@ -96,9 +96,34 @@ void NodeHost::Destroy() {
 }
 
 Instant NodeHost::Poll(Instant now) {
+  if (arriving_ || (node_->table().size() != table_size_ && HasArrival())) arrived_at_ = now;
   const Instant next = node_->Poll(now);
   const Instant movers_next = mover_.Poll(now);
   return node_->needs_poll() ? now : std::min(next, movers_next);
+}
+
+bool NodeHost::HasArrival() {
+  node::ReplicaTable& table = node_->table();
+  for (auto* replica = table.FirstAfter({}); replica != nullptr; replica = table.FirstAfter(replica->id)) {
+    if (replica->state < node::ReplicaState::kPublished && replica->counterpart == ReplicaId{} &&
+        !stage_.ledger.replica(Raw(replica->id)).relayed)
+      return true;
+  }
+  return false;
+}
+
+void NodeHost::CheckProposals(Instant now) {
+  if (now < arrived_at_ + stage_.settings.timing.claim_term) return;
+  for (const auto& [leader, batch] : node_->outbox().batches()) {
+    for (const wire::Eviction& proposal : batch->evictions()) {
+      const node::Replica* replica = node_->table().Find(ReplicaId{proposal.replica()});
+      if (proposal.leaving() || proposal.spare() || proposal.demotion() == wire::Eviction::WANTED ||
+          replica == nullptr || replica->damaged)
+        continue;
+      scheduler_.Fail("evicted", name(), " would drop replica ", proposal.replica(),
+                      ", and nothing is arriving");
+    }
+  }
 }
 
 void NodeHost::AfterTurn() {
@@ -117,6 +142,10 @@ void NodeHost::AfterTurn() {
     return !facts->held;
   });
   if (held_.size() != table.size()) NoteNewReplicas();
+  table_size_ = table.size();
+  arriving_ =
+      (held_.size() != table_size_ || !std::ranges::all_of(held_, &ReplicaFacts::offerable)) && HasArrival();
+  if (!arriving_) CheckProposals(Now());
 
   const auto torn =
       std::ranges::find_if(held_, [&](auto* facts) { return facts->torn && IsCorrupt(*facts); });

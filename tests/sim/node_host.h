@@ -52,6 +52,10 @@ class NodeHost final : public Process {
   Instant Poll(Instant now) override;
   void AfterTurn() override;
   void NoteNewReplicas();
+  // Whether it has a Put or a repair that is yet to be published.
+  bool HasArrival();
+  // Fails if it proposes to drop a sound replica, though nothing has arrived for a claim term.
+  void CheckProposals(Instant now);
   // Its replicas there are then lost, not freed: their space is never used again.
   bool HasGivenUp(size_t drive) const { return disks_[drive].sick() && node_->drive(drive).failed(); }
   bool IsCorrupt(const ReplicaFacts& facts) { return facts.on_ssd && disks_[facts.drive].Corrupts(facts.id); }
@@ -65,6 +69,9 @@ class NodeHost final : public Process {
   // The replicas that a Terminate must bring back, by the simulator's own judgement, until they are held
   // again.
   std::vector<ReplicaFacts*> owed_;
+  bool arriving_ = false;  // These two are as of the last turn.
+  size_t table_size_ = 0;
+  Instant arrived_at_{};
   bool terminating_ = false;
   bool drain_wanted_ = false;
   uint64_t drain_commands_ = 0;      // Only the latest goes on asking.

@@ -88,7 +88,9 @@ class GroupKeeper::Impl {
         co_return Resign(room);
       }
       if (keeper_->idle()) {
-        co_await asio::co_spawn(pages_io_, MakeHuge(offset), asio::use_awaitable);
+        const bool made = co_await asio::co_spawn(pages_io_, MakePage(offset), asio::use_awaitable);
+        if (!made)
+          co_return Resign(absl::ResourceExhaustedError("there is no memory for the shared buffers"));
         offset += SharedMemory::kHugePageBytes;
       } else {
         co_await net::Sleep(kMemoryPause);
@@ -98,10 +100,7 @@ class GroupKeeper::Impl {
   }
 
   // It has a thread of its own. On full cores it can take longer than a new rank waits to be greeted.
-  net::Task<void> MakeHuge(uint64_t offset) {
-    memory_->MakeHuge(offset);
-    co_return;
-  }
+  net::Task<bool> MakePage(uint64_t offset) { co_return memory_->MakePage(offset); }
 
   // It vouches for nothing, since its slots are for the restores under way.
   net::Task<void> Erase() {

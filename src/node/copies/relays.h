@@ -46,9 +46,13 @@ class Relays {
                                Store::Wake wake);
 
   bool needs_poll() const { return needs_poll_; }
-  // A node that is draining makes no copy. Unless `may_displace`, a copy gets only memory that is free, or
-  // that another copy gives up.
-  void Poll(Instant now, bool draining, bool may_displace);
+  // Nothing is evicted for a copy (eviction_rule.h). It gets memory that is free, or that another gives up.
+  struct Room {
+    uint64_t displaceable_bytes = 0;  // So much more can be made free by demotions.
+    uint64_t headroom_bytes = 0;      // Copies that take no more than this need not give way to writers.
+  };
+  // A node that is draining makes no copy.
+  void Poll(Instant now, bool draining, Room room);
   void Tick(Instant now, uint64_t link_bytes_per_s);
 
   // Of the copies that have space, or are waiting for it.
@@ -81,6 +85,11 @@ class Relays {
   // Returns whether the reader has no more to wait for from this.
   bool Supply(Instant now, Relay& reader);
   bool MakeRoom(Party payer, uint64_t bytes, Interest spared);
+  // For a new copy, if others were to give up `freed_bytes`.
+  bool HasSpace(uint64_t bytes, uint64_t freed_bytes = 0) const;
+  void GiveWayToWriters(Instant now);
+  bool IsUnread(const Copy& copy, Interest spared) const;
+  std::deque<Copy>::iterator Drop(const std::deque<Copy>::iterator& copy);
   void DropIdle(Instant now);
   void Fail(Instant now, ReplicaId id, wire::TransferStatus status);
   void Release(const Copy& copy);
@@ -105,7 +114,7 @@ class Relays {
   uint64_t opened_ = 0;
   bool needs_poll_ = false;
   bool draining_ = false;  // These two are as of the last Poll.
-  bool may_displace_ = true;
+  Room room_;
 };
 
 }  // namespace kvtarn::node

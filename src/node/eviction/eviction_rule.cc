@@ -1,5 +1,6 @@
 #include "node/eviction/eviction_rule.h"
 
+#include "base/check.h"
 #include "base/log.h"
 #include "base/probe.h"
 
@@ -21,6 +22,31 @@ const char* NameOf(EvictionCause cause) {
 }
 
 }  // namespace
+
+void EvictionRule::Poll(Instant now) {
+  if (arrivals_.HasNewReplicas()) coming_until_ = now + term_;
+  if (now >= coming_until_) following_bytes_ = 0;
+}
+
+// Little is saved up, or readers could spend all of a long run of Puts in the second after it.
+void EvictionRule::Arrived(uint64_t bytes, Instant now) {
+  coming_until_ = now + term_;
+  if (arrivals_.overfilled(now)) following_bytes_ = std::min(following_bytes_, kLoanBytes) + bytes;
+}
+
+void EvictionRule::Follow(uint64_t bytes) {
+  KVTARN_INVARIANT(bytes <= following_bytes_);
+  following_bytes_ -= std::min(following_bytes_, bytes);
+}
+
+uint64_t EvictionRule::RoomToDisplace() const {
+  if (KVTARN_MUTANT("readers_displace_without_room")) return UINT32_MAX;
+  return ssd_.takes_writes() && !ssd_.behind() ? ssd_.SpareRoom() : 0;
+}
+
+bool EvictionRule::NewReplicasCome(Instant now) const {
+  return now < coming_until_ || KVTARN_MUTANT("evicts_long_after_puts");
+}
 
 std::optional<wire::Eviction::Demotion> EvictionRule::WishFor(Replica& replica, Instant now) {
   using enum SsdTier::Admission;
@@ -44,20 +70,21 @@ std::optional<wire::Eviction::Demotion> EvictionRule::WishFor(Replica& replica, 
 }
 
 std::optional<EvictionCause> EvictionRule::CauseToMakeRoom(Instant now) const {
+  if (!NewReplicasCome(now)) return std::nullopt;
   // A drive that lags soon recovers, or is given up. Until then, whoever needs the space waits.
   if (ssd_.stalled() && !KVTARN_MUTANT("lagging_drive_evicts")) return std::nullopt;
-  // The last ticket may be long past, and what memory lacks since then has gone to promotions.
+  // What memory lacks may have gone to promotions.
   if (ssd_.full_and_idle() && !arrivals_.NewReplicasWait()) return std::nullopt;
   if (arrivals_.overfilled(now) || KVTARN_MUTANT("evicts_without_cause"))
     return EvictionCause::kPoolHasNoRoom;
   // A leader adds up the room on all of a node's drives, but a replica lies on one. So with sound drives, a
   // client may need what none of them has. The pool's own copies can be made later.
-  if (ssd_.sound() && (arrivals_.Waits(Urgency::kPut) || arrivals_.Waits(Urgency::kFanOut)))
-    return EvictionCause::kDrivesHaveNoRoom;
+  if (ssd_.sound() && arrivals_.Waits(Urgency::kPut)) return EvictionCause::kDrivesHaveNoRoom;
   return std::nullopt;
 }
 
 std::optional<EvictionCause> EvictionRule::CauseToSkipWrite(const Replica& replica, Instant now) const {
+  if (!NewReplicasCome(now)) return std::nullopt;
   if (ssd_.last_arrival() == Arrival::kPut || arrivals_.Waits(Urgency::kPut))
     return replica.demotion_skipped ? EvictionCause::kPutsOutranDrives : EvictionCause::kPutsOutranBudget;
   if (arrivals_.overfilled(now)) return EvictionCause::kPoolHasNoRoom;

@@ -3,6 +3,10 @@
 // A leader evicts only for a quota, or on a node's proposal, and every such proposal comes from WishFor. That
 // a node is short of space is no cause by itself, since the pool may have room elsewhere, which only the
 // leaders know. So each ticket says whether its replica was meant to fit (ReservationQueue::overfilled).
+//
+// Reading is never a cause. A node evicts only while new replicas come in, and for a claim term after. What
+// readers keep in its memory, as fan-out copies or as near copies, gets only the room that this rule gives
+// it.
 #pragma once
 
 #include "node/ssd/ssd_tier.h"
@@ -11,7 +15,7 @@ namespace kvtarn::node {
 
 enum class EvictionCause {
   kPoolHasNoRoom,     // For a Put or a repair, as its leader has found.
-  kDrivesHaveNoRoom,  // For what a Put or a fan-out copy pushes out.
+  kDrivesHaveNoRoom,  // For what a Put pushes out.
   kPutsOutranBudget,
   kPutsOutranDrives,
 };
@@ -19,7 +23,13 @@ enum class EvictionCause {
 class EvictionRule {
  public:
   // `arrivals` is the queue for space in memory.
-  EvictionRule(const ReservationQueue& arrivals, SsdTier& ssd) : arrivals_(arrivals), ssd_(ssd) {}
+  EvictionRule(const ReservationQueue& arrivals, SsdTier& ssd, const Timing& timing)
+      : arrivals_(arrivals), ssd_(ssd), term_(timing.claim_term) {}
+
+  // Call it before anything is proposed.
+  void Poll(Instant now);
+  // A Put or a repair has been published here.
+  void Arrived(uint64_t bytes, Instant now);
 
   // What to propose for a replica, of either tier, whose space is wanted. Nothing, if it must stay.
   std::optional<wire::Eviction::Demotion> WishFor(Replica& replica, Instant now);
@@ -27,13 +37,24 @@ class EvictionRule {
   // Whether a lack of space is a cause just now.
   bool MayMakeRoom(Instant now) const { return CauseToMakeRoom(now).has_value(); }
 
+  // How much readers may push out of memory: what the drives can take promptly, and without evicting.
+  uint64_t RoomToDisplace() const;
+  // A full node frees memory only for new replicas. So that near copies can grow there at all, they may
+  // follow those: they get as much again as has just arrived, and the next Puts find that much less room.
+  uint64_t following_bytes() const { return following_bytes_; }
+  void Follow(uint64_t bytes);
+
  private:
+  bool NewReplicasCome(Instant now) const;
   std::optional<EvictionCause> CauseToMakeRoom(Instant now) const;
   // For a replica that a drive has space for, but no budget or no time.
   std::optional<EvictionCause> CauseToSkipWrite(const Replica& replica, Instant now) const;
 
   const ReservationQueue& arrivals_;
   SsdTier& ssd_;
+  const Duration term_;
+  Instant coming_until_{};
+  uint64_t following_bytes_ = 0;
 };
 
 }  // namespace kvtarn::node

@@ -18,7 +18,8 @@ class Headroom {
       : memory_(memory), writers_(writers), ssd_(ssd), drainer_(drainer) {}
 
   // With `only_needed`, none of it is to restore the headroom. Unless `may_evict`, it must all go to SSD.
-  Shortfall Measure(bool only_needed, bool may_evict);
+  // `lent_bytes` of the headroom hold fan-out copies, for which nothing is to leave.
+  Shortfall Measure(bool only_needed, bool may_evict, uint64_t lent_bytes);
   // No writer waits, and three quarters of the headroom are left.
   bool IsAmple() const;
   // Whether so much has changed since the last measure that eviction, or a writer, should not wait for a

@@ -12,6 +12,15 @@ constexpr uint64_t kFreeToKeep = 64;
 
 }  // namespace
 
+uint64_t NearLoan::Harmless() const {
+  const ExtentAllocator& memory = table_.memory();
+  const uint64_t there = memory.unused_bytes() + memory.lent_bytes() + rule_.RoomToDisplace();
+  const uint64_t needed = writers_.waiting_bytes() + headroom_.WantedBytes();
+  return std::max(memory.ceded_bytes(), there - std::min(there, needed)) / kLoanBytes;
+}
+
+uint64_t NearLoan::MostEarned() const { return Harmless() + rule_.following_bytes() / kLoanBytes; }
+
 NearLoan::Pages NearLoan::Allowed() const {
   const ExtentAllocator& memory = table_.memory();
   const uint64_t whole = memory.whole_bytes();
@@ -26,7 +35,8 @@ NearLoan::Pages NearLoan::Allowed() const {
   const uint64_t most =
       ssd_.LendsToNearCopies() ? whole - kept : std::min(whole - kept, memory.ceded_bytes());
   // In an empty node they displace nothing, and it must read as empty.
-  const uint64_t earned = table_.size() == 0 ? 0 : std::min({wanted_.earned, wanted_.all, most / kLoanBytes});
+  const uint64_t earned =
+      table_.size() == 0 ? 0 : std::min({wanted_.earned, wanted_.all, most / kLoanBytes, MostEarned()});
   const uint64_t headroom = headroom_.WantedBytes();
   const uint64_t firm = std::min(earned, std::max(lent, leaving(headroom / 2)));
   const uint64_t spare =
@@ -34,11 +44,13 @@ NearLoan::Pages NearLoan::Allowed() const {
   return {std::min(wanted_.all, std::max(firm, spare)), earned};
 }
 
-// One page more than is on loan, so that eviction makes room for the next. A drive that cannot keep up would
-// have objects evicted for it.
+// One page more than is on loan, so that room is made for the next. A drive that cannot keep up would have
+// objects evicted for it.
 void NearLoan::Cede() {
   const bool grows = !ssd_.behind() && !ssd_.stalled();
-  const uint64_t bytes = std::min(told_.earned, table_.near_pages() + grows) * kLoanBytes;
+  const uint64_t pages = std::min({told_.earned, table_.near_pages() + grows, MostEarned()});
+  rule_.Follow((pages - std::min(pages, Harmless())) * kLoanBytes);
+  const uint64_t bytes = pages * kLoanBytes;
   needs_poll_ |= bytes != table_.memory().ceded_bytes();
   table_.CedeMemory(bytes);
 }

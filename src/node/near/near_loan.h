@@ -1,10 +1,11 @@
 // The memory that a node's replicas give up to its near copies, in whole pages (docs/near-copies.md).
 //
 // Near copies may borrow any memory that is free. That still counts as free, and is recalled before a writer
-// needs it. Only what they have *earned* (shares.h) is taken from the capacity. Eviction then restores its
-// headroom as it would after a Put, by its own rules.
+// needs it. Only what they have *earned* (shares.h) is taken from the capacity, and no faster
+// than eviction_rule.h allows.
 #pragma once
 
+#include "node/eviction/eviction_rule.h"
 #include "node/eviction/headroom.h"
 #include "node/near/ghosts.h"
 
@@ -27,11 +28,12 @@ class NearLoan {
   };
 
   NearLoan(ReplicaTable& table, const ReservationQueue& writers, const Headroom& headroom, const SsdTier& ssd,
-           uint64_t secret)
+           EvictionRule& rule, uint64_t secret)
       : table_(table),
         writers_(writers),
         headroom_(headroom),
         ssd_(ssd),
+        rule_(rule),
         left_(table.memory().whole_bytes(), secret) {}
 
   // ---- For the regions' host ----
@@ -44,6 +46,8 @@ class NearLoan {
   bool Borrow();
   // Once the regions have freed as many.
   void Return(uint64_t pages);
+  // The most pages that they could earn just now, with those that they have.
+  uint64_t MostEarned() const;
   // How many times its memory the node can hold, with its drives.
   uint64_t Depth() const;
   Evidence TakeEvidence() { return std::exchange(evidence_, {}); }
@@ -59,12 +63,15 @@ class NearLoan {
 
  private:
   Pages Allowed() const;
+  // The pages that can be ceded with nothing evicted, or have been already.
+  uint64_t Harmless() const;
   void Cede();
 
   ReplicaTable& table_;
   const ReservationQueue& writers_;
   const Headroom& headroom_;
   const SsdTier& ssd_;
+  EvictionRule& rule_;
   std::function<void()> changed_;
   Pages wanted_;
   Pages told_;

@@ -107,6 +107,15 @@ void ReservationQueue::NoteTicket(bool into_room, Instant now) {
   if (last_overfilled_) overfilled_until_ = now + timing_.claim_term;
 }
 
+bool ReservationQueue::HasNewReplicas() const {
+  return std::ranges::any_of(reservations_, [](const auto& each) {
+    const Reservation& reservation = *each.second;
+    const Urgency urgency = reservation.place_in_line_.first;
+    return (urgency == Urgency::kPut || urgency == Urgency::kRepair) && !reservation.held_back_ &&
+           reservation.state() != Reservation::State::kEnded;
+  });
+}
+
 bool ReservationQueue::IsCrowded(size_t lone_puts) const {
   size_t puts = 0;
   bool several_jobs = false;

@@ -83,6 +83,8 @@ class ReservationQueue {
   void NoteTicket(bool into_room, Instant now);
   // Whether that is so of the last one, or of any that may still be waiting.
   bool overfilled(Instant now) const { return last_overfilled_ || now < overfilled_until_; }
+  // Whether a Put or a repair waits for space or for its bytes.
+  bool HasNewReplicas() const;
 
   // Whether more than `lone_puts` Puts wait for space, and are not all of one publish.
   bool IsCrowded(size_t lone_puts) const;

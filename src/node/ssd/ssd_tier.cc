@@ -169,13 +169,16 @@ bool SsdTier::LendsToPromotions() const {
 uint64_t SsdTier::WantedForCopies() const {
   const uint64_t capacity = table_.memory().capacity_bytes();
   const uint64_t covered = capacity - FanOutRoom(capacity) + copies_bytes_;
-  if (copies_loan_bytes_ <= covered) return 0;
-  uint64_t room = 0;  // No drive is to evict for it.
+  return copies_loan_bytes_ <= covered ? 0 : std::min(copies_loan_bytes_ - covered, SpareRoom());
+}
+
+uint64_t SsdTier::SpareRoom() const {
+  uint64_t room = 0;
   for (const Drive& drive : drives_) {
     if (drive.HasItsSpace())
       room += RoomOn(drive.id) - std::min(RoomOn(drive.id), table_.CapacityOf(drive.id) / kFreeShare);
   }
-  return std::min(copies_loan_bytes_ - covered, room);
+  return room;
 }
 
 uint64_t SsdTier::HeadroomBytes() const {

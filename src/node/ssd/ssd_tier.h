@@ -69,6 +69,8 @@ class SsdTier {
   // How much may be demoted before a writer needs its space. Unless new replicas are coming in, that is only
   // what a drive can take without evicting (inflow.h), and nothing unless every replica would be admitted.
   uint64_t RoomForDemotions() const;
+  // How much the drives can take before any of them would evict.
+  uint64_t SpareRoom() const;
   // Whether Puts must not wait for demotions (write_pace.h).
   bool behind() const { return pace_.behind(); }
 

@@ -73,15 +73,39 @@ TEST_F(NearLoanTest, WhatWasNotEarnedGoesBackBeforeAnythingIsEvicted) {
   EXPECT_EQ(evicted_, 0);
 }
 
-TEST_F(NearLoanTest, AFullNodeEvictsOnlyForWhatWasEarned) {
+TEST_F(NearLoanTest, ReadersAloneEvictNothingFromAFullNode) {
   PutPages(kPages - 1);
+  Pass(1s);
+  Settle({kPages, 10});
+  EXPECT_EQ(held_ + evicted_, 0);
+  EXPECT_EQ(Stats().near_earned_bytes(), 0);
+}
+
+TEST_F(NearLoanTest, InAFullNodeWhatWasEarnedComesNoFasterThanPuts) {
+  PutPages(kPages - 1);
+  Pass(1s);
   Settle({kPages, 0});
   EXPECT_EQ(held_ + evicted_, 0);
-  Settle({kPages, 10});
-  EXPECT_EQ(held_, 10);
-  EXPECT_EQ(evicted_, 10);
+  for (uint64_t puts = 1; puts <= 10; ++puts) {
+    PutPages(1);
+    Settle({kPages, 10});
+    EXPECT_EQ(held_, puts);
+    EXPECT_EQ(evicted_, puts + held_);
+  }
   EXPECT_EQ(Stats().near_earned_bytes(), 10 * kLoanBytes);
   EXPECT_EQ(Stats().memory_used_bytes(), (kPages - 1) * kLoanBytes);
+}
+
+TEST_F(NearLoanTest, ARunningNodeLearnsWhetherThePoolHasAQuota) {
+  uint64_t version = 0;
+  for (const bool has_quotas : {true, false}) {
+    wire::Message message = MapOf(1);
+    message.mutable_map()->set_version(++version);
+    message.mutable_map()->set_has_quotas(has_quotas);
+    Deliver(0, message);
+    Deliver(0, MapOf(1));  // An older one.
+    EXPECT_EQ(node_.pool_has_quotas(), has_quotas);
+  }
 }
 
 TEST_F(NearLoanTest, ReplicasKeepAnEighthAndALargeObjectStillFits) {

@@ -1,6 +1,7 @@
 #include "node/shell/near/regions.h"
 
 #include "base/log.h"
+#include "base/probe.h"
 
 namespace kvtarn::node {
 namespace {
@@ -10,12 +11,15 @@ static_assert(kLoanBytes == near::SharedMemory::kHugePageBytes);
 // What these take beside their pages must fit in the node's allowance of memory.
 constexpr size_t kMostRegions = 16;
 constexpr size_t kMostRanksOfARegion = 256;
+constexpr size_t kMostPrivateRegions = kMostRegions / 2;
 // A region wants room ahead of its copies: as much again, since a rank fills half of it at most, but within
 // these bounds.
 constexpr uint64_t kLeastAhead = 4 << 20;
 constexpr uint64_t kMostAhead = 512 << 20;
 // The room that ranks which share their fetches get without having earned it, as a share of the memory.
 constexpr uint64_t kLeastShare = 16;
+// Ranks that have found no room ask again well within this.
+constexpr Duration kWishTerm = 5s;
 // What a keeper's records of one slot take. They are paid for with pages that are borrowed and left empty.
 constexpr uint64_t kSlotRecordBytes = 512;
 // In each step, between which the keepers get a turn.
@@ -28,6 +32,10 @@ constexpr Duration kLongestRecall = 250ms;
 constexpr Duration kRecallPause = 2ms;
 
 uint64_t PagesFor(uint64_t bytes) { return (bytes + kLoanBytes - 1) / kLoanBytes; }
+
+bool IsPrivate(Scope::Level level) {
+  return level == Scope::Level::kRead && !KVTARN_MUTANT("readers_share_a_region");
+}
 
 }  // namespace
 
@@ -45,6 +53,9 @@ struct Regions::Region {
   std::optional<near::Keeper> keeper = {};
   std::map<near::RankId, Rank> ranks = {};
   Instant asked_at = Instant::min();  // By a restore.
+  // The room that ranks want which it has turned away.
+  uint64_t wished_bytes = 0;
+  Instant wished_until = Instant::min();
   uint64_t wanted_pages = 0;
   uint64_t due_pages = 0;
   uint64_t pages = 0;  // That it has, from its start.
@@ -77,13 +88,20 @@ bool Regions::KeepOnly(const std::vector<std::string>& pool_tokens) {
 std::shared_ptr<Regions::Region> Regions::RegionFor(const near::Guest& guest) {
   const std::optional<Scope> scope = Scope::FromText(guest.credential.scope);
   if (!scope || scope->level == Scope::Level::kMonitor) return nullptr;
-  // Ranks that could not count on any room here do better with buffers of their own.
+  // Ranks that could not meet here, or count on any room, do better with buffers of their own.
   pool_has_quotas_ = node_.With([](StorageNode& node, Instant) { return node.pool_has_quotas(); });
-  if (guest.least_bytes > 0 && MostToEarn(scope->level, pool_has_quotas_, memory_bytes_) == 0) return nullptr;
+  if (guest.least_bytes > 0 &&
+      (IsPrivate(scope->level) || MostToEarn(scope->level, pool_has_quotas_, memory_bytes_) == 0))
+    return nullptr;
+  size_t private_regions = 0;
   for (const auto& region : regions_) {
-    if (region->pool_token == guest.pool_token && region->scope == guest.credential.scope)
+    if (IsPrivate(region->level)) {
+      ++private_regions;
+    } else if (region->pool_token == guest.pool_token && region->scope == guest.credential.scope) {
       return region->ranks.size() < kMostRanksOfARegion ? region : nullptr;
+    }
   }
+  if (IsPrivate(scope->level) && private_regions == kMostPrivateRegions) return nullptr;
   if (regions_.size() == kMostRegions) {
     const auto idlest = std::ranges::min_element(
         regions_, {}, [](const auto& each) { return std::pair(!each->ranks.empty(), each->asked_at); });
@@ -92,6 +110,7 @@ std::shared_ptr<Regions::Region> Regions::RegionFor(const near::Guest& guest) {
     regions_.erase(idlest);
   }
   auto memory = near::SharedMemory::Create(memory_bytes_ / kLoanBytes * kLoanBytes);
+  if (memory.ok() && !(*memory)->MakeBoard()) memory = absl::ErrnoToStatus(errno, "fallocate");
   if (!memory.ok()) {
     KVTARN_LOG(kWarn, "cannot make a region for near copies", {"error", memory.status().ToString()});
     return nullptr;
@@ -122,11 +141,31 @@ std::shared_ptr<Regions::Region> Regions::RegionFor(const near::Guest& guest) {
   return regions_.back();
 }
 
+// In a full node their room comes only with Puts. It is gathered while they use buffers of their own.
+bool Regions::HasRoomForRanks(Region& region, uint64_t least_bytes) {
+  const uint64_t bytes = std::min(least_bytes, memory_bytes_ / kLeastShare);
+  const uint64_t most = node_.With([](StorageNode& node, Instant) { return node.near_loan().MostEarned(); });
+  if (bytes / kLoanBytes <= most) return true;
+  region.wished_bytes = bytes;
+  region.wished_until = Now() + kWishTerm;
+  return false;
+}
+
 net::Task<void> Regions::Serve(near::Guest guest, std::function<void()> stir) {
   const std::shared_ptr<Region> region = RegionFor(guest);
   const near::RankId rank{++last_rank_};
-  if (region) BalanceNow();  // Its first restore then finds a limit on the board.
-  if (!guest.Answer(region ? &region->memory->file() : nullptr)) co_return;
+  const bool welcome = region && HasRoomForRanks(*region, guest.least_bytes);
+  if (welcome) BalanceNow();  // Its first restore then finds a limit on the board.
+  const auto close_if_private = [&] {
+    if (!region || !IsPrivate(region->level)) return;
+    Close(*region);
+    regions_.remove(region);
+  };
+  if (!guest.Answer(welcome ? &region->memory->file() : nullptr)) {
+    close_if_private();
+    if (region) stir();
+    co_return;
+  }
   region->ranks[rank] = {guest.link, guest.least_bytes};
   stir();
   const auto deliver = [&](std::span<const near::Note> notes) {
@@ -142,6 +181,7 @@ net::Task<void> Regions::Serve(near::Guest guest, std::function<void()> stir) {
   co_await guest.link->ReceiveAll(deliver);
   region->keeper->Forget(rank);
   region->ranks.erase(rank);
+  close_if_private();
 }
 
 bool Regions::Expect(Region& region, std::span<const near::Note> notes) const {
@@ -159,12 +199,19 @@ bool Regions::Expect(Region& region, std::span<const near::Note> notes) const {
   return region.wanted_pages > before && before <= region.due_pages;  // Or it would get none.
 }
 
+// A token's private regions divide what it may earn.
+uint64_t Regions::MostOf(const Region& region) const {
+  const uint64_t most = MostToEarn(region.level, pool_has_quotas_, memory_bytes_);
+  if (!IsPrivate(region.level)) return most;
+  return most / std::ranges::count(regions_, region.scope, &Region::scope);
+}
+
 NearLoan::Pages Regions::WantOf(const Region& region, Instant now) const {
-  uint64_t earned = region.earnings.Bytes(now);
+  uint64_t earned = std::max(region.earnings.Bytes(now), now < region.wished_until ? region.wished_bytes : 0);
   // Even while they are idle, since room that is made only once they ask comes too late for that restore.
   for (const auto& [id, rank] : region.ranks)
     earned = std::max(earned, std::min(rank.least_bytes, memory_bytes_ / kLeastShare));
-  earned = std::min(earned, MostToEarn(region.level, pool_has_quotas_, memory_bytes_)) / kLoanBytes;
+  earned = std::min(earned, MostOf(region)) / kLoanBytes;
   return {std::max(region.wanted_pages + region.record_pages, earned), earned};
 }
 
@@ -206,6 +253,11 @@ void Regions::Plan(Instant now) {
     const uint64_t empty = std::min(*share, region->record_pages);
     due_empty_pages_ += empty;
     region->due_pages = std::min(*share++ - empty, memory_bytes_ / kLoanBytes);
+    // A quota has come since they joined. They meet again in buffers of their own.
+    if (MostOf(*region) > 0 || KVTARN_MUTANT("ranks_stay_without_room")) continue;
+    for (const auto& [id, rank] : region->ranks) {
+      if (rank.least_bytes > 0) rank.link->HangUp();
+    }
   }
 }
 
@@ -237,8 +289,12 @@ bool Regions::Grow(Region& region) {
   if (region.pages >= region.due_pages ||
       !node_.With([](StorageNode& node, Instant) { return node.near_loan().Borrow(); }))
     return false;
-  region.memory->MakeHuge(region.pages++ * kLoanBytes);
-  region.keeper->SetLimit(region.pages * kLoanBytes);
+  if (!region.memory->MakePage(region.pages * kLoanBytes)) {
+    region.memory->GiveBack(region.pages * kLoanBytes, kLoanBytes);
+    node_.With([](StorageNode& node, Instant) { node.near_loan().Return(1); });
+    return false;
+  }
+  region.keeper->SetLimit(++region.pages * kLoanBytes);
   return true;
 }
 

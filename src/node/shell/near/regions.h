@@ -1,4 +1,7 @@
-// A node's regions of near copies, one for each token, and the pages that they have borrowed.
+// A node's regions of near copies, and the pages that they have borrowed.
+//
+// Whoever maps a region can read and write all of it. Holders of a token that may write share one, since they
+// could store any bytes under its keys anyway. A client whose token may only read gets one to itself.
 //
 // A page is borrowed before it is made, and freed before it is returned, so the node never has more than its
 // memory. Everything here is on the thread of near_server.h.
@@ -34,6 +37,9 @@ class Regions {
 
  private:
   std::shared_ptr<Region> RegionFor(const near::Guest& guest);
+  // For a guest whose ranks share their fetches.
+  bool HasRoomForRanks(Region& region, uint64_t least_bytes);
+  uint64_t MostOf(const Region& region) const;
   void Close(Region& region);
   // Notes that the region is about to be asked for these items. Returns whether it wants more pages for that.
   bool Expect(Region& region, std::span<const near::Note> notes) const;

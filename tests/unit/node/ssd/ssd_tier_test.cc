@@ -436,13 +436,13 @@ TEST_F(SsdTest, ADiskThatHangsIsWaitedForAndThenGivenUp) {
   EXPECT_EQ(Stats().ssd_bytes(), 0);
   EXPECT_NE(TakeSent().heartbeat().incarnation(), incarnation_);
   EXPECT_EQ(Pull(OpenReplica(109)).status, wire::NO_REPLICA);
-  // The first writer has been refused. A node that none waits for still asks again, but less often.
+  // The first writer has been refused. Until another comes, there is no cause to evict.
   Pass(timing_.claim_term);
-  EXPECT_THAT(TakeSent().evictions(),
-              testing::Contains(testing::Property(&wire::Eviction::demotion, wire::Eviction::UNABLE)));
+  EXPECT_THAT(TakeSent().evictions(), IsEmpty());
   const auto also_waiting = Begin(6);
   Pass(timing_.resend);
-  EXPECT_EQ(TakeSent().evictions(0).demotion(), wire::Eviction::UNABLE);
+  EXPECT_THAT(TakeSent().evictions(),
+              testing::Contains(testing::Property(&wire::Eviction::demotion, wire::Eviction::UNABLE)));
   Crank();  // It wakes up after all.
   EXPECT_FALSE(ReportedSealed());
   EXPECT_TRUE(Holds(1));

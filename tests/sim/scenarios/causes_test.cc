@@ -1,0 +1,113 @@
+// Full nodes, on which readers and impatient writers are no cause to evict
+// (docs/pieces.md#what-may-cause-an-eviction).
+#include "sim/ailing_drives.h"
+#include "sim/scenarios/scenario.h"
+
+namespace kvtarn::sim {
+namespace {
+
+class Causes : public Scenario {
+ protected:
+  static constexpr uint32_t kBytes = 4 * node::kSectorBytes;
+  static constexpr uint64_t kReplicasOfANode = 64;
+
+  void BootNodes(uint32_t nodes, uint64_t ssd_bytes = 0) {
+    Boot({.metas = 1,
+          .nodes = nodes,
+          .racks = 0,
+          .clients = 4,
+          .replicas = 1,
+          .object_bytes = kBytes,
+          .memory_bytes = kReplicasOfANode * kBytes,
+          .ssd_bytes = ssd_bytes,
+          .link_bytes_per_s = 10 * kBytes});  // So that a few readers are a crowd.
+  }
+
+  std::vector<Item> Save(size_t count) {
+    std::vector<Item> items;
+    while (items.size() < count) {
+      EXPECT_EQ(Put(items.emplace_back(world().NewItem())), PutResult::kStored);
+      RunFor(10ms);
+    }
+    return items;
+  }
+
+  // A prompt is relayed only if its holders are busier than the rest.
+  std::vector<Item> OnFirstNode(std::vector<Item> items) {
+    std::erase_if(items,
+                  [&](const Item& item) { return HoldersOf(item) != Processes{&world().nodes.front()}; });
+    return items;
+  }
+
+  // Each client is beside a node.
+  void ReadInCrowd(const std::vector<Item>& prompt) {
+    constexpr size_t kRestores = 4;
+    for (size_t i = 0; i < world().clients.size(); ++i)
+      client(i).settings.local_node = world().nodes[i].name();
+    for (const Item& item : prompt) {
+      size_t restored = 0;
+      for (size_t i = 0; i < kRestores * world().clients.size(); ++i)
+        client(i / kRestores).Restore({item}, 20s, [&](const ReadResult& result) {
+          restored += result.count;
+        });
+      ASSERT_TRUE(RunUntil([&] { return restored == kRestores * world().clients.size(); }));
+    }
+  }
+
+  uint64_t Total(uint64_t (wire::NodeStats::*figure)() const) {
+    uint64_t total = 0;
+    for (const NodeHost& node : world().nodes) total += (node.Stats().*figure)();
+    return total;
+  }
+  uint64_t Evictions() { return Total(&wire::NodeStats::evictions); }
+  uint64_t BytesReceived() { return Total(&wire::NodeStats::payload_bytes_received); }
+
+  void CrowdEvictsNothing(uint64_t ssd_bytes) {
+    BootNodes(4, ssd_bytes);
+    Save(5 * (kReplicasOfANode + ssd_bytes / kBytes));
+    const std::vector<Item> prompt = OnFirstNode(Save(60));
+    ASSERT_GT(Evictions(), 0);
+    RunFor(100ms);  // So the nodes may still evict for those Puts.
+    const uint64_t received = BytesReceived();
+    ForbidEvictions(world());
+    ReadInCrowd(prompt);
+    EXPECT_GT(BytesReceived(), received) << "nothing was relayed";
+    world().network.on_sent.pop_back();
+  }
+};
+
+TEST_F(Causes, ACrowdIsRelayedThroughFullNodesAndEvictsNothing) { CrowdEvictsNothing(0); }
+
+TEST_F(Causes, ACrowdEvictsNothingFromFullDrives) { CrowdEvictsNothing(kReplicasOfANode * kBytes); }
+
+TEST_F(Causes, IdleCopiesGiveWayToPuts) {
+  BootNodes(4);
+  ReadInCrowd(OnFirstNode(Save(120)));
+  ASSERT_GT(Total(&wire::NodeStats::memory_used_bytes), 160 * kBytes);
+  Save(110);
+  EXPECT_EQ(Evictions(), 0);
+}
+
+TEST_F(Causes, AWriterThatTheNodesWithRoomHaveFailedEvictsNothing) {
+  BootNodes(5);
+  Processes empty;
+  for (size_t i = 2; i < 5; ++i) {
+    world().nodes[i].SetDraining(true);
+    empty.push_back(&world().nodes[i]);
+  }
+  RunFor(1s);
+  Save(3 * kReplicasOfANode);
+  for (size_t i = 2; i < 5; ++i) world().nodes[i].SetDraining(false);
+  RunFor(2s);
+  const uint64_t before = Evictions();
+  ASSERT_GT(before, 0);
+
+  Separate({&client()}, empty);
+  for (int i = 0; i < 10; ++i) Put(world().NewItem());
+  world().Heal();
+  Save(20);
+  EXPECT_EQ(Evictions(), before);
+}
+
+}  // namespace
+}  // namespace kvtarn::sim
