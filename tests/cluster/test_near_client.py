@@ -126,8 +126,13 @@ def test_a_full_node_has_room_for_ranks_before_their_first_restore(make_pool: Ca
     writer = pool.client(near_copies=False)
     for turn in range(20):
         writer.publish([f"{turn}-{key}" for key in KEYS], STATE)
+
+    def earned_after_a_put() -> int:
+        writer.put(uuid.uuid4().hex, bytes(MIB))  # Only Puts make a full node free any memory.
+        return pool.node_status("store-a")["near_earned_bytes"]
+
     with pool.client(share_with=uuid.uuid4().hex, shared_bytes=8 * MIB):
-        wait_until(lambda: pool.node_status("store-a")["near_earned_bytes"] == 8 * MIB, "the ranks' room")
+        wait_until(lambda: earned_after_a_put() == 8 * MIB, "the ranks' room")
     wait_until(lambda: pool.node_status("store-a")["near_earned_bytes"] == 0, "that room to be given back")
 
 

@@ -203,9 +203,16 @@ def test_under_a_quota_a_narrow_token_displaces_nothing(make_pool: MakePool) -> 
     for _ in range(20):
         restore(guest, prompt)
     assert (stat(pool, "near_earned_bytes"), missing(far(pool), others)) == (0, [])
+
+    def earns_among_puts(reader: kvtarn.Client) -> bool:
+        restore(reader, prompt)
+        save(writer, uuid.uuid4().hex, 1, MIB)
+        return stat(pool, "near_earned_bytes") > 0
+
+    writer, owner = far(pool), near(pool, namespace="guest/model")
+    assert not any(earns_among_puts(guest) for _ in range(20))
     # The same reads do earn memory for the pool's own token.
-    warm(near(pool, namespace="guest/model"), prompt)
-    assert stat(pool, "near_earned_bytes") > 0
+    wait_until(lambda: earns_among_puts(owner), "the pool's token to earn memory")
 
 
 def mapped_bytes() -> bytes:
