@@ -26,7 +26,14 @@ So near copies still cost a full pool capacity, as the manual says. Readers no l
 
 Ranks that share their fetches need room before their first restore. A full node turns them away until Puts have brought it, and they use buffers of their own meanwhile.
 
-MEASURED
+Five nodes of 64 MiB with SSDs of 192 MiB were filled, and then served 25 growing conversations, 80% sticky. One run each, side by side on four cores:
+
+| Share restored from near copies | Turns 1 to 250 | To 500 | To 750 | To 1,000 | Earned at the end | Hits |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 65% | 85% | 86% | 85% | 260 MiB | 100% |
+| After | 57% | 84% | 86% | 85% | 260 MiB | 100% |
+
+So they warm up later, and end the same. `agents` itself was not compared: on four cores it was either overloaded, or scaled down so far that neither build kept any near copies.
 
 ## Relays on a full node
 
