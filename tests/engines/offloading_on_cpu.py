@@ -53,3 +53,32 @@ class _Copies(OffloadingWorker):
             ]
         chunks = (host.chunk_ids if hasattr(host, "chunk_ids") else host.block_ids).tolist()
         return [((n // len(chunks), chunks[n % len(chunks)]), *page) for n, page in enumerate(pages)]
+
+
+class HeldOnCpu(CPUOffloadingSpec):
+    def get_worker(self, kv_caches) -> OffloadingWorker:
+        return HeldCopies(kv_caches)
+
+
+class HeldCopies(_Copies):
+    """While they are held, copies to host memory are as late as a GPU's may be: made only when awaited."""
+
+    are_held = False
+
+    def __init__(self, kv_caches) -> None:
+        super().__init__(kv_caches)
+        self._waiting: dict[int, tuple] = {}
+
+    def submit_store(self, job_id: int, device, host) -> bool:
+        self._waiting[job_id] = device, host
+        return True
+
+    def get_finished(self) -> list[TransferResult]:
+        self.wait(set() if self.are_held else set(self._waiting))
+        return super().get_finished()
+
+    def wait(self, job_ids: set[int]) -> None:
+        for job_id in job_ids & self._waiting.keys():
+            super().submit_store(job_id, *self._waiting.pop(job_id))
+
+    make_compute_wait = wait

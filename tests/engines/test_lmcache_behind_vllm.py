@@ -23,7 +23,7 @@ from harness import Valve, free_address, wait_until
 from kvtarn.engines.lmcache_vllm import GuardedLMCacheConnector
 from l2_bench import GUARD, kvtarn_adapter
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
-from vllm_server import AS_ON_A_GPU, CHUNK, Server, agree, new_prompt, running
+from vllm_server import AS_ON_A_GPU, CHUNK, Server, agree, new_prompt, plug_in, running
 
 LMCACHES_OWN = "lmcache.integration.vllm.lmcache_mp_connector"
 
@@ -459,13 +459,13 @@ def test_a_chunk_at_whose_end_no_step_ended_has_no_recurrent_state(tmp_path, mak
 
 
 @contextlib.contextmanager
-def recurrent_behind_lmcache(tmp_path, pool, weights, chunk_tokens: int, *flags: str):
+def recurrent_behind_lmcache(tmp_path, pool, weights, chunk_tokens: int, *flags: str, **variables: str):
     model = tiny_models.save(weights, tmp_path / "model")
     flags = ("--dtype=bfloat16", "--enable-prefix-caching", "--num-gpu-blocks-override=100", *flags)
     with contextlib.ExitStack() as stack:
         cache = LMCacheServer(tmp_path / "lmcache.log", kvtarn_adapter(pool), f"--chunk-size={chunk_tokens}")
         stack.enter_context(cache)
-        server = Server(model, tmp_path / "vllm.log", cache.connector(), *flags)
+        server = Server(model, tmp_path / "vllm.log", cache.connector(), *flags, **variables)
         stack.enter_context(running(server))
         yield server
 
@@ -473,7 +473,8 @@ def recurrent_behind_lmcache(tmp_path, pool, weights, chunk_tokens: int, *flags:
 def test_a_recurrent_state_from_inside_a_block_is_not_taken_for_that_at_its_end(tmp_path, make_pool):
     """With no --block-size a block is 384 tokens, and steps end on multiples of 128: the first at 640."""
     pool = make_pool(meta=1, nodes=2, memory="256MiB")
-    with recurrent_behind_lmcache(tmp_path, pool, tiny_models.build("qwen3_next"), 384) as server:
+    let_in = plug_in("steps_inside_blocks", tmp_path)
+    with recurrent_behind_lmcache(tmp_path, pool, tiny_models.build("qwen3_next"), 384, **let_in) as server:
         server.ask(document := new_prompt(1900, "document"))
         server.forget()
         question = document[:768] + new_prompt(9, "another question")

@@ -77,12 +77,14 @@ CASES = {
     # The kernel for CPUs gives the state only at the end of a step.
     "mamba": Case("granitemoehybrid", (), ("--block-size=256", "--max-num-batched-tokens=256")),
     "mamba_1": Case("jamba", (), ("--block-size=256",)),
-    "lightning_attention": Case("bailing", (), ("--block-size=256", "--mamba-block-size=256")),
+    "lightning_attention": Case(
+        "bailing", (), ("--block-size=256", "--mamba-block-size=256", *test_vllm_models.MLA[1:])
+    ),
     "sparse_indexer": Case("deepseek_v32", (), test_vllm_models.MLA[1:]),
     "sparse_indexer_on_two_ranks": Case("deepseek_v32", (TP2,), test_vllm_models.MLA[1:]),
     "short_convolutions": Case("lfm2", (), ("--block-size=256", *test_vllm_models.MLA[1:])),
     "short_convolutions_on_two_ranks": Case("lfm2", (TP2,), ("--block-size=256", *test_vllm_models.MLA[1:])),
-    "mistral_large_4": Case("mistral_large_4", (), (DRAWN,)),
+    "mistral_large_4": Case("mistral_large_4", (), (DRAWN, *test_vllm_models.MLA[1:])),
     "minimax_m3_on_two_ranks": Case("minimax_m3", (), (DRAWN, TP2)),
     "deepseek_v4": Case("deepseek_v4", (), V4, hit=3072, **WINDOWS_EXACTLY),
     "deepseek_v4_on_two_ranks": Case("deepseek_v4", (), (*V4, TP2), hit=3072, **WINDOWS_EXACTLY),

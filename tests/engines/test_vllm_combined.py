@@ -8,7 +8,7 @@ import vllm
 from harness import free_address
 from kvtarn.engines.vllm._combined import check_connectors
 from vllm.config import KVTransferConfig
-from vllm_server import CHUNK, Answer, Server, agree, connector, new_prompt, running
+from vllm_server import CHUNK, Answer, Server, agree, connector, new_prompt, plug_in, running
 
 IS_OLD = vllm.__version__.startswith("0.32.")
 FLAGS = ("--dtype=float32", f"--kv-cache-memory-bytes={4200 * 3 * 2 * 128 * 4}")
@@ -116,7 +116,9 @@ def test_offloading_brings_back_no_recurrent_state_from_inside_a_block(shared_po
     offloading = OFFLOADING | {"kv_connector_extra_config": OFFLOADING["kv_connector_extra_config"].copy()}
     offloading["kv_connector_extra_config"]["cpu_bytes_to_use"] = 200 << 20
     settings = combined(offloading, connector(shared_pool.address, wait_for_saves=True))
-    with Server(folder, tmp_path / "log", settings, *flags) as server:
+    with Server(
+        folder, tmp_path / "log", settings, *flags, **plug_in("steps_inside_blocks", tmp_path)
+    ) as server:
         if not server.starts():
             assert IS_OLD and "recurrent layers beside OffloadingConnector" in server.log.read_text()
             return

@@ -9,7 +9,7 @@ import restore_prefix as example
 import tiny_models
 import vllm
 from harness import wait_until
-from vllm_server import BLOCK, CHUNK, Answer, Server, agree, connector, new_prompt, running
+from vllm_server import BLOCK, CHUNK, Answer, Server, agree, connector, new_prompt, plug_in, running
 
 # The tests count the pool's objects, so it must evict none. Together they put over 500 MiB on each node.
 NODE_MEMORY = "1GiB"
@@ -190,9 +190,10 @@ def test_two_ranks_in_bfloat16_answer_bit_for_bit_as_from_their_own_cache(tmp_pa
 @pytest.mark.parametrize("model", ["gemma3_text", "qwen3_next"])
 def test_a_hybrid_model_keeps_all_its_own_cache(model, tmp_path, shared_pool):
     folder = tiny_models.save(tiny_models.build(model), tmp_path / "model")
+    flags = BLOCKS if model == "qwen3_next" else ()
     with running(
-        Server(folder, tmp_path / "with.log", connector(shared_pool.address)),
-        Server(folder, tmp_path / "without.log", None),
+        Server(folder, tmp_path / "with.log", connector(shared_pool.address), *flags),
+        Server(folder, tmp_path / "without.log", None, *flags),
     ) as (connected, alone):
         assert connected.cache_tokens() == alone.cache_tokens()
 
@@ -201,7 +202,8 @@ def test_a_recurrent_state_from_inside_a_block_is_not_built_upon(tmp_path, share
     """Without BLOCKS, on 0.32, a step ends at 640, and vLLM caches its state as that at 768."""
     folder = tiny_models.save(tiny_models.build("qwen3_next"), tmp_path / "model")
     flags = "--dtype=bfloat16", "--enable-prefix-caching", "--num-gpu-blocks-override=100"
-    with running(Server(folder, tmp_path / "log", connector(shared_pool.address), *flags)) as (server,):
+    settings, let_in = connector(shared_pool.address), plug_in("steps_inside_blocks", tmp_path)
+    with running(Server(folder, tmp_path / "log", settings, *flags, **let_in)) as (server,):
         turns, before = new_prompt(4 * 384 + 9, "two turns"), shared_pool.status()["objects"]
         server.ask(turns[:1000])
         server.ask(turns)
@@ -253,6 +255,7 @@ def test_longrope_servers_of_different_lengths_share_nothing(tmp_path, shared_po
     ("model", "flags", "policy", "message"),
     [
         ("qwen3_next", ["--no-enable-prefix-caching"], "recompute", "add --enable-prefix-caching"),
+        *[("qwen3_next", ["--enable-prefix-caching"], "recompute", "add --block-size 384")] * IS_OLD,
         ("mistral", [], "fail", 'add "kv_load_failure_policy": "recompute"'),
     ],
 )

@@ -102,6 +102,15 @@ def test_phimoe_is_refused_where_its_scale_would_follow_the_batch(tmp_path: Path
     check_model(configured(model, model_impl="transformers", max_model_len=1024), [])
 
 
+@pytest.mark.parametrize("kind", ["deepseek_v2", "lfm2"])
+def test_a_model_that_the_cpus_rope_kernel_gets_wrong_is_refused_with_it(tmp_path: Path, kind: str) -> None:
+    model = tiny_models.save(tiny_models.build(kind), tmp_path / "model")
+    with pytest.raises(ValueError, match="kvtarn.*RoPE kernel for CPUs"):
+        check_model(configured(model, enable_prefix_caching=True), [])
+    plain = {"custom_ops": ["none"]}
+    check_model(configured(model, enable_prefix_caching=True, compilation_config=plain), [])
+
+
 def test_a_server_restores_a_prompt_until_its_model_is_edited(tmp_path: Path, shared_pool: Pool) -> None:
     model, prompt = new_llama(tmp_path / "model"), new_prompt(1030, "edited")
     settings = connector(

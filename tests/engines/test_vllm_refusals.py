@@ -128,7 +128,10 @@ def test_a_server_that_prunes_videos_is_refused(running_engine, llama):
 
 
 def test_with_recurrent_layers_only_a_server_that_does_not_save_may_schedule_by_priority(llama):
-    config, groups = configured(llama, scheduling_policy="priority"), [Group(Keeps.STATE, 128, {})]
+    config, groups = (
+        configured(llama, scheduling_policy="priority", block_size=128),
+        [Group(Keeps.STATE, 128, {})],
+    )
     config.cache_config.mamba_cache_mode = "align"
     with pytest.raises(ValueError, match="kvtarn.*schedules by priority"):
         check_supported(config, groups)

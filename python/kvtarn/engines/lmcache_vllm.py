@@ -44,6 +44,7 @@ from kvtarn.engines.vllm._adapters import confine_adapters
 from kvtarn.engines.vllm._checksums import copied_weights
 from kvtarn.engines.vllm._first_steps import watch_first_steps
 from kvtarn.engines.vllm._reuse import (
+    check_block_size,
     check_layers,
     check_model,
     check_recurrent_blocks,
@@ -97,9 +98,10 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
             self._is_alone = _count_connectors(get_current_vllm_config().kv_transfer_config) == 1
         else:
             engine = held_by_callers(EngineCore)[0]
+            recurrent = [self._group_tokens_per_block[group] for group in self._recurrent_groups]
+            check_block_size(engine.vllm_config, recurrent)
             check_recurrent_blocks(
-                (self._group_tokens_per_block[group] for group in self._recurrent_groups),
-                resolve_kv_cache_block_sizes(kv_cache_config, engine.vllm_config)[1],
+                recurrent, resolve_kv_cache_block_sizes(kv_cache_config, engine.vllm_config)[1]
             )
             # Not in `vllm_config`, which under MultiConnector is a copy that the scheduler does not read.
             engine.vllm_config.kv_transfer_config.kv_load_failure_policy = "recompute"

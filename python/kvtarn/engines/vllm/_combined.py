@@ -13,7 +13,9 @@ from vllm.distributed.kv_transfer.kv_connector.v1.multi_connector import MultiCo
 
 NAME = "KvtarnConnector"
 # The connectors that have been run beside this one, by class. None of them lets a step run on a load that may
-# yet be reported as failed. One that does would have us save that step's state, which is nonsense.
+# yet be reported as failed. One that does would have us save that step's state, which is nonsense. Nor may
+# one still be reading a block that vLLM has given to a load of ours. NIXL has vLLM hold its blocks.
+# Offloading finishes its copy before our load begins, if it knows of that: see `note_overwritten`.
 _KNOWN_CONNECTORS = ("NixlPullConnector", "OffloadingConnector")
 _NEED_A_HANDSHAKE = ("NixlPullConnector",)
 
@@ -52,6 +54,24 @@ def prefer_longest_hit(outermost: Any) -> None:
         return hits[chosen]
 
     outermost.get_num_new_matched_tokens = longest_hit
+
+
+def note_overwritten(outermost: Any, blocks: tuple[list[int], ...]) -> None:
+    """Tells offloading that a load of ours is about to write these blocks.
+
+    1. A request ends, and vLLM frees its blocks while offloading has yet to copy them out.
+    2. vLLM gives them to a request that waits for our load.
+    3. Offloading finishes a copy first only if it has heard that a block was given out again. In vLLM 0.32 it
+       hears that of computed blocks, and of its own loads.
+
+    It would keep the loaded state under the first request's hashes, and we would save that at its next hit.
+    """
+    if not vllm.__version__.startswith("0.32."):
+        return
+    for other in getattr(outermost, "_connectors", ()):
+        if type(other).__name__ == "OffloadingConnector":
+            given_out = other.connector_scheduler._current_batch_allocated_block_ids
+            given_out.update(block for group in blocks for block in group if block != 0)  # 0 is no block.
 
 
 def check_connectors(outermost: KVTransferConfig, *, is_recurrent: bool) -> None:

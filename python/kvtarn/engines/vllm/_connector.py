@@ -86,7 +86,8 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         stages = self._vllm_config.parallel_config.pipeline_parallel_size
         self._remote = RemoteWorkers(core.model_executor, stages)
         watch_preemptions(core.scheduler)
-        _combined.prefer_longest_hit(core.scheduler.connector)
+        self._outermost = core.scheduler.connector
+        _combined.prefer_longest_hit(self._outermost)
         shares = [share for _, share in sorted(metadata.items())]
         layout = layout_of(self._groups, self._kv_cache_manager, self._settings.chunk_tokens)
         recurrent = (group.block_tokens for group in self._groups if group.keeps is Keeps.STATE)
@@ -131,6 +132,8 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
     def update_state_after_alloc(
         self, request: Request, blocks: KVCacheBlocks, num_external_tokens: int
     ) -> None:
+        if num_external_tokens > 0:
+            _combined.note_overwritten(self._outermost, blocks.get_block_ids())
         self._planner.admit(request, blocks.get_block_ids(), num_external_tokens)
         self._witness.admit(self._planner.visit(request))
 

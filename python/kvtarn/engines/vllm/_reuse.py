@@ -101,6 +101,7 @@ def check_model(config: VllmConfig, harmless: Sequence[str]) -> None:
     if config.parallel_config.worker_extension_cls and not _is_among(extension, harmless):
         _refuse(f'has a worker extension. If that never changes the weights, add "{extension}" to "harmless"')
     _check_rope(model)
+    _check_rope_kernel(config)
 
 
 def check_scheduler(config: VllmConfig) -> None:
@@ -131,6 +132,20 @@ def _check_rope(model: ModelConfig) -> None:
         _refuse(reason)
 
 
+def _check_rope_kernel(config: VllmConfig) -> None:
+    """The one for CPUs computes wrong keys for latent attention and for LFM2. DeepSeek-V4 does not use it."""
+    kind = config.model_config.hf_text_config.model_type
+    is_affected = kind.startswith("lfm2") or (
+        config.model_config.use_mla and not kind.startswith("deepseek_v4")
+    )
+    on_cpu = config.device_config.device_type == "cpu"
+    if on_cpu and is_affected and config.compilation_config.is_custom_op_enabled("rotary_embedding"):
+        _refuse(
+            "computes wrong state with vLLM's RoPE kernel for CPUs. Add --compilation-config "
+            """'{"custom_ops": ["none"]}'"""
+        )
+
+
 def _is_plain(model: ModelConfig) -> bool:
     """Whether prefix caching, if it is off, cannot be off on this model's account.
 
@@ -158,6 +173,22 @@ def check_layers(layers: Iterable[Any], *, behind_lmcache: bool = False) -> None
         # A plug-in's layer may have the name or the base class of one of vLLM's, and keep other state.
         if not (causal and module.startswith("vllm.")):
             _refuse(f"has a layer that is not causal, or {untested}")
+
+
+def check_block_size(config: VllmConfig, recurrent_block_tokens: Sequence[int]) -> None:
+    if recurrent_block_tokens and _forgets_block_size(config):
+        raise ValueError(
+            f"kvtarn: add --block-size {recurrent_block_tokens[0]}, or this server caches a recurrent state "
+            "from inside a block as that of its end"
+        )
+
+
+def _forgets_block_size(config: VllmConfig) -> bool:
+    """On a CPU, 0.32 forgets the size that it chose, and then ends steps inside blocks."""
+    on_cpu = config.device_config.device_type == "cpu"
+    return (
+        on_cpu and vllm.__version__.startswith("0.32.") and not config.cache_config.user_specified_block_size
+    )
 
 
 def check_recurrent_blocks(block_tokens: Iterable[int], hash_tokens: int) -> None:

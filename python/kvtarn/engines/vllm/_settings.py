@@ -14,7 +14,7 @@ from kvtarn.engines._cache import Settings
 from kvtarn.engines._parts import Group, Keeps, Layout
 from kvtarn.engines.vllm._layout import refuse
 from kvtarn.engines.vllm._plan import Share
-from kvtarn.engines.vllm._reuse import check_scheduler
+from kvtarn.engines.vllm._reuse import check_block_size, check_scheduler
 
 _EXECUTORS = ("uni", "mp", "ray")
 _WORKERS = ("vllm.v1.worker.gpu_worker.Worker", "vllm.v1.worker.cpu_worker.CPUWorker")
@@ -71,15 +71,7 @@ def check_supported(config: VllmConfig, groups: list[Group]) -> None:
     )
     if states and not keeps_states:
         raise ValueError("kvtarn: add --enable-prefix-caching, or vLLM keeps no recurrent state to save")
-    # On a CPU, 0.32 forgets the block size that it chose, and ends steps inside blocks. In a pipeline the
-    # next step then puts back into vLLM's cache what `evict_false_states` took out, and no connector is told.
-    forgets = vllm.__version__.startswith("0.32.") and config.device_config.device_type == "cpu"
-    is_pipeline = config.parallel_config.pipeline_parallel_size > 1
-    if states and is_pipeline and forgets and not cache.user_specified_block_size:
-        raise ValueError(
-            f"kvtarn: add --block-size {states[0].block_tokens}, or this pipeline caches a recurrent state "
-            "from inside a block as that of its end"
-        )
+    check_block_size(config, [group.block_tokens for group in states])
     if states and config.scheduler_config.policy != "fcfs" and config.kv_transfer_config.is_kv_producer:
         raise ValueError(
             "kvtarn cannot save the recurrent states of a server that schedules by priority. vLLM may take "
@@ -203,6 +195,10 @@ def namespace(settings: VllmSettings, config: VllmConfig, layout: Layout, shares
     }
     if config.speculative_config is not None and config.speculative_config.method == "ngram":
         everything["speculative_config"] = None  # It guesses from the tokens, and keeps no state.
+    if vllm.__version__.startswith("0.32."):
+        # Without this fact, the pool may hold one prompt's state under another's keys. A server with
+        # offloading has the namespace of one without.
+        everything["offloading"] = "hears of loads"
     model, facts = _model_and_facts(settings, config, everything)
     if built := _identity.merged([share.built for share in shares]):
         facts = {name: text for name, text in facts.items() if not name.startswith(_BUILT)} | built
