@@ -17,7 +17,7 @@ In Hugging Face's cache the engine downloads as it starts, so there a blob count
 
 **What is left.**
 
-- LMCache with `trust_engine` cannot see its engine, and goes by its own start. If it restarts after an edit and the engine does not, it is wrong. Nothing tells that from a restart of both, so the test is expected to fail.
+- LMCache with `trust_engine` cannot see its engine, and goes by its own start. If it restarts after an edit and the engine does not, it is wrong. [That was mended later](trusted-engine-outlives-edit.md).
 - A file server whose clock is behind hides an edit for that long after the start. One that is ahead costs a freshly copied model its sharing until a restart.
 - In Hugging Face's cache, a branch that moves to a commit that was already there is not seen. Its weights would be others too, which only `revision` names.
 

@@ -3,15 +3,19 @@
 import contextlib
 import importlib
 import json
+import re
 import select
 import uuid
 from collections.abc import Callable
+from pathlib import Path
+from unittest import mock
 
 import huggingface_hub
 import pytest
 import tiny_models
 import torch
 from harness import all_paused, all_stopped, wait_until
+from kvtarn.engines._cache import log
 from kvtarn.engines._identity import NO_SEAL, SEAL_MARK
 from kvtarn.engines.lmcache import KvtarnConnector
 from l2_bench import GUARDED, bench, kvtarn_adapter
@@ -65,6 +69,14 @@ def new_adapter(shared_pool):
     yield make
     for adapter in made:
         adapter.l2.close()
+
+
+def vouch_for(given: dict, model: Path) -> None:
+    """As the guide says: the digest of the model's files comes from the log."""
+    given["adapter_params"]["trust_engine"] = True
+    with contextlib.closing((adapter := Adapter(given)).l2), mock.patch.object(log, "error") as error:
+        assert adapter.lookup([ObjectKey(chunk_hash=bytes(32), model_name=str(model), kv_rank=0)]) == [False]
+    given["adapter_params"]["trust_engine"] = re.findall(r'add "(\w+)"', str(error.call_args.args[1]))
 
 
 def objects(count: int, size: int = SIZE):
@@ -254,7 +266,7 @@ def test_rope_that_may_follow_the_batch_is_shared_only_behind_the_guard(shared_p
     config = {"architectures": ["LlamaForCausalLM"], "text_config": {"rope_scaling": {"type": kind}}}
     (tmp_path / "config.json").write_text(json.dumps(config))
     _server, given = MPServerConfig(), kvtarn_adapter(shared_pool)
-    given["adapter_params"]["trust_engine"] = True
+    vouch_for(given, tmp_path)
     keys = [ObjectKey(chunk_hash=bytes(32), model_name=f"{tmp_path}{seal}", kv_rank=0)]
     adapter = Adapter(given)
     with contextlib.closing(adapter.l2):
@@ -277,6 +289,8 @@ def test_keys_without_a_seal_are_shared_only_on_the_operators_word(
     tiny_models.config_of("llama", architectures=["LlamaForCausalLM"]).save_pretrained(tmp_path)
     _server, given = MPServerConfig(), kvtarn_adapter(shared_pool)
     given["adapter_params"] |= settings
+    if settings.get("trust_engine"):
+        vouch_for(given, tmp_path)
     keys = [ObjectKey(chunk_hash=bytes(32), model_name=f"{tmp_path}{seal}", kv_rank=0)]
     with contextlib.closing((adapter := Adapter(given)).l2):
         assert [adapter.store(keys, objects(1))] == adapter.lookup(keys) == [is_shared]

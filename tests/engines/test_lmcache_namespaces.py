@@ -12,7 +12,7 @@ from kvtarn.engines._identity import logged_facts
 from l2_bench import kvtarn_adapter
 from lmcache.v1.distributed.api import ObjectKey
 from lmcache.v1.multiprocess.config import MPServerConfig
-from test_lmcache import Adapter, objects
+from test_lmcache import Adapter, objects, vouch_for
 from test_lmcache_behind_vllm import LMCacheServer
 from vllm_server import AS_ON_A_GPU, Server, agree, new_prompt, running
 
@@ -29,7 +29,7 @@ def test_without_a_guard_an_edit_separates_servers_and_ends_the_sharing_of_one_t
     edit(scales, scale=1)
     engine = f"sglang serve {model} --speculative-draft-model-path {draft} --quantization-param-path={scales}"
     _server, given = MPServerConfig(), kvtarn_adapter(shared_pool, engine=engine)
-    given["adapter_params"]["trust_engine"] = True
+    vouch_for(given, model)
     old, new = ([ObjectKey(chunk_hash=bytes([n]) * 32, model_name=str(model), kv_rank=0)] for n in range(2))
     first, second, still_starting = adapters = [Adapter(given) for _ in range(3)]
     with contextlib.ExitStack() as stack:
@@ -37,25 +37,27 @@ def test_without_a_guard_an_edit_separates_servers_and_ends_the_sharing_of_one_t
             stack.callback(adapter.l2.close)
         assert first.store(old, objects(1)) and second.lookup(old) == [True]
         edit_later(tmp_path / file, rms_norm_eps=1e-3)
+        vouch_for(given, model)
         stack.callback((third := Adapter(given)).l2.close)
         assert not still_starting.store(new, objects(1))
         assert first.lookup(old) == third.lookup(old) == [False]
         assert not first.store(new, objects(1)) and third.store(new, objects(1))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="nothing says when such an engine read its files"
-)
 def test_without_a_guard_an_engine_from_before_an_edit_shares_nothing_through_a_newer_server(
     shared_pool: Pool, tmp_path: Path
 ) -> None:
     model = new_llama(tmp_path / "model")
     _server, given = MPServerConfig(), kvtarn_adapter(shared_pool, engine=f"sglang serve {model}")
-    given["adapter_params"]["trust_engine"] = True
+    vouch_for(given, model)
     of_running_engine = [ObjectKey(chunk_hash=bytes(32), model_name=str(model), kv_rank=0)]
+    with contextlib.closing((before := Adapter(given)).l2):
+        assert before.store(of_running_engine, objects(1))
     edit(model / "config.json", rms_norm_eps=1e-3)
-    with contextlib.closing((restarted := Adapter(given)).l2):
-        assert not restarted.store(of_running_engine, objects(1))
+    for trusted in (given["adapter_params"]["trust_engine"], True):
+        given["adapter_params"]["trust_engine"] = trusted
+        with contextlib.closing((restarted := Adapter(given)).l2):
+            assert not restarted.store(of_running_engine, objects(1))
 
 
 def test_an_engine_restores_a_prompt_under_a_seal_that_names_its_models_files(

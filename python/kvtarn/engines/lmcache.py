@@ -16,7 +16,7 @@ import platform
 import re
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Any
@@ -111,7 +111,9 @@ class LMCacheSettings(Settings):
     # lets an engine with no guard, such as SGLang, use the pool; the gain was not measured. Off, since other
     # servers answer wrongly if that word is untrue. Turn it on only for such an engine, whose weights never
     # change while it runs. See journal/bugs/lmcache-believes-engine.md.
-    trust_engine: bool = False
+    # Nothing here can tell which files such an engine has read. So that word is a list of their digests, one
+    # for each model, and any other files share nothing. True vouches for none, and has the digests logged.
+    trust_engine: bool | Sequence[str] = False
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -119,8 +121,10 @@ class LMCacheSettings(Settings):
             raise ValueError(
                 "kvtarn: engine must be the version and the whole command line of vLLM or SGLang"
             )
-        if type(self.trust_engine) is not bool:
-            raise ValueError("kvtarn: trust_engine must be true or false")
+        trusted = self.trust_engine
+        is_list = isinstance(trusted, list | tuple) and all(isinstance(digest, str) for digest in trusted)
+        if type(trusted) is not bool and not is_list:
+            raise ValueError("kvtarn: trust_engine must be true, false or a list of digests")
         if re.search(r"[$`]", self.engine):
             raise ValueError("kvtarn: the flags in a variable cannot be seen. Give them in engine instead")
         if re.search(r"is.causal|non.causal|bidirectional|\bdllm", self.engine):
@@ -173,7 +177,7 @@ class KvtarnConnector:
         self._cache = Cache(settings, namespace, self._completions)
         self._lock = threading.Lock()
         self._ids = itertools.count()
-        self._first_files: dict[str, str] = {}  # For each model that has no seal.
+        self._first_files: dict[str, str] = {}  # The digest for each model that has no seal.
         self._started_at = time.time()
         self._batches: dict[Call[Any], _Batch] = {}
         self._tally = Exported("lmcache_kvtarn_")
@@ -247,6 +251,13 @@ class KvtarnConnector:
                     f"the files of {model} have changed, and it is not known which its engine has read, so "
                     "its state is not shared. Restart the engine and LMCache's server"
                 )
+            trusted = self._settings.trust_engine
+            if not seal and (isinstance(trusted, bool) or self._first_files[model] not in trusted):
+                return LookupError(
+                    f"it is not known which files of {model} its engine has read, so its state is not "
+                    "shared. If the engine has started since their last edit, "
+                    f'add "{self._first_files[model]}" to the list in trust_engine'
+                )
             is_guarded = bool(seal) and "sglang" not in self._settings.engine.lower()
             is_vouched_for = any(fnmatchcase(f"model.{model}", one) for one in self._settings.harmless)
             if not is_vouched_for and (reason := _doubt_about(model, is_guarded=is_guarded)):
@@ -263,7 +274,8 @@ class KvtarnConnector:
 
         def files(since: float) -> str:
             named = {"files": _files.of_words(words, since)}
-            return json.dumps(_identity.facts_of(named, self._settings.harmless), sort_keys=True)
+            facts = json.dumps(_identity.facts_of(named, self._settings.harmless), sort_keys=True)
+            return hashlib.sha256(facts.encode()).hexdigest()[:32]
 
         if model not in self._first_files:  # Its engine has been starting since this server did, at most.
             self._first_files[model] = files(self._started_at)
