@@ -6,23 +6,36 @@ Each caller's token is tried on the pool as a client's own, so the pool alone de
 import argparse
 import collections
 import contextlib
+import dataclasses
+import http.client
+import itertools
 import json
 import os
 import socket
 import threading
-from collections.abc import Callable, Hashable
+import time
+from collections.abc import Callable, Hashable, Iterator
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 from kvtarn import MAX_KEYS_PER_CALL, Client, ReadResult, Rejected
 from kvtarn.engines.keys import VllmKeys
 
 # The most keys of one call fit, in hex and at their longest.
 _MOST_BODY_BYTES = 20 << 20
+_MOST_BYTES_OF_ALL_BODIES = 2 * _MOST_BODY_BYTES
+_MOST_HEADER_BYTES = 64 << 10
+_MOST_BRACKETS = 4096  # A request needs four. Each takes thirty times its size once it is parsed.
+_MOST_HASHES = 16 * MAX_KEYS_PER_CALL
+_MOST_HASH_BYTES = 64
+_MOST_SUFFIX_BYTES = 256
 _MOST_CLIENTS = 64
+_MOST_UNTRIED_CLIENTS = 8
 _MOST_CONNECTIONS = 256
 _IDLE_S = 60
+# The pool says this only to a caller who has proved that its token is one of the pool's.
+_OUT_OF_SCOPE = "this token is not for that namespace"
 
 
 class _Refusal(Exception):
@@ -33,7 +46,12 @@ class _Refusal(Exception):
 
 class _Question(NamedTuple):
     namespace: str
-    chunks: list[list[bytes]]  # The keys of each. One stands for the rest in a probe.
+    chunks: list[bytes]
+    suffixes: list[bytes]  # A chunk has a key for each. The first stands for the rest in a probe.
+
+    def keys(self, chunks: int) -> list[bytes]:
+        every = (chunk + suffix for chunk in self.chunks[:chunks] for suffix in self.suffixes)
+        return list(itertools.islice(every, MAX_KEYS_PER_CALL))
 
 
 def _check(keys: VllmKeys, cache_salt: object) -> None:
@@ -48,56 +66,98 @@ def _check(keys: VllmKeys, cache_salt: object) -> None:
         raise TypeError("cache_salt must be a string")
 
 
+def _about_prompt(keys: VllmKeys, tokens: object, cache_salt: Any) -> _Question:
+    if not isinstance(tokens, list) or not all(type(token) is int for token in tokens):
+        raise TypeError("tokens must be a list of whole numbers")
+    _check(keys, cache_salt)
+    if len(tokens) // keys.chunk_tokens > MAX_KEYS_PER_CALL or len(tokens) // keys.hash_tokens > _MOST_HASHES:
+        raise ValueError(f"a prompt has at most {MAX_KEYS_PER_CALL} chunks and {_MOST_HASHES} hashes")
+    if len(keys.first_hash) > 2 * _MOST_HASH_BYTES:
+        raise ValueError(f"first_hash has at most {_MOST_HASH_BYTES} bytes")
+    if len(keys.suffixes) > MAX_KEYS_PER_CALL or max(map(len, keys.suffixes)) > 2 * _MOST_SUFFIX_BYTES:
+        raise ValueError(f"give at most {MAX_KEYS_PER_CALL} suffixes, of at most {_MOST_SUFFIX_BYTES} bytes")
+    chunks = dataclasses.replace(keys, suffixes=[""]).of_prompt(tokens, cache_salt)
+    return _Question(keys.namespace, [chunk for (chunk,) in chunks], list(map(bytes.fromhex, keys.suffixes)))
+
+
 def _parse(body: bytes) -> _Question:
     try:
+        if body.count(b"[") + body.count(b"{") > _MOST_BRACKETS:
+            raise ValueError("it has too many brackets")
         fields = json.loads(body)
         if isinstance(fields, dict) and fields.keys() == {"namespace", "keys"}:
             if not isinstance(fields["namespace"], str) or not isinstance(fields["keys"], list):
                 raise TypeError("the namespace must be a string, and keys a list")
-            return _Question(fields["namespace"], [[bytes.fromhex(key)] for key in fields["keys"]])
+            if len(fields["keys"]) > MAX_KEYS_PER_CALL:
+                raise ValueError(f"give at most {MAX_KEYS_PER_CALL} keys")
+            return _Question(fields["namespace"], list(map(bytes.fromhex, fields["keys"])), [b""])
         if isinstance(fields, dict) and fields.keys() - {"cache_salt"} == {"vllm", "tokens"}:
-            tokens, keys = fields["tokens"], VllmKeys(**fields["vllm"])
-            if not isinstance(tokens, list) or not all(type(token) is int for token in tokens):
-                raise TypeError("tokens must be a list of whole numbers")
-            _check(keys, fields.get("cache_salt"))
-            if len(tokens) // keys.chunk_tokens * len(keys.suffixes) > 64 * MAX_KEYS_PER_CALL:
-                raise ValueError("the prompt has too many keys")
-            return _Question(keys.namespace, keys.of_prompt(tokens, fields.get("cache_salt")))
+            return _about_prompt(VllmKeys(**fields["vllm"]), fields["tokens"], fields.get("cache_salt"))
     except (TypeError, ValueError, ArithmeticError, ImportError, RecursionError) as error:
         raise _Refusal(HTTPStatus.BAD_REQUEST, f"cannot read the request: {error}") from None
     raise _Refusal(HTTPStatus.BAD_REQUEST, 'give {"namespace", "keys"}, or {"vllm", "tokens"}')
 
 
+class _Latest:
+    """Keeps the values of so many names, and drops the least recently used."""
+
+    def __init__(self, most: int) -> None:
+        self._lock, self._most = threading.Lock(), most
+        self._values: collections.OrderedDict[Hashable, Any] = collections.OrderedDict()
+
+    def get(self, name: Hashable) -> Any:
+        with self._lock:
+            return self._values.get(name)
+
+    def keep(self, name: Hashable, value: Any) -> Any:
+        """Gives the one that it keeps, which may be from before."""
+        with self._lock:
+            value = self._values.setdefault(name, value)
+            self._values.move_to_end(name)
+            if len(self._values) > self._most:
+                self._values.popitem(last=False)
+            return value
+
+    def drop(self, name: Hashable) -> None:
+        with self._lock:
+            self._values.pop(name, None)
+
+
 class _Clients:
-    """The latest that the pool has accepted. One that is dropped closes when its last call has ended."""
+    """The latest that the pool has accepted. One that is dropped closes when its last call has ended.
+
+    A new one may need longer to find the pool than a probe waits, so a few of those are kept too.
+    """
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._clients: collections.OrderedDict[Hashable, Client] = collections.OrderedDict()
+        self._accepted, self._untried = _Latest(_MOST_CLIENTS), _Latest(_MOST_UNTRIED_CLIENTS)
 
     def probe(
         self, name: Hashable, make: Callable[[], Client], keys: list[bytes], timeout: float
     ) -> tuple[Client, ReadResult]:
-        with self._lock:
-            known = self._clients.get(name)
-        client = known or make()
+        client = self._accepted.get(name) or self._untried.keep(name, self._untried.get(name) or make())
         try:
             result = client.probe(keys, timeout=timeout)
         except Rejected:
-            with self._lock:
-                self._clients.pop(name, None)
+            self._accepted.drop(name)
+            self._untried.drop(name)
             raise
-        with self._lock:
-            if _is_answer(result):
-                client = self._clients.setdefault(name, client)
-                self._clients.move_to_end(name)
-            if len(self._clients) > _MOST_CLIENTS:
-                self._clients.popitem(last=False)
+        if _is_answer(result):
+            client = self._accepted.keep(name, client)
+            self._untried.drop(name)
         return client, result
 
 
 def _is_answer(result: ReadResult) -> bool:
     return result.count > 0 or result.stopped_by == "miss"
+
+
+def _refusal_of(token: str | None, error: Rejected) -> _Refusal:
+    return _Refusal(HTTPStatus.FORBIDDEN if token else HTTPStatus.UNAUTHORIZED, str(error))
+
+
+def _report(found: ReadResult) -> dict[str, Any]:
+    return {"count": found.count, "in_memory": found.in_memory, "stopped_by": found.stopped_by}
 
 
 class _Server(ThreadingHTTPServer):
@@ -106,6 +166,8 @@ class _Server(ThreadingHTTPServer):
     def __init__(self, flags: argparse.Namespace) -> None:
         self._flags = flags
         self._callers, self._own = _Clients(), _Clients()
+        self._tokens = _Latest(_MOST_CLIENTS)  # Those that have proved to be the pool's.
+        self._room, self._room_lock = _MOST_BYTES_OF_ALL_BODIES, threading.Condition()
         self._places = threading.Semaphore(_MOST_CONNECTIONS)
         self.own_client("default").close()  # A bad setting shows at once.
         host, _, port = flags.listen.rpartition(":")
@@ -125,31 +187,61 @@ class _Server(ThreadingHTTPServer):
             local_node=self._flags.local_node,
         )
 
-    def answer(self, path: str, token: str | None, question: _Question) -> dict[str, Any]:
-        namespace, chunks = question
-        keys, timeout = [chunk[0] for chunk in chunks], self._flags.timeout
-
+    def _probe_as(self, token: str | None, namespace: str, keys: list[bytes], timeout: float) -> ReadResult:
         def connect() -> Client:
             tls_dir = os.environ.get("KVTARN_TLS_DIR")
             return Client(
                 self._flags.address, namespace, token=token, tls_dir=tls_dir, threads=1, near_copies=False
             )
 
-        if not keys:
+        try:
+            return self._callers.probe((token, namespace), connect, keys, timeout)[1]
+        except Rejected as error:
+            if _OUT_OF_SCOPE not in str(error):
+                self._tokens.drop(token)
+            raise
+
+    def check_token(self, token: str | None) -> ReadResult | None:
+        """Raises unless it is one of the pool's, for whichever namespace. If the pool is silent, says how."""
+        if not self._tokens.get(token):
+            try:
+                if not _is_answer(found := self._probe_as(token, "default", [b"any"], self._flags.timeout)):
+                    return found
+            except Rejected as error:
+                if _OUT_OF_SCOPE not in str(error):
+                    raise _refusal_of(token, error) from None
+        self._tokens.keep(token, True)
+        return None
+
+    @contextlib.contextmanager
+    def room_for(self, body_bytes: int) -> Iterator[None]:
+        with self._room_lock:
+            if not self._room_lock.wait_for(lambda: self._room >= body_bytes, self._flags.timeout):
+                raise _Refusal(HTTPStatus.SERVICE_UNAVAILABLE, "too many large requests are under way")
+            self._room -= body_bytes
+        try:
+            yield
+        finally:
+            with self._room_lock:
+                self._room += body_bytes
+                self._room_lock.notify_all()
+
+    def answer(self, path: str, token: str | None, question: _Question, spent_s: float) -> dict[str, Any]:
+        namespace, timeout = question.namespace, max(self._flags.timeout - spent_s, 0.001)
+        if not (keys := [chunk + question.suffixes[0] for chunk in question.chunks]):
             return {"count": 0, "in_memory": 0, "stopped_by": None}
         try:
-            _, found = self._callers.probe((token, namespace), connect, keys, timeout)
+            found = self._probe_as(token, namespace, keys, timeout)
         except Rejected as error:
-            raise _Refusal(HTTPStatus.FORBIDDEN if token else HTTPStatus.UNAUTHORIZED, str(error)) from None
+            raise _refusal_of(token, error) from None
         # Only what the caller's own token has found is fetched.
         if path == "/prefetch" and found.count > 0:
-            wanted = [key for chunk in chunks[: found.count] for key in chunk][:MAX_KEYS_PER_CALL]
             try:
                 own, _ = self._own.probe(namespace, lambda: self.own_client(namespace), keys[:1], timeout)
             except Rejected as error:
                 raise _Refusal(HTTPStatus.BAD_GATEWAY, f"this server's own token: {error}") from None
-            own.prefetch(wanted, near=True)
-        return {"count": found.count, "in_memory": found.in_memory, "stopped_by": found.stopped_by}
+            own.prefetch(question.keys(found.count), near=True)
+        return _report(found)
 
     def verify_request(self, request: Any, client_address: Any) -> bool:
         return self._places.acquire(blocking=False)
@@ -159,6 +251,18 @@ class _Server(ThreadingHTTPServer):
             super().process_request_thread(request, client_address)
         finally:
             self._places.release()
+
+
+class _Headers:
+    def __init__(self, stream: Any) -> None:
+        self._stream, self._left = stream, _MOST_HEADER_BYTES
+
+    def readline(self, most: int) -> bytes:
+        line: bytes = self._stream.readline(min(most, self._left + 1))
+        self._left -= len(line)
+        if self._left < 0:
+            raise http.client.LineTooLong("the headers")
+        return line
 
 
 class _Handler(BaseHTTPRequestHandler):
@@ -189,17 +293,35 @@ class _Handler(BaseHTTPRequestHandler):
         length = self.headers.get("Content-Length", "")
         if not length.isdecimal():
             raise _Refusal(HTTPStatus.LENGTH_REQUIRED, "give a Content-Length")
-        if int(length) > _MOST_BODY_BYTES:
+        if (unread := int(length)) > _MOST_BODY_BYTES:
             raise _Refusal(
                 HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"a body has at most {_MOST_BODY_BYTES} bytes"
             )
-        body = self.rfile.read(int(length))
-        if self.path not in ("/probe", "/prefetch"):
-            raise _Refusal(HTTPStatus.NOT_FOUND, "post to /probe or /prefetch")
-        scheme, _, token = self.headers.get("Authorization", "Bearer").partition(" ")
-        if scheme.lower() != "bearer":
-            raise _Refusal(HTTPStatus.UNAUTHORIZED, "give the token as Authorization: Bearer TOKEN")
-        return self.server.answer(self.path, token.strip() or None, _parse(body))
+        try:
+            if self.path not in ("/probe", "/prefetch"):
+                raise _Refusal(HTTPStatus.NOT_FOUND, "post to /probe or /prefetch")
+            scheme, _, given = self.headers.get("Authorization", "Bearer").partition(" ")
+            if scheme.lower() != "bearer":
+                raise _Refusal(HTTPStatus.UNAUTHORIZED, "give the token as Authorization: Bearer TOKEN")
+            token, began = given.strip() or None, time.monotonic()
+            if (silence := self.server.check_token(token)) is not None:
+                return _report(silence)
+            with self.server.room_for(unread):
+                spent_s, size, unread = time.monotonic() - began, unread, 0
+                return self.server.answer(self.path, token, _parse(self.rfile.read(size)), spent_s)
+        finally:
+            # A caller that is still sending would get a reset in place of its answer.
+            while unread > 0 and (dropped := self.rfile.read(min(unread, 64 << 10))):
+                unread -= len(dropped)
+
+    def parse_request(self) -> bool:
+        """The library by itself takes 6 MiB of headers."""
+        stream = self.rfile
+        self.rfile = cast(Any, _Headers(stream))
+        try:
+            return super().parse_request()
+        finally:
+            self.rfile = stream
 
     def log_message(self, format: str, *arguments: Any) -> None:
         """A router asks for every request."""

@@ -16,6 +16,7 @@ import kvtarn
 import numpy
 import pytest
 from harness import KIB, MIB, PATIENCE_S, Pool, wait_until
+from kvtarn import serve
 from kvtarn.engines.keys import VllmKeys
 
 TOKEN = "a-pool-token-for-the-tests-of-routers"
@@ -130,6 +131,19 @@ def test_a_caller_over_http_sees_what_its_token_would(make_pool: MakePool, tmp_p
         )
 
 
+def test_nothing_is_parsed_or_kept_for_a_caller_without_a_token(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool, token=TOKEN)
+    with serving(pool, TOKEN) as post:
+        unreadable, narrow = b"{" * (20 * MIB), pool.token("--read=chat/*")
+        assert [post("/probe", unreadable, token)[0] for token in (None, narrow + "x", narrow)] == [
+            401,
+            403,
+            400,
+        ]
+        with pytest.raises((json.JSONDecodeError, ConnectionError)):  # The library's own page, or a reset.
+            post("/probe", about(KEYS), "\r\n ".join(["x" * 1000] * 70))
+
+
 def test_http_takes_a_prompts_tokens_and_names_what_it_cannot_read(make_pool: MakePool) -> None:
     pool = make_pool(meta=1, nodes=2)
     keys = VllmKeys("default", 32, 16, "sha256", "00" * 32, ["00", "01"])
@@ -156,7 +170,30 @@ def test_http_takes_a_prompts_tokens_and_names_what_it_cannot_read(make_pool: Ma
             (prompt | {"vllm": dataclasses.asdict(keys) | {"hash_tokens": -16}}, "positive"),
             (prompt | {"vllm": dataclasses.asdict(keys) | {"suffixes": []}}, "suffixes"),
             (prompt | {"cache_salt": 5}, "cache_salt"),
+            (prompt | {"vllm": dataclasses.asdict(keys) | {"suffixes": ["00", "00" * 30_000]}}, "256 bytes"),
+            (prompt | {"vllm": dataclasses.asdict(keys) | {"first_hash": "00" * 65}}, "64 bytes"),
+            (prompt | {"tokens": [1] * (32 * kvtarn.MAX_KEYS_PER_CALL + 32)}, "chunks"),
+            ({"vllm": dataclasses.asdict(keys) | {"hash_tokens": 1}, "tokens": [1] * 300_000}, "hashes"),
+            ({"namespace": "default", "keys": [[]] * 5000}, "brackets"),
         ]:
             status, answer = post("/probe", body)
             assert status == 400 and words in answer["error"], answer
         assert post("/restore", about(KEYS))[0] == 404
+
+
+def test_a_client_that_is_slow_to_start_is_kept(make_pool: MakePool) -> None:
+    pool, made = near_pool(make_pool), []
+    clients = serve._Clients()
+
+    def probe(timeout: float) -> str | None:
+        def make() -> kvtarn.Client:
+            made.append(pool.client())
+            return made[-1]
+
+        return clients.probe("name", make, KEYS, timeout)[1].stopped_by
+
+    pool.pause(*pool.names("meta"))
+    assert probe(0.01) != "miss"
+    pool.resume(*pool.names("meta"))
+    wait_until(lambda: probe(PATIENCE_S) == "miss", "an answer")
+    assert len(made) == 1
