@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "wire/leave.h"
 
 namespace kvtarn::meta {
 
@@ -122,19 +123,34 @@ void Drains::LetGo(Record& record, const Replica& leaving) {
 //      N.
 //   2. A loses power. For up to 1.5 s its nodes still count as present.
 //   3. N is drained, and its piece goes since A has that too. The object is lost.
-// So the successors must first answer. From then on the drain or bad drive is known, and the gate says no.
+// So the successors must first answer. Once the replica has gone, the object counts as exposed, and the gate
+// says no. But a yes from before then still stands for ten seconds: see WouldBreakAYes.
 void Drains::LetGoOnceSuccessorsAnswer(const Record& record, const Replica& leaving) {
   const Replicas successors = StandInsFor(sessions_, record, leaving);
-  rechecks_.Begin(
-      record.object, successors, [this, key = record.object.key, leaving, successors](const auto&) {
-        std::optional<Record> latest = removals_.Find(key);
-        if (!latest || latest->Find(leaving.id) == nullptr || !sessions_.IsOpen(leaving.slot) ||
-            !MayBeLeaving(sessions_, leaving) || confirmations_.IsAwaiting(key) ||
-            StandInsFor(sessions_, *latest, leaving) != successors || !repairs_.MayLeave(*latest, leaving))
-          return;
-        KVTARN_REACHED("replica_drained_into_a_shared_rack");
-        removals_.DropOne(*latest, Cause::kDrained, leaving.id);
-      });
+  rechecks_.Begin(record.object, successors,
+                  [this, key = record.object.key, leaving, successors](const auto&) {
+                    std::optional<Record> latest = removals_.Find(key);
+                    if (!latest || latest->Find(leaving.id) == nullptr || !sessions_.IsOpen(leaving.slot) ||
+                        !MayBeLeaving(sessions_, leaving) || confirmations_.IsAwaiting(key) ||
+                        StandInsFor(sessions_, *latest, leaving) != successors ||
+                        !repairs_.MayLeave(*latest, leaving) || WouldBreakAYes(*latest, leaving))
+                      return;
+                    KVTARN_REACHED("replica_drained_into_a_shared_rack");
+                    removals_.DropOne(*latest, Cause::kDrained, leaving.id);
+                  });
+}
+
+// The gate leaves word with every metadata server before it looks at the objects. So either it sees what a
+// drain has done, or the drain sees the leave. A server that has only just started may have missed one.
+bool Drains::WouldBreakAYes(const Record& record, const Replica& leaving) const {
+  if (KVTARN_MUTANT("drain_ignores_leave")) return false;
+  if (!leadership_.fleet().HasListenedFor(wire::kLeaveTerm)) return true;
+  const auto stays = [&](const Replica& replica) {
+    return !sessions_.NodeOf(replica.slot).about_to_go(leadership_.now());
+  };
+  const auto is_left = [&](const Replica& replica) { return replica.slot != leaving.slot && stays(replica); };
+  return CountPieces(record, is_left) <
+         std::min<uint32_t>(CountPieces(record, stays), record.object.data_pieces);
 }
 
 std::optional<Verdict::Move> Drains::LacksNode(const Record& record) const {

@@ -45,6 +45,7 @@ class Drains {
   bool Advance(Record& record, Request& request);
   void LetGo(Record& record, const Replica& leaving);
   void LetGoOnceSuccessorsAnswer(const Record& record, const Replica& leaving);
+  bool WouldBreakAYes(const Record& record, const Replica& leaving) const;
   // Nothing, unless every node that stays has a piece of the object.
   std::optional<wire::Verdict::Move> LacksNode(const Record& record) const;
   void Tell(Slot slot, const Key& key, ReplicaId replica, wire::Verdict::Move move, Instant ask_again_at);

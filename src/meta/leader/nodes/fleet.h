@@ -186,6 +186,7 @@ class Fleet {
 
   // This server has listened for long enough that a node which it has not heard is really silent.
   bool KnowsWhoIsAbsent() const { return listened_ >= timing_.node_absent; }
+  bool HasListenedFor(Duration time) const { return listened_ >= time; }
 
   // So lately that a client's news of it may be older.
   bool HasJustArrived(NodeId id) const { return listened_ < (*this)[id].arrived_after + timing_.node_absent; }
