@@ -108,14 +108,19 @@ bool NeedsDetours(const Survey::Meta& server) {
 bool IsStuck(const wire::NodeStatus& node) { return node.up() && node.stats().payload_stuck() > 0; }
 
 bool DrainsIntoSharedRacks(const Survey& survey) {
-  std::set<std::string> racks;
+  uint32_t parities = 1;
+  for (const Survey::Meta& server : survey.meta)
+    parities = std::max(parities, server.status.default_parities());
+  std::map<std::string, uint32_t> nodes_by_rack;
   bool emptying = false;
   for (const wire::NodeStatus& node : survey.nodes) {
-    if (node.up() && !node.draining()) racks.insert(node.rack().empty() ? node.name() : node.rack());
+    if (node.up() && !node.draining()) ++nodes_by_rack[node.rack().empty() ? node.name() : node.rack()];
     emptying |= node.up() && node.draining() && node.stats().replicas() > 0;
   }
-  // With one rack more, there is always one that the rest of an object's pieces are not in.
-  return emptying && survey.has_labels() && racks.size() <= kDataPiecesPerParity;
+  // A node takes one of an object's pieces, and a rack as many as the object has parities.
+  uint32_t places = 0;
+  for (const auto& [rack, nodes] : nodes_by_rack) places += std::min(nodes, parities);
+  return emptying && survey.has_labels() && places < (kDataPiecesPerParity + 1) * parities;
 }
 
 std::vector<std::string> Problems(const Survey& survey) {

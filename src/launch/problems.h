@@ -13,7 +13,7 @@ std::vector<std::string> Problems(const Survey& survey);
 // What is worth knowing, and no threat to anything that has been saved.
 std::vector<std::string> Remarks(const Survey& survey);
 
-// Whether a drain may at any moment put two of an object's replicas in one rack, for want of another.
+// Whether a drain may at any moment leave an object of the pool's default shape dependent on one rack.
 bool DrainsIntoSharedRacks(const Survey& survey);
 
 // Whether some machines reach it only through another metadata server.

@@ -2,6 +2,7 @@
 // frees.
 #include "launch/problems.h"
 #include "sim/scenarios/scenario.h"
+#include "wire/leave.h"
 
 namespace kvtarn::sim {
 namespace {
@@ -303,6 +304,85 @@ TEST_F(Restarts, ADrainDoesNotCountOnARackThatHasJustLostPower) {
   for (NodeHost* node : RackOf(leaving)) node->SetDraining(true);
   RunFor(5s);
   EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
+// Two racks, one of which is drained after the other has got a yes.
+class DrainAfterAYes : public Restarts {
+ protected:
+  void GetAYes() {
+    Boot({.nodes = 4, .racks = 2});
+    item_ = Saved();
+    RunFor(wire::kLeaveTerm);
+    drained_ = RackOf(Holder(item_));
+    allowed_ = RackOf(Holder(item_, 1));
+    ASSERT_TRUE(world().MayRestart({world().ledger.RackOf(*allowed_.front())}));
+    for (MetaHost& server : world().metas) {
+      auto message = std::make_unique<wire::Message>();
+      wire::Leave& leave = *message->mutable_status_request()->mutable_leave();
+      for (NodeHost* node : allowed_)
+        (*leave.mutable_servers())[node->name()] = node->node().Status(node->Now()).incarnation();
+      world().network.Send(client(), server.name(), std::move(message));
+    }
+    RunFor(100ms);
+    ends_at_ = world().scheduler.now() + wire::kLeaveTerm - 200ms;
+  }
+  void DrainUntilTheYesEnds() {
+    ASSERT_GT(ends_at_, world().scheduler.now() + 2s);
+    for (NodeHost* node : drained_) node->SetDraining(true);
+    RunFor(ends_at_ - world().scheduler.now());
+    ASSERT_EQ(HoldersOf(item_).size(), 3) << "the copy has been made, and its source must stay";
+  }
+  void ExpectItToOutliveTheRack() {
+    for (NodeHost* node : allowed_) node->CutPower();
+    RunFor(5s);
+    EXPECT_EQ(Get(item_), StopReason::kNone);
+  }
+
+  Item item_;
+  std::vector<NodeHost*> drained_, allowed_;
+  Time ends_at_;
+};
+
+TEST_F(DrainAfterAYes, KeepsWhatTheYesCountedOn) {
+  GetAYes();
+  DrainUntilTheYesEnds();
+  ExpectItToOutliveTheRack();
+}
+
+TEST_F(DrainAfterAYes, KeepsItThoughTheLeaderHasForgottenTheYes) {
+  GetAYes();
+  for (MetaHost& server : world().metas) {
+    Restart({&server});
+    RunFor(100ms);
+    ASSERT_TRUE(AwaitReady());
+  }
+  DrainUntilTheYesEnds();
+  ExpectItToOutliveTheRack();
+}
+
+TEST_F(DrainAfterAYes, GoesOnOnceTheYesHasLapsed) {
+  GetAYes();
+  DrainUntilTheYesEnds();
+  EXPECT_TRUE(RunUntil([&] { return HoldersOf(item_).size() == 2; }, 5s));
+}
+
+TEST_F(Restarts, WithTwoParitiesTheGateSaysNoToARackWhileADrainLacksPlaces) {
+  Boot({.nodes = 11,
+        .racks = 5,
+        .replicas = 0,
+        .least_piece_bytes = 20,
+        .object_bytes = 999,
+        .shape = {.parities = 2}});
+  const Item item = Saved();
+  ASSERT_EQ(HoldersOf(item).size(), 10);
+  const std::string of_three = world().ledger.RackOf(world().nodes[0]);
+  ASSERT_TRUE(world().MayRestart({of_three}));
+  Hold([](const Packet& packet) { return packet.message->evictions_size() > 0; });
+  world().nodes[1].SetDraining(true);
+  RunFor(2s);
+  EXPECT_FALSE(world().MayRestart({of_three}));
+  EXPECT_FALSE(launch::Problems(world().TakeSurvey()).empty());
+  StopHolding();
 }
 
 TEST_F(Restarts, TheGateDoesNotCountOnAnSsdThatHangs) {
