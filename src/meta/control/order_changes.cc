@@ -21,6 +21,13 @@ std::optional<Kind> WantedBy(const wire::NodeOrder& request) {
   return request.kind() == wire::NodeOrder::DRAIN ? Kind::kDrain : Kind::kRetire;
 }
 
+// An operator's own drain outlasts a departure, and the cancellation of one.
+bool GivesWay(const wire::NodeOrder& request, const PoolRecord& record) {
+  const auto latest = record.orders.find(request.node());
+  return request.only_for() != 0 && latest != record.orders.end() && latest->second.kind == Kind::kDrain &&
+         latest->second.only_for == Incarnation{};
+}
+
 // Why the record cannot take it, or nothing.
 std::string Objection(const wire::NodeOrder& request, const PoolRecord& record) {
   if (!IsServerName(request.node()) || !wire::NodeOrder::Kind_IsValid(request.kind()))
@@ -54,6 +61,7 @@ void OrderChanges::Plan(PoolRecord& next) {
     const bool overtaken = record_.orders_changed_in > order.as_of() && !KVTARN_MUTANT("late_order_wins");
     if (overtaken || !record_.Contains(order.as_of()) || !Objection(order, next).empty()) continue;
     next.orders_changed_in = next.version + 1;
+    if (GivesWay(order, next)) continue;
     if (const std::optional<Kind> kind = WantedBy(order)) {
       next.orders[order.node()] = {*kind, next.orders_changed_in, Incarnation{order.only_for()}};
     } else {
@@ -75,7 +83,8 @@ bool OrderChanges::Answer(const Request& request) {
   const auto latest = record_.orders.find(order.node());
   const bool met = latest == record_.orders.end()
                        ? !WantedBy(order)
-                       : latest->second.kind == WantedBy(order) && latest->second.given_in > order.as_of();
+                       : GivesWay(order, record_) || (latest->second.kind == WantedBy(order) &&
+                                                      latest->second.given_in > order.as_of());
   if (!met && objection.empty()) {
     if (KVTARN_MUTANT("late_order_wins")) return false;
     KVTARN_REACHED("order_overtaken");

@@ -165,6 +165,23 @@ TEST_F(Drains, ANodeThatMayReturnIsWaitedFor) {
   EXPECT_TRUE(RunUntil([&] { return holder.held().empty(); }));
 }
 
+TEST_F(Drains, ADepartureAndItsCancellationLeaveAnOperatorsDrainAlone) {
+  BootInPieces(6);
+  const Incarnation present{StatusOf(node()).incarnation()};
+  const auto drains_after = [&](wire::NodeOrder::Kind kind, Incarnation only_for) {
+    node().Order(kind, leader().name(), only_for);
+    RunFor(2s);
+    return StatusOf(node()).draining();
+  };
+  EXPECT_TRUE(drains_after(wire::NodeOrder::DRAIN, present));
+  EXPECT_FALSE(drains_after(wire::NodeOrder::CANCEL, present));
+
+  EXPECT_TRUE(drains_after(wire::NodeOrder::DRAIN, {}));
+  EXPECT_TRUE(drains_after(wire::NodeOrder::DRAIN, present));
+  EXPECT_TRUE(drains_after(wire::NodeOrder::CANCEL, present));
+  EXPECT_FALSE(drains_after(wire::NodeOrder::CANCEL, {}));
+}
+
 TEST_F(Drains, ADepartureEndsWhenTheNodeStartsAgain) {
   BootInPieces(6);
   Save(5);
