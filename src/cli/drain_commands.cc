@@ -1,5 +1,6 @@
 #include "cli/drain_commands.h"
 
+#include <absl/functional/function_ref.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
@@ -23,6 +24,8 @@ namespace {
 using launch::Count;
 using launch::Survey;
 
+constexpr Duration kTryAgainAfter = 500ms;
+
 // Ends the process when its time is up, whatever server it is waiting for, and says what was left.
 class Deadline {
  public:
@@ -39,6 +42,19 @@ class Deadline {
     const std::lock_guard lock(mutex_);
     ordered_ = true;
   }
+  // Repeats `attempt` for as long as the pool or the node may only be out of reach. With no time, it does
+  // not.
+  absl::Status Persist(absl::FunctionRef<absl::Status()> attempt) {
+    for (;; std::this_thread::sleep_for(kTryAgainAfter)) {
+      absl::Status status = attempt();
+      // The last is for a pool of which too few servers answer to tell that it is the one meant.
+      const bool may_pass =
+          absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsAborted(status);
+      if (!may_pass || within_ == 0s) return status;
+      const std::lock_guard lock(mutex_);
+      obstacle_ = std::string(status.message());
+    }
+  }
   // The command has its own ending to tell.
   void Cancel() { thread_ = {}; }
 
@@ -53,8 +69,8 @@ class Deadline {
           node_, Count(left_.replicas(), "replica"),
           FormatSize(left_.memory_used_bytes() + left_.ssd_used_bytes()));
     } else {
-      absl::FPrintF(stderr, "kvtarn: the drain of %s was not confirmed within %s; see `kvtarn status`\n",
-                    node_, FormatDuration(within_));
+      absl::FPrintF(stderr, "kvtarn: the drain of %s was not confirmed within %s: %s\n", node_,
+                    FormatDuration(within_), obstacle_);
     }
     std::fflush(stdout);
     std::_Exit(ordered_ ? 0 : 3);
@@ -66,6 +82,7 @@ class Deadline {
   std::condition_variable_any wake_;
   wire::NodeStats left_;
   bool ordered_ = false;
+  std::string obstacle_ = "see `kvtarn status`";
   std::jthread thread_;
 };
 
@@ -108,13 +125,17 @@ absl::Status NoSuchNode(const AdminFlags& flags) {
       absl::StrCat("the pool has no node '", flags.name, "'; see `kvtarn status`"));
 }
 
+enum class Term { kUntilCancelled, kUntilRestart };
+
 // A node that is running learns of it with its next heartbeat, and until then refuses Puts.
-absl::Status CancelDrain(const AdminFlags& flags, const Survey& survey) {
+absl::Status CancelDrain(const AdminFlags& flags, const Survey& survey, Term term) {
+  const Incarnation only_for{term == Term::kUntilRestart ? 1U : 0U};  // Any ends any departure.
   const auto listed = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
   if (listed == survey.nodes.end())
-    return HasDrainOrder(flags, survey) ? Order(flags, survey, wire::NodeOrder::CANCEL) : NoSuchNode(flags);
+    return HasDrainOrder(flags, survey) ? Order(flags, survey, wire::NodeOrder::CANCEL, only_for)
+                                        : NoSuchNode(flags);
   const Address& address = listed->address();
-  KVTARN_TRY(Order(flags, survey, wire::NodeOrder::CANCEL));
+  KVTARN_TRY(Order(flags, survey, wire::NodeOrder::CANCEL, only_for));
   const Instant deadline = Now() + kAskPatience;
   const auto drains = [&](const wire::NodeStatus& node) {
     return node.name() == flags.name && node.draining();
@@ -186,11 +207,18 @@ absl::Status AwaitEnd(const AdminFlags& flags, Address address, std::optional<In
   return absl::OkStatus();
 }
 
-enum class Term { kUntilCancelled, kUntilRestart };
+struct Ordered {
+  Address address;
+  std::optional<Incarnation> departing;
+};
 
-absl::Status Drain(const AdminFlags& flags, const Survey& survey, Term term, Deadline& deadline) {
+absl::StatusOr<Ordered> OrderDrain(const AdminFlags& flags, const Survey& survey, Term term,
+                                   Deadline& deadline) {
   const auto node = std::ranges::find(survey.nodes, flags.name, &wire::NodeStatus::name);
-  if (node == survey.nodes.end()) return NoSuchNode(flags);
+  if (node == survey.nodes.end()) {
+    if (survey.unserved_shards() + survey.rebuilding_shards == 0) return NoSuchNode(flags);
+    return absl::UnavailableError(absl::StrCat("the pool is not ready, and has yet to hear of ", flags.name));
+  }
   const absl::StatusOr<wire::NodeStatus> itself = AskNodeItself(flags, node->address());
   if (!itself.ok()) {
     return absl::Status(itself.status().code(),
@@ -198,20 +226,44 @@ absl::Status Drain(const AdminFlags& flags, const Survey& survey, Term term, Dea
   }
   deadline.NoteLeft(itself->stats());
   std::optional<Incarnation> departing;
-  if (term == Term::kUntilCancelled) {
-    KVTARN_TRY(Order(flags, survey, wire::NodeOrder::DRAIN));
-  } else if (!HasDrainOrder(flags, survey)) {  // An operator's own drain must outlast this one.
-    departing = Incarnation{itself->incarnation()};
-    KVTARN_TRY(Order(flags, survey, wire::NodeOrder::DRAIN, *departing));
-  }
+  if (term == Term::kUntilRestart) departing = Incarnation{itself->incarnation()};
+  KVTARN_TRY(Order(flags, survey, wire::NodeOrder::DRAIN, departing.value_or(Incarnation{})));
   deadline.NoteOrdered();
-  return AwaitEnd(flags, node->address(), departing, deadline);
+  return Ordered{node->address(), departing};
 }
 
 // It asks no other node, since many may be leaving.
-absl::StatusOr<Survey> Look(AdminFlags& flags) {
+absl::StatusOr<Survey> Look(const AdminFlags& flags) {
+  return launch::SurveyMeta(flags.pool.address, flags.pool.identity());
+}
+
+// A stop hook runs this once, so it does not give up while it has time.
+absl::Status DrainWithin(const AdminFlags& flags, Term term, Duration within) {
+  Deadline deadline(flags.name, within);
+  std::optional<Ordered> ordered;
+  const auto attempt = [&]() -> absl::Status {
+    absl::StatusOr<Survey> survey = Look(flags);
+    // Most servers of a closed pool may have stopped already.
+    if (term == Term::kUntilRestart && survey.ok() && survey->closed()) return absl::OkStatus();
+    survey = launch::ToChange(std::move(survey));
+    KVTARN_TRY(survey.status());
+    const absl::StatusOr<Ordered> order = OrderDrain(flags, *survey, term, deadline);
+    if (order.ok()) ordered = *order;
+    return order.status();
+  };
+  KVTARN_TRY(deadline.Persist(attempt));
+  if (ordered) return AwaitEnd(flags, ordered->address, ordered->departing, deadline);
+  absl::PrintF("The pool is closed, so %s keeps its replicas.\n", flags.name);
+  return absl::OkStatus();
+}
+
+absl::Status Run(AdminFlags& flags, Term term, Duration within, bool cancel) {
+  if (cancel && within > 0s) return absl::InvalidArgumentError("--within does not go with --cancel");
   KVTARN_TRY(ResolveAsOwner(flags));
-  return launch::ToChange(launch::SurveyMeta(flags.pool.address, flags.pool.identity()));
+  if (!cancel) return DrainWithin(flags, term, within);
+  const absl::StatusOr<Survey> survey = launch::ToChange(Look(flags));
+  KVTARN_TRY(survey.status());
+  return CancelDrain(flags, *survey, term);
 }
 
 Duration& AddWithin(Command& command) {
@@ -231,12 +283,8 @@ void AddDrain(Command& kvtarn) {
   bool& cancel = drain.Keep<bool>();
   drain.Add("--cancel", cancel, "Let it take replicas again");
   drain.Run([&]() -> absl::Status {
-    if (cancel && within > 0s) return absl::InvalidArgumentError("--within does not go with --cancel");
     if (!drain.Given("--timeout")) flags.stall = std::max(flags.stall, within);
-    Deadline deadline(flags.name, within);
-    const absl::StatusOr<Survey> survey = Look(flags);
-    KVTARN_TRY(survey.status());
-    return cancel ? CancelDrain(flags, *survey) : Drain(flags, *survey, Term::kUntilCancelled, deadline);
+    return Run(flags, Term::kUntilCancelled, within, cancel);
   });
 }
 
@@ -252,6 +300,8 @@ void AddDepart(Command& kvtarn) {
   depart.Add("--node-config", config, "In place of NODE: the node's --config, which also names its pool");
   AddPoolFlags(depart, flags.pool);
   const Duration& within = AddWithin(depart);
+  bool& cancel = depart.Keep<bool>();
+  depart.Add("--cancel", cancel, "Its machine stays after all. A drain by `kvtarn drain` goes on");
   depart.Run([&]() -> absl::Status {
     if (config.empty() == flags.name.empty())
       return absl::InvalidArgumentError("give either NODE or --node-config");
@@ -260,12 +310,8 @@ void AddDepart(Command& kvtarn) {
       KVTARN_TRY(server.status());
       flags.name = server->name;
     }
-    Deadline deadline(flags.name, within);
-    const absl::StatusOr<Survey> survey = Look(flags);
-    KVTARN_TRY(survey.status());
-    if (!survey->closed()) return Drain(flags, *survey, Term::kUntilRestart, deadline);
-    absl::PrintF("The pool is closed, so %s keeps its replicas.\n", flags.name);
-    return absl::OkStatus();
+    flags.stall = std::max(flags.stall, within);
+    return Run(flags, Term::kUntilRestart, within, cancel);
   });
 }
 
@@ -273,7 +319,9 @@ void AddDepart(Command& kvtarn) {
 
 absl::Status Drain(const AdminFlags& flags, const Survey& survey) {
   Deadline none(flags.name, 0s);
-  return Drain(flags, survey, Term::kUntilCancelled, none);
+  const absl::StatusOr<Ordered> ordered = OrderDrain(flags, survey, Term::kUntilCancelled, none);
+  KVTARN_TRY(ordered.status());
+  return AwaitEnd(flags, ordered->address, ordered->departing, none);
 }
 
 void AddDrainCommands(Command& kvtarn) {

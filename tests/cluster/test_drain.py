@@ -4,6 +4,7 @@ import re
 import signal
 from collections.abc import Callable
 
+import pytest
 from harness import MIB, Pool, missing, save, wait_until
 
 
@@ -96,3 +97,16 @@ def test_only_a_departure_ends_when_its_node_starts_again(make_pool: Callable[..
     pool.run("close")
     assert "closed" in pool.run("depart", "store-c").stdout
     assert not pool.node_status("store-c")["draining"]
+
+
+@pytest.mark.parametrize("silent", ["meta", "node"])
+def test_a_departure_outwaits_a_silence_at_its_start(make_pool: Callable[..., Pool], silent: str) -> None:
+    pool = make_pool(meta=1, nodes=3, replicas=2, near_copies=True)
+    pool.wait_healthy()
+    save(pool.client(), "key", 6, MIB)
+    paused = pool.names("meta") if silent == "meta" else ["store-a"]
+    pool.pause(*paused)
+    depart = pool.start("depart", "store-a", "--within", "9m")
+    assert "was not confirmed within 7s" in pool.run("depart", "store-a", "--within", "7s", code=3).stderr
+    pool.resume(*paused)
+    assert "store-a is empty" in depart.communicate()[0]
