@@ -89,6 +89,7 @@ class Cluster:
         self.hosts: dict[str, str] = {}
         self.deletions: list[str] = []  # The machine of each pod that was deleted through the API.
         self.taints: dict[str, list[str]] = {}  # By machine.
+        self.deleted_machines: set[str] = set()
         self._replacers: list[threading.Thread] = []
         unseeded = random.SystemRandom()  # Tests that run side by side have one seed, and need two subnets.
         subnet = f"127.{unseeded.randrange(64, 255)}.{unseeded.randrange(255)}"
@@ -281,15 +282,25 @@ def _matches(values: dict[str, str], selector: str) -> bool:
     return all((values.get(name) == value) != bool(negated) for name, negated, value in terms)
 
 
+def _machine(cluster: Cluster, name: str) -> dict:
+    taints = [{"key": key} for key in cluster.taints.get(name, [])]
+    labels = {"kvtarn/rack": cluster.racks[name]}
+    return {"kind": "Node", "metadata": {"labels": labels}, "spec": {"taints": taints} if taints else {}}
+
+
 def _serve_api(cluster: Cluster) -> ThreadingHTTPServer:
     class Handler(BaseHTTPRequestHandler):
         def answer(self) -> dict | None:
             url, account = urlsplit(self.path), self.headers["Authorization"].removeprefix("Bearer ")
             if machine := re.fullmatch("/api/v1/nodes/(.+)", url.path):
-                labels = {"kvtarn/rack": cluster.racks[machine[1]]}
-                taints = [{"key": key} for key in cluster.taints.get(machine[1], [])]
-                node = {"metadata": {"labels": labels}, "spec": {"taints": taints} if taints else {}}
-                return node if cluster.allows(account, "get", "nodes") else None
+                return _machine(cluster, machine[1]) if cluster.allows(account, "get", "nodes") else None
+            if url.path == "/api/v1/nodes":
+                name = parse_qs(url.query)["fieldSelector"][0].removeprefix("metadata.name=")
+                if "watch=1" in url.query:  # It ends after its first event, as a real one may.
+                    event = {"type": "ADDED", "object": _machine(cluster, name)}
+                    return event if cluster.allows(account, "watch", "nodes") else None
+                items = [] if name in cluster.deleted_machines else [_machine(cluster, name)]
+                return {"items": items} if cluster.allows(account, "list", "nodes") else None
             assert url.path == f"/api/v1/namespaces/{cluster.namespace}/pods"
             if not cluster.allows(
                 account, {"GET": "list", "DELETE": "deletecollection"}[self.command], "pods"
