@@ -7,7 +7,7 @@ from pathlib import Path
 
 import kvtarn
 import pytest
-from harness import MIB, Valve, missing, save, wait_until
+from harness import MIB, Valve, missing, run, save, wait_until
 from harness.chart import render
 from harness.chart_pool import (
     NODE,
@@ -17,7 +17,7 @@ from harness.chart_pool import (
     install_upgrade_and_roll_back,
     new_cluster,
 )
-from harness.kubernetes import HookFailed, Processes
+from harness.kubernetes import Cluster, HookFailed, Processes
 
 pytestmark = pytest.mark.skipif(
     os.geteuid() != 0, reason="a node's pod begins by changing its folders' owner"
@@ -39,7 +39,7 @@ def test_a_call_that_kubernetes_drops_is_not_taken_for_an_answer(tmp_path):
         allows, drops = cluster.allows, iter(range(6))  # The Job's first call, however often curl tries it.
 
         def allows_or_drops(account: str, verb: str, resource: str) -> bool:
-            if verb == "list" and next(drops, None) is not None:
+            if (verb, resource) == ("list", "pods") and next(drops, None) is not None:
                 raise ConnectionAbortedError
             return allows(account, verb, resource)
 
@@ -103,7 +103,30 @@ def test_the_pods_of_a_chart_that_is_deleted_do_not_wait_for_each_other(tmp_path
         wait_until(lambda: not servers(), "every server to stop", 120)
 
 
-def test_a_node_is_drained_only_if_its_machine_is_leaving(tmp_path: Path) -> None:
+def draining_nodes(cluster: Cluster) -> set[str]:
+    env = {"KVTARN_TOKEN": cluster.secret["token"]}
+    status = json.loads(run("status", "--json", "--address", address_of(cluster), env=env).stdout)
+    return {node["name"] for node in status["nodes"] if node["draining"]}
+
+
+def test_a_node_is_drained_for_as_long_as_its_machine_is_tainted_though_its_pod_stays(tmp_path: Path) -> None:
+    with new_cluster(tmp_path, Processes()) as cluster:
+        cluster.apply(render({"node": NODE}, cluster.namespace))
+        wait_until(lambda: healthy_status(cluster), "a healthy pool", 120)
+        with kvtarn.Client(address_of(cluster), token=cluster.secret["token"], timeout=30) as client:
+            objects = save(client, "key", 30, MIB)
+            cluster.taints = {
+                "gpu-a1": ["node.kubernetes.io/unschedulable"],
+                "gpu-b1": ["ToBeDeletedByClusterAutoscaler"],
+            }
+            wait_until(lambda: "gpu-b1 is empty" in cluster.log("pool-node-gpu-b1"), "the drain", 120)
+            assert draining_nodes(cluster) == {"gpu-b1"} and not missing(client, objects)
+
+            cluster.taints = {}
+            wait_until(lambda: not draining_nodes(cluster), "the machine that stays to take replicas", 60)
+
+
+def test_a_pod_that_ends_waits_for_a_drain_only_if_its_machine_is_leaving(tmp_path: Path) -> None:
     def replace(machine: str) -> dict:
         name = f"pool-node-{machine}"
         old = cluster.pods[name]
@@ -112,6 +135,8 @@ def test_a_node_is_drained_only_if_its_machine_is_leaving(tmp_path: Path) -> Non
         return wait_until(lambda: healthy_status(cluster), "a healthy pool", 120)
 
     with new_cluster(tmp_path, Processes()) as cluster:
+        allows = cluster.allows  # With no watch, only the stop hook can drain.
+        cluster.allows = lambda account, verb, resource: verb != "watch" and allows(account, verb, resource)
         cluster.apply(render({"node": NODE}, cluster.namespace))
         wait_until(lambda: healthy_status(cluster), "a healthy pool", 120)
         with kvtarn.Client(address_of(cluster), token=cluster.secret["token"], timeout=30) as client:
@@ -120,12 +145,9 @@ def test_a_node_is_drained_only_if_its_machine_is_leaving(tmp_path: Path) -> Non
             replace("gpu-a1")
             assert "draining" not in cluster.log("pool-node-gpu-a1")
 
-            replace("gpu-b1")
-            assert "gpu-b1 is empty" in cluster.log("pool-node-gpu-b1")
-            assert not missing(client, objects)
-
-            def takes_replicas() -> bool:
-                status = healthy_status(cluster)
-                return bool(status) and not any(node["draining"] for node in status["nodes"])
-
-            wait_until(takes_replicas, "the machine that has stayed after all to take replicas", 60)
+            cluster.deleted_machines = {"gpu-a1"}
+            for machine in ("gpu-b1", "gpu-a1"):
+                replace(machine)
+                assert f"{machine} is empty" in cluster.log(f"pool-node-{machine}")
+                assert not missing(client, objects)
+                wait_until(lambda: not draining_nodes(cluster), "the machine that stays to take replicas", 60)

@@ -44,9 +44,9 @@ node:
     - {key: nvidia.com/gpu, operator: Exists, effect: NoSchedule}
   # The label of a machine that names its rack. Machines that lack it are restarted one at a time.
   rackLabel: kvtarn/rack
-  # A node that is stopped while its machine is being deleted, or has one of these taints, is drained first.
+  # A node is drained while its machine is being deleted, or has one of these taints.
   departure:
-    # For so long at most, and the most used replicas first. Cluster Autoscaler allows 600. With 0, never.
+    # The most used replicas go first. A pod that is to end waits this long for the rest. With 0, nothing is drained.
     drainSeconds: 540
     taints:
       - ToBeDeletedByClusterAutoscaler
@@ -54,6 +54,8 @@ node:
       - cloud.google.com/impending-node-termination
       - aws-node-termination-handler/spot-itn
       - aws-node-termination-handler/asg-lifecycle-termination
+      - aws-node-termination-handler/scheduled-maintenance
+      - aws-node-termination-handler/rebalance-recommendation
       - kvtarn/leaving
   memory: 96GB
   # The size of the SSD tier, and the folders of the machine that hold it, one on each drive. With no folders,

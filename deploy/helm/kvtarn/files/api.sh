@@ -43,12 +43,42 @@ describe_rack() {
   printf '%s' "$machine" | jq --raw-output --arg name "$2" '.metadata.labels[$name] // empty | "rack = \(tojson)"'
 }
 
+# own_machine [CURL_ARGUMENT...]
+# Lists the pod's machine, or nothing once that has been deleted.
+own_machine() {
+  api GET nodes --data-urlencode "fieldSelector=metadata.name=$KVTARN_NAME" "$@"
+}
+
+# For jq: whether a machine is being deleted, or has one of $taints. The variable DEPARTURE_TAINTS lists those.
+# shellcheck disable=SC2016
+is_leaving='.metadata.deletionTimestamp != null or any(.spec.taints[]?.key; IN($taints[]))'
+
+# follow_machine
+# Runs beside a node, and has it drain for as long as its machine is leaving. Most tools that remove a machine do not
+# end a DaemonSet's pod first, so no stop hook would run.
+follow_machine() {
+  while true; do
+    # A watch begins with the machine as it is, and then tells of each change.
+    own_machine --retry 0 --no-buffer --max-time 70 --data 'watch=1&resourceVersion=0&timeoutSeconds=60' |
+      jq --unbuffered --argjson taints "$DEPARTURE_TAINTS" \
+        "select(.object.kind == \"Node\") | .type == \"DELETED\" or (.object | $is_leaving)" || true
+    sleep 2
+  done | {
+    obeyed=false # A departure ends with the node, so none is left from an earlier container.
+    while read -r leaving; do
+      [ "$leaving" != "$obeyed" ] || continue
+      if [ "$leaving" = true ]; then how=--within=$DEPARTURE_TIME; else how=--cancel; fi
+      # After a failure the pool may or may not have the order, so the next line is obeyed whatever it says.
+      if kvtarn depart "$KVTARN_NAME" "$how" </dev/null; then obeyed=$leaving; else obeyed=; fi
+    done
+  }
+}
+
 # depart_if_leaving
-# Drains the pod's node if its machine is being deleted, or has one of the taints in DEPARTURE_TAINTS, a JSON list.
-# Any other stop is taken for a restart, and so is one about which Kubernetes does not answer soon.
+# In a stop hook: waits for the drain if the machine is leaving, or has been deleted. Any other stop is taken for a
+# restart, and so is one about which Kubernetes does not answer soon.
 depart_if_leaving() {
-  leaving=$(api GET "nodes/$KVTARN_NAME" --retry 1 --max-time 5 | jq --argjson taints "$DEPARTURE_TAINTS" \
-    '.metadata.deletionTimestamp != null or any(.spec.taints[]?.key; IN($taints[]))')
+  leaving=$(own_machine --retry 1 --max-time 5 | jq --argjson taints "$DEPARTURE_TAINTS" ".items | all($is_leaving)")
   if [ "$leaving" = true ]; then kvtarn depart "$KVTARN_NAME" --within "$DEPARTURE_TIME"; fi
 }
 

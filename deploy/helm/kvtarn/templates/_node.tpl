@@ -42,7 +42,12 @@ initContainers:
 containers:
   - name: node
     {{- include "kvtarn.container" . | nindent 4 }}
-    command: [kvtarn, node, --config=/etc/kvtarn-machine/node.toml]
+    command:
+      - sh
+      - -c
+      - |
+        [ -z "$DEPARTURE_TAINTS" ] || (. /scripts/api.sh; follow_machine) &
+        exec kvtarn node --config=/etc/kvtarn-machine/node.toml
     env:
       - name: HOST_IP
         valueFrom: {fieldRef: {fieldPath: status.hostIP}}

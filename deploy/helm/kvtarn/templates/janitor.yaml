@@ -33,6 +33,7 @@ spec:
             - sh
             - -c
             - |
+              case $HOST_IP in *:*) node="[$HOST_IP]" ;; *) node=$HOST_IP ;; esac
               mkdir -p "$LOCK"
               exec 9<"$LOCK"
               flock --shared 9
@@ -44,7 +45,7 @@ spec:
                 after=30s
                 while flock --nonblock 9; do
                   flock --unlock 9
-                  if ! curl --silent --max-time 5 --output /dev/null "$NODE/healthz"; then
+                  if ! curl --silent --max-time 5 --output /dev/null "http://$node:{{ add1 .Values.node.port }}/healthz"; then
                     kvtarn release-memory --after "$after" "$FOLDER"
                     return
                   fi
@@ -61,7 +62,6 @@ spec:
           env:
             - name: HOST_IP
               valueFrom: {fieldRef: {fieldPath: status.hostIP}}
-            - {name: NODE, value: "http://$(HOST_IP):{{ add1 .Values.node.port }}"}
             - {name: FOLDER, value: {{ quote $folder }}}
             - {name: LOCK, value: /dev/shm/kvtarn-janitors-{{ clean $folder | sha256sum | trunc 16 }}}
             - {name: KEEP, value: {{ get $settings "KVTARN_KEEP_MEMORY" | default "1h" | quote }}}
