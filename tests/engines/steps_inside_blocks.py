@@ -7,4 +7,4 @@ Its steps then end inside blocks, as a GPU's may, so a test can see the false st
 def install() -> None:
     from kvtarn.engines.vllm import _reuse
 
-    _reuse._forgets_block_size = lambda _config: False
+    _reuse._forgets_block_size = lambda config: False  # noqa: ARG005

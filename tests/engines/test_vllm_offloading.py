@@ -15,7 +15,7 @@ def test_a_load_does_not_overwrite_what_offloading_has_yet_to_copy(
     tmp_path: Path, shared_pool: Pool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     folder = tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
-    extra = OFFLOADING["kv_connector_extra_config"] | {"spec_name": "HeldOnCpu"}
+    extra = {"cpu_bytes_to_use": 18 << 20, "spec_name": "HeldOnCpu", "spec_module_path": "offloading_on_cpu"}
     ours = connector(shared_pool.address, wait_for_saves=True, timeout=60, lookup_timeout=60, staging_mib=16)
     settings = combined(ours, OFFLOADING | {"kv_connector_extra_config": extra})
     # The long prompt's load takes six of seven blocks. The others are too short for the pool.
