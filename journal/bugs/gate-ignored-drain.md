@@ -9,6 +9,9 @@ after the yes, or objects with more parities than the pool's default.
 exposed object or the leader sees the leave. A server keeps leaves only in memory, so for its first ten seconds it assumes one. The gate's own test now counts places for the default shape, since
 `kvtarn status` and `--no-reserve` leave no word.
 
+**Two wrong tries.** The first rule also held the pieces of an object that had too few already, which a scenario caught. The second was checked only once the successors had answered, so the leader asked them
+again and again: seed 997 found a node that never slept.
+
 **Tests.** `DrainAfterAYes.*`, with the mutant `drain_ignores_leave`, and `Restarts.WithTwoParitiesTheGateSaysNoToARackWhileADrainLacksPlaces`.
 
 **Cost.** Only a drain that crowds a rack waits: up to 11.5 s after a yes for that rack, and 10 s after a metadata server's start.

@@ -126,6 +126,7 @@ void Drains::LetGo(Record& record, const Replica& leaving) {
 // So the successors must first answer. Once the replica has gone, the object counts as exposed, and the gate
 // says no. But a yes from before then still stands for ten seconds: see WouldBreakAYes.
 void Drains::LetGoOnceSuccessorsAnswer(const Record& record, const Replica& leaving) {
+  if (WouldBreakAYes(record, leaving)) return;  // The next review looks again.
   const Replicas successors = StandInsFor(sessions_, record, leaving);
   rechecks_.Begin(record.object, successors,
                   [this, key = record.object.key, leaving, successors](const auto&) {
