@@ -522,6 +522,18 @@ void ChunkRead::Complain(Instant now, const Source& source, bool does_not_add_up
   if (!object_->has_parity()) ToWire(FormOf(failed).binding, complaint.mutable_binding());
 }
 
+void ChunkRead::ComplainOfPacking(const Chunk& chunk) {
+  const auto source =
+      std::ranges::find_if(sources_, [](const Source& each) { return !each.location.relay(); });
+  if (source == sources_.end()) return;
+  wire::Complaint& complaint = *context_.pending_requests.ToLeaderOf(object_->key).add_complaints();
+  ToWire(object_->key, complaint.mutable_key());
+  complaint.set_replica(source->location.replica());
+  complaint.set_does_not_unpack(true);
+  complaint.set_member(chunk.member);
+  if (!object_->has_parity()) ToWire(FormOf(chunk).binding, complaint.mutable_binding());
+}
+
 // Whether the sources that are left can supply every block that has not landed.
 bool ChunkRead::Readable() const {
   std::array<bool, kMaxPieces> supplied{};

@@ -96,6 +96,8 @@ class ChunkRead {
   void FoundIn(Chunk& chunk, std::span<std::byte> slot);
   // Its slot did not deliver. It is as it was before it had one, and must be admitted again.
   void ReadAgain(Chunk& chunk);
+  // Its stored bytes added up, and did not unpack.
+  void ComplainOfPacking(const Chunk& chunk);
   void Fail(Chunk& chunk, StopReason why);
   void Fail(StopReason why);
   // Fails the chunks that the leader no longer offers. Returns whether there were any.

@@ -1,12 +1,12 @@
 #include "client/known_nodes.h"
 
 #include "base/probe.h"
+#include "wire/unreachable.h"
 
 namespace kvtarn::client {
 namespace {
 
 constexpr size_t kMostNodes = 1 << 15;
-constexpr size_t kMostFailed = 32;
 
 }  // namespace
 
@@ -25,12 +25,12 @@ void KnownNodes::Trim() {
 void KnownNodes::NoteFailure(Instant now, KnownNode& node) {
   node.failed_at = node.late_at = now;
   if (!std::exchange(node.unreachable, !KVTARN_MUTANT("unreachable_node_forgotten"))) node.tried_at = now;
-  std::erase(failed_, &node);
-  if (failed_.size() == kMostFailed) {
-    // If all are unreachable, this is the oldest.
-    const auto dropped = std::ranges::min_element(failed_, {}, &KnownNode::unreachable);
-    StopAvoiding((*dropped)->address);
-    failed_.erase(dropped);
+  std::erase_if(failed_, [&](const KnownNode* each) {
+    return each == &node || (!each->unreachable && each->failed_at <= now - timing_.node_absent);
+  });
+  if (std::ssize(failed_) == kMostUnreachableNodes) {
+    StopAvoiding(failed_.front()->address);
+    failed_.erase(failed_.begin());
   }
   failed_.push_back(&node);
 }

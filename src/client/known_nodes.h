@@ -44,7 +44,7 @@ class KnownNodes {
   void NoteFailure(Instant now, KnownNode& node);
   // Those that have failed so recently that the leaders may not know yet.
   std::vector<Address> Failed(Instant now) const;
-  // The last few that failed, however long ago, the latest last. No other is `unreachable`.
+  // Those and all that are `unreachable`, and perhaps others that have failed. The latest is last.
   const std::vector<KnownNode*>& failed() const { return failed_; }
   // It is no longer `unreachable`.
   void StopAvoiding(const Address& address);

@@ -1,6 +1,7 @@
 #include "client/prober.h"
 
 #include "base/probe.h"
+#include "peer/sample_size.h"
 
 namespace kvtarn::client {
 namespace {
@@ -20,8 +21,9 @@ Instant Prober::Poll(Instant now) {
   for (auto& [address, probe] : probes_) {
     if (now >= probe.give_up_at) {
       // One that has had no connection of this process's yet says nothing of its node.
-      const Instant dialled_at = std::min(mover_.ProgressOf(probe.transfer).awaited_since, now);
-      probe.give_up_at = dialled_at + timing_.node_absent;
+      const TransferProgress progress = mover_.ProgressOf(probe.transfer);
+      const bool moved = std::exchange(probe.moved_bytes, progress.moved_bytes) < progress.moved_bytes;
+      probe.give_up_at = (moved ? now : std::min(progress.awaited_since, now)) + timing_.node_absent;
     }
     if (now >= probe.give_up_at) {
       probe.give_up_at = kNever;
@@ -43,11 +45,33 @@ Instant Prober::StartProbes(Instant now) {
     if (next == nullptr) break;
     if (const Instant due = next->tried_at + timing_.node_heartbeat; now < due) return due;
     const auto done = [this, address = next->address](Instant then, const std::vector<PartResult>& results) {
-      Finish(then, address, results.front().status == wire::OK);
+      const bool answered = results.front().status == wire::OK;
+      if (answered && !stopped_ && !KVTARN_MUTANT("probe_carries_no_payload"))
+        return ReadSample(then, address);
+      Finish(then, address, answered);
     };
     probes_[next->address] = {mover_.Start({.node = next->address}, done), now + timing_.node_absent};
   }
   return kNever;
+}
+
+void Prober::ReadSample(Instant now, const Address& address) {
+  Probe& probe = probes_.at(address);
+  probe.sample.resize(SampleBytes());
+  // It must not fail for waiting in a line.
+  Transfer transfer{
+      .node = address,
+      .job = {.id = Raw(probe.transfer), .began_at = now, .lacking_bytes = SampleBytes(), .due = now - 1min}};
+  ReadPart& read = transfer.reads.emplace_back();
+  read.request.set_trial(true);
+  read.request.mutable_probe()->resize(SampleBytes() / 4);  // More than a jumbo frame.
+  read.request.set_length(SampleBytes());
+  read.into = {probe.sample};
+  probe.give_up_at = now + timing_.node_absent;
+  probe.transfer = mover_.Start(std::move(transfer),
+                                [this, address](Instant then, const std::vector<PartResult>& results) {
+                                  Finish(then, address, results.front().status == wire::OK);
+                                });
 }
 
 void Prober::Finish(Instant now, const Address& address, bool answered) {

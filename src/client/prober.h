@@ -4,8 +4,8 @@
 // racks. They would go on sending the client there. So the client regards a node that has failed it as
 // unreachable, and says so in each claim, until one of these happens:
 //
-// - A probe, which is a new connection with its handshake, succeeds. No call has to risk the node to find
-// out.
+// - A probe succeeds, so that no call has to risk the node to find out. It opens a new connection. If that
+//   works it reads the node's sample, with a long request, since a path may lose only large packets.
 // - A metadata server says that it does not hear the node either, and so will send nobody there.
 //
 // A node that fails a probe as well is reported to every metadata server, for `kvtarn status` and the gate.
@@ -40,9 +40,12 @@ class Prober {
   struct Probe {
     TransferId transfer;
     Instant give_up_at;
+    std::vector<std::byte> sample = {};  // Empty until the node has answered the handshake.
+    uint64_t moved_bytes = 0;
   };
 
   Instant StartProbes(Instant now);
+  void ReadSample(Instant now, const Address& address);
   void Finish(Instant now, const Address& address, bool answered);
   Instant Report(Instant now);
 

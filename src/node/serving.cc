@@ -66,7 +66,7 @@ class SampleSpace final : public Store::Space {
 std::unique_ptr<Source> StorageNode::OpenRead(Instant now, const wire::Read& request, const Visitor& reader,
                                               Wake wake) {
   if (request.trial()) {
-    trials_.Reached(now, request.job().id());
+    if (request.probe().empty()) trials_.Reached(now, request.job().id());
     return ReadSample(request);
   }
   rest_.Stir();
@@ -121,7 +121,10 @@ void StorageNode::CountUse(Instant now, Replica& replica, const wire::Read& requ
 
 std::unique_ptr<Store::Space> StorageNode::BeginWrite(Instant now, const wire::Write& request,
                                                       const Visitor& writer, Wake wake) {
-  if (request.trial() != 0) return std::make_unique<SampleSpace>(trials_, request.trial());
+  if (request.trial() != 0) {
+    trials_.SampleWasRead(request.trial());
+    return std::make_unique<SampleSpace>(trials_, request.trial());
+  }
   rest_.Stir();
   const Object object = FromWire(request.object());
   if (undecided_at_stop_ || drainer_.draining() || !sessions_.IsOpen(object.key)) return nullptr;

@@ -469,6 +469,7 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   ssd_.FillStats(now, stats);
   stats.set_link_bytes_per_s(config_.link_bytes_per_s);
   stats.set_payload_stuck(trials_.stuck() ? 1 : 0);
+  stats.set_still_sends(trials_.still_sends());
   stats.set_trial_lag_us(ToMicros(trials_.lag()));
   stats.set_transfers(static_cast<uint32_t>(reservation_queue_.size()));
   return stats;

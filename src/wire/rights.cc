@@ -193,7 +193,9 @@ bool Rights::Screen(wire::Message& batch, std::string_view encoded) const {
 bool Rights::Allows(const wire::NodeMessage& request, std::string_view node,
                     absl::FunctionRef<std::vector<std::string>()> pool_tokens) const {
   if (unlimited()) return true;
-  const auto may_read = [&](const wire::Read& read) { return !read.trial() && MayRead(read, pool_tokens); };
+  const auto may_read = [&](const wire::Read& read) {
+    return read.trial() ? !read.probe().empty() && scope_.level >= Level::kRead : MayRead(read, pool_tokens);
+  };
   const auto may_write = [&](const wire::Write& write) {
     const auto signed_with = [&](const std::string& token) {
       return SameSecret(write.target().proof(), ProofOf(token, write.object(), write.target()));

@@ -1,5 +1,5 @@
 """Packed bytes that match their checksum and do not unpack are "corrupt" for every reader and "exists" for
-every writer, until they are removed or evicted. No node can confirm the fault, since none unpacks.
+every writer, until they are removed or evicted.
 
 A faulty writer stores such bytes. Passes if another writer can store the key after readers have failed on it.
 """

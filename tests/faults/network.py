@@ -114,6 +114,24 @@ class Routed(_OneMachine):
         return " ".join([*where, f"iptables -w {{filter}} INPUT -s {source} -j DROP"])
 
     @contextlib.contextmanager
+    def losing_payload(self, names: list[str], spared: list[str]) -> Iterator[None]:
+        """These hosts lose large packets, as behind a wrong MTU, except among themselves and the spared."""
+        rules = []
+        for chain, end in ("INPUT", "-s"), ("OUTPUT", "-d"):
+            rules += [f"{chain} {end} {self.hosts[name]} -j ACCEPT" for name in names + spared]
+            rules.append(f"{chain} -m length --length 1450: -j DROP")
+
+        def apply(verb: str) -> None:
+            hosts = [" ".join(self.enter(name)) for name in names]
+            _shell("\n".join(f"{host} iptables -w {verb} {rule}" for host in hosts for rule in rules))
+
+        apply("-A")
+        try:
+            yield
+        finally:
+            apply("-D")
+
+    @contextlib.contextmanager
     def losing(self, name: str | None, share: float) -> Iterator[None]:
         """Loses that share of a host's packets, each way and at random. None is every host."""
         ways = [f"-i {name}", f"-o {name}"] if name else [""]

@@ -110,6 +110,30 @@ def deaf_client(scene: Scene) -> dict:
     return {"slowest_failure_s": slowest, "reasons": sorted(reasons), "seconds_until_restored": recoveries}
 
 
+def stuck_pair(scene: Scene) -> dict:
+    """Two nodes behind one switch move payload only to each other."""
+    pair, client = NODES[:2], scene.connect(replicas=1)
+    saved = save(client, "single", 24, 64 * KIB)
+
+    def stuck() -> list[str]:
+        command = [*scene.net.enter(METAS[0]), BINARY, "status", "--json", "--address", scene.address]
+        nodes = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)["nodes"]
+        return sorted(node["name"] for node in nodes if node["payload_stuck"])
+
+    def unreadable() -> list[str]:
+        calls = {key: client.start_get(key, timeout=5) for key in saved}
+        return [key for key, call in calls.items() if call.result() != saved[key]]
+
+    with scene.net.losing_payload(pair, spared=METAS):
+        wait_until(lambda: stuck() == pair, "the pair to be named", 90)
+        failed = unreadable()
+        wait_until(lambda: all(client.put(key, saved[key]).cached for key in failed) and not unreadable(), "Puts", 60)
+    return {
+        "keys_put_again": len(failed),
+        "seconds_until_healthy": seconds_until(lambda: not scene.status()["problems"]),
+    }
+
+
 def split_racks(scene: Scene, replicas: int | None) -> dict:
     """One rack has lost the others, and the client with them. All still reach the metadata servers."""
     far = [name for name in NODES if RACKS[name] == "far"]
@@ -171,6 +195,7 @@ CASES: dict[str, Callable[[Scene], dict]] = {
     "server-loses-nodes": lambda scene: stranded(scene, [(M, n) for n in NODES] + [(n, M) for n in NODES]),
     "server-hears-nobody": lambda scene: stranded(scene, [(n, M) for n in [*NODES, network.ROUTER]]),
     "client-hears-no-server": deaf_client,
+    "pair-behind-one-switch": stuck_pair,
     "rack-loses-racks": lambda scene: split_racks(scene, replicas=None),
     "rack-loses-racks-whole-copies": lambda scene: split_racks(scene, replicas=2),
 }

@@ -33,5 +33,11 @@ def test_puts_go_around_a_rack_that_is_cut_from_the_others_and_status_names_it(c
     assert None not in (seen["seconds_until_rack_used"], seen["seconds_until_healthy"]), seen
 
 
+def test_nodes_behind_one_switch_are_named_and_their_keys_can_be_put_again() -> None:
+    seen = play("pair-behind-one-switch")
+    assert seen["keys_put_again"] > 0, seen
+    assert seen["seconds_until_healthy"] is not None, seen
+
+
 def test_closing_a_client_does_not_wait_for_a_silent_name_server():
     assert play("silent-name-server")["close_s"] < 30  # The C library waits for twice that.

@@ -12,6 +12,10 @@ Absences::Absences(Scheduler& scheduler, Network& network, EtcdCluster& etcd, co
 void Absences::Received(const Packet& packet) {
   if (!packet.message->has_heartbeat()) return;
   hearings_[{packet.to.index(), packet.from.index()}].incarnation = packet.message->heartbeat().incarnation();
+  const wire::NodeStats& stats = packet.message->heartbeat().stats();
+  Time& mute_until = hearings_[{packet.to.index(), packet.from.index()}].mute_until;
+  mute_until = stats.payload_stuck() > 0 && !stats.still_sends() ? Time::max()
+                                                                 : std::min(mute_until, scheduler_.now());
   for (Shard& shard : shards_) {
     Standing& standing = shard.nodes[packet.from.index()];
     if (shard.leader == &packet.to && LeaderHearsAnother(shard, packet.from.index(), standing))
@@ -49,7 +53,8 @@ bool Absences::HiddenSince(const Process& server, const Key& key, const Process&
   Shard& shard = shards_[IndexOf(key)];
   const Standing& standing = shard.nodes[node.index()];
   return SeemedAbsentSince(server, node, since) || standing.open_since >= since ||
-         standing.attached_in < shard.emptied_in;
+         standing.attached_in < shard.emptied_in ||
+         hearings_[{server.index(), node.index()}].mute_until >= since;
 }
 
 void Absences::Sent(const Packet& packet) {

@@ -21,7 +21,8 @@ class Absences {
   // The server has gone without a heartbeat that it could believe, for long enough to call the node absent.
   bool SeemedAbsentSince(const Process& server, const Process& node, Time since);
   // Whether, at some moment since then, the server as leader of the key's shard may have had to hide the
-  // node's replicas: the node seemed absent, or had yet to give an inventory.
+  // node's replicas: the node seemed absent, said that it could send no payload, or had yet to give an
+  // inventory.
   bool HiddenSince(const Process& server, const Key& key, const Process& node, Time since);
   bool RebuiltSince(const Key& key, Time since) const { return shards_[IndexOf(key)].emptied_at >= since; }
   // When the node first sent that shard an inventory after `since`, if it has.
@@ -44,6 +45,7 @@ class Absences {
     uint64_t incarnation = 0;
     // After a heartbeat of an earlier life, the true ones may be disbelieved until the node has been absent.
     Duration doubted_for{};
+    Time mute_until = kNotYet;  // Its heartbeats have said that no examiner gets its sample.
   };
   struct Shard {
     const Process* leader = nullptr;

@@ -129,7 +129,7 @@ void Network::Mend(const Process& from, const Process& to) {
 
 void Network::MendAll() {
   for (auto& row : links_) {
-    for (Link& link : row) link.cuts = 0;
+    for (Link& link : row) link.cuts = 0, link.loses_payload = false;
   }
 }
 

@@ -62,6 +62,9 @@ class Network {
   void Mend(const Process& from, const Process& to);
   void MendAll();
   bool IsCut(const Process& from, const Process& to) { return LinkOf(from, to).cuts > 0; }
+  // Until MendAll, messages and requests pass that way and payload does not, as behind a wrong MTU.
+  void CutPayload(const Process& from, const Process& to) { LinkOf(from, to).loses_payload = true; }
+  bool LosesPayload(const Process& from, const Process& to) { return LinkOf(from, to).loses_payload; }
   // Breaks the connections that `opener` has to `server`, directly or not, and tells both.
   void Reset(Process& opener, Process& server);
   // Hands over a packet that a filter kept.
@@ -78,6 +81,7 @@ class Network {
  private:
   struct Link {
     uint32_t cuts = 0;
+    bool loses_payload = false;
     // The connection that the sender opened. Each one has a new number, and so a new name at the server.
     uint32_t connection = 0;
     bool open = false;

@@ -4,6 +4,7 @@
 #include "sim/nemesis.h"
 #include "sim/operator.h"
 #include "sim/restores.h"
+#include "sim/stuck_nodes.h"
 #include "sim/workload.h"
 #include "wire/convert.h"
 
@@ -11,6 +12,7 @@ namespace kvtarn::sim {
 namespace {
 
 constexpr uint64_t kAilingEvery = 8;  // Seeds, of which one has a second run.
+constexpr uint64_t kStuckEvery = 24;  // Likewise, but other seeds.
 
 // The slowest ways back, end to end: a server that is shunned for the longest time, a challenge that goes
 // unanswered, a node that is given up and a shard that is rebuilt. Stragglers take up to 3 s to die out.
@@ -217,8 +219,9 @@ RunResult Run(uint64_t seed, const RunOptions& options) {
 
   CheckRecovery(world, workload.items());
   if (world.metas.size() > 1 && scheduler.Chance(0.1)) CheckPartialPartition(world);
-  if (seed % kAilingEvery == 0 && scheduler.failure().empty()) {
-    const RunResult second = RunWithAilingDrives(seed, options);
+  if (const bool ailing = seed % kAilingEvery == 0;
+      (ailing || seed % kStuckEvery == 1) && scheduler.failure().empty()) {
+    const RunResult second = ailing ? RunWithAilingDrives(seed, options) : RunWithStuckNodes(seed, options);
     if (!second.failure.empty()) return second;
     scheduler.Digest(second.digest);
   }

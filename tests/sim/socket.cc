@@ -123,15 +123,17 @@ void Socket::Pump(Instant now) {
   }
   if (!may_lend_ && !segment_->loans.empty())
     stage_.scheduler.Fail("lent", owner_.name(), " lends to a narrow token");
-  if (payload_room == node_.step_bytes || node_.step_pause == 0s) return Transmit(far_);
+  segment_->has_payload = payload_room < node_.step_bytes;
+  if (!segment_->has_payload || node_.step_pause == 0s) return Transmit(far_);
   stage_.scheduler.After(node_.step_pause, [self = shared_from_this(), far = far_] { self->Transmit(far); });
 }
 
 void Socket::Transmit(const std::shared_ptr<Socket>& far, int losses) {
   Network& network = stage_.network;
   const Process& to = far->owner_;
-  const bool lost =
-      !to.powered() || network.IsCut(owner_, to) || stage_.scheduler.Chance(network.weather.loss);
+  const bool lost = !to.powered() || network.IsCut(owner_, to) ||
+                    (segment_->has_payload && network.LosesPayload(owner_, to)) ||
+                    stage_.scheduler.Chance(network.weather.loss);
   const std::optional<Duration> queued = lost ? 0s : network.ports.Cross(owner_, to, segment_->bytes.size());
   if (!queued) return Retransmit(far, losses + 1);
   const Duration delay = lost ? kRetransmission : *queued + network.Latency();

@@ -37,6 +37,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
     std::string bytes;                                                 // As they were when they were sent.
     std::vector<std::pair<size_t, std::span<const std::byte>>> loans;  // By where in those they begin.
     std::vector<std::vector<std::byte>> kept_pages;
+    bool has_payload = false;
   };
 
   // A read that has been asked for on this connection, and how many of its bytes have arrived.

@@ -51,7 +51,7 @@ void Planner::Count(ShardId shard, int sign) {
   if (learner == nullptr) return;
   if (!record.Has(learner->id)) load_[learner->id].copies += sign;
   learners_ += sign;
-  copying_ += learner->standing == Standing::kCopying ? sign : 0;
+  copying_ += learner->standing == FollowerStanding::kCopying ? sign : 0;
 }
 
 void Planner::Plan() {
@@ -95,7 +95,7 @@ void Planner::Tend(ShardId shard, ShardRecord& record, LeaderLog& log) {
   }
 
   const Follower* learner = log.learner();
-  if (learner != nullptr && learner->standing >= Standing::kReady && peers_.Responsive(learner->id) &&
+  if (learner != nullptr && learner->standing >= FollowerStanding::kReady && peers_.Responsive(learner->id) &&
       !log.Stalled(learner->id)) {
     record.backups.push_back(learner->id);
   }

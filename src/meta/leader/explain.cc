@@ -15,22 +15,25 @@ std::string SummariseRecord(const Leader& leader, const Record& record) {
            "again, or "
            "an operator runs `kvtarn release`.";
   }
-  const uint32_t holders =
-      CountPieces(record, [&](const Replica& replica) { return leader.sessions.IsVisible(replica.slot); });
+  const uint32_t holders = CountPieces(record, [&](const Replica& replica) {
+    const Standing standing = leader.sessions.StandingOf(replica);
+    return standing.visible() && standing.key != Standing::Key::kFree;
+  });
   if (object.has_parity()) {
     const std::string pieces = absl::StrFormat("It takes any %d of its %d pieces to read it",
                                                object.data_pieces, object.piece_count());
     if (IsFragment(record))
       return absl::StrFormat("It is lost, and may be put again. %s, and only %d %s left.", pieces,
                              CountPieces(record), CountPieces(record) == 1 ? "is" : "are");
-    return absl::StrFormat("It is published%s. %s, and %d can be reached.",
-                           holders < object.data_pieces
-                               ? ", but cannot be read while its nodes are absent, so a Put would replace it"
-                               : "",
-                           pieces, holders);
+    return absl::StrFormat(
+        "It is published%s. %s, and %d can be reached.",
+        holders < object.data_pieces
+            ? ", but cannot be read while its nodes are absent or stuck, so a Put would replace it"
+            : "",
+        pieces, holders);
   }
   if (holders == 0)
-    return "It is published, but every node that holds it is absent, so a Put would replace it.";
+    return "It is published, but every node that holds it is absent or stuck, so a Put would replace it.";
   return absl::StrFormat("It is published, and readable on %d node%s; it wants %d.", holders,
                          holders == 1 ? "" : "s", record.object.wanted_replicas);
 }
@@ -113,7 +116,7 @@ void Describe(const Leader& leader, wire::MetaStatus::Shard& status) {
       continue;
     }
     const Node& node = leader.sessions.NodeOf(Slot{i});
-    const bool away = !leader.sessions.IsReachable(Slot{i}) || node.restarting();
+    const bool away = leader.sessions.StandingOf({.slot = Slot{i}}).away;
     if (away) short_records += listed;
     if (away || !leader.leadership.fleet().IsFresh(node)) status.add_unreachable_holders(node.name);
     if (node.draining) status.add_draining_holders(node.name);

@@ -76,7 +76,7 @@ bool LeaderLog::InMidSnapshot() const {
 
 void LeaderLog::Send(int64_t& budget_bytes) {
   for (Follower& follower : followers_) {
-    if (follower.standing == Standing::kCopying && follower.joined_at == 0) continue;
+    if (follower.standing == FollowerStanding::kCopying && follower.joined_at == 0) continue;
     if (follower.sent == last() || peers_.Gone(follower.id)) continue;
     if (follower.sent == follower.acked) follower.waiting_since = peers_.awake();
     while (budget_bytes > 0 && follower.sent < last() &&
@@ -104,13 +104,14 @@ wire::LogBatch& LeaderLog::SendHeader(const Follower& follower, uint64_t sequenc
 void LeaderLog::SendBatch(const Follower& follower, uint64_t sequence) {
   const Batch& batch = tail_[sequence];
   wire::LogBatch& out = SendHeader(follower, sequence);
-  if (!batch.is_part || follower.standing == Standing::kCopying) out.set_entries(batch.entries);
+  if (!batch.is_part || follower.standing == FollowerStanding::kCopying) out.set_entries(batch.entries);
 }
 
 void LeaderLog::Nudge() {
   if (const Follower* follower = learner();
-      follower != nullptr && follower->standing != Standing::kProposed) {
-    const Duration patience = (follower->standing == Standing::kCopying ? 4 : 1) * timing_.copy_silence;
+      follower != nullptr && follower->standing != FollowerStanding::kProposed) {
+    const Duration patience =
+        (follower->standing == FollowerStanding::kCopying ? 4 : 1) * timing_.copy_silence;
     const bool stuck =
         follower->joined_at != 0 &&
         (Lag(follower->acked) > patience || tail_.Bytes(follower->acked, last()) > kMaxLearnerBacklogBytes);
@@ -131,7 +132,7 @@ void LeaderLog::Nudge() {
 bool LeaderLog::Acknowledge(Instant now, Incarnation from, const wire::LogAck& ack) {
   const auto follower = std::ranges::find(followers_, from, &Follower::id);
   if (follower == followers_.end() || follower->joined_at != ack.joined_at()) return false;
-  if (follower->standing == Standing::kCopying && follower->joined_at == 0) return false;
+  if (follower->standing == FollowerStanding::kCopying && follower->joined_at == 0) return false;
   if (ack.matched() < follower->acked || ack.matched() > last()) return true;
   if (follower->acked < follower->snapshot_end && ack.matched() >= follower->snapshot_end) {
     // A learner counts a lease from when it arrives (R5), so its leases end later than ours by at most this.
@@ -166,8 +167,8 @@ bool LeaderLog::Commit() {
   uint64_t done = may_be_alone_ && !KVTARN_MUTANT("lone_leader_skips_etcd") ? confirmed_ : last();
   uint64_t everywhere = last();
   for (const Follower& follower : followers_) {
-    if (follower.standing != Standing::kCopying) done = std::min(done, follower.acked);
-    if (follower.standing != Standing::kCopying || follower.joined_at != 0)
+    if (follower.standing != FollowerStanding::kCopying) done = std::min(done, follower.acked);
+    if (follower.standing != FollowerStanding::kCopying || follower.joined_at != 0)
       everywhere = std::min(everywhere, follower.acked);
   }
   const bool advanced = done > committed_;
@@ -175,7 +176,7 @@ bool LeaderLog::Commit() {
   while (tail_.base() < std::min(committed_, everywhere)) tail_.PopFront();
   KVTARN_INVARIANT(tail_.base() <= committed_ && committed_ <= last());
   // A learner that etcd may come to list has every round that is done.
-  KVTARN_INVARIANT(learner() == nullptr || learner()->standing < Standing::kReady ||
+  KVTARN_INVARIANT(learner() == nullptr || learner()->standing < FollowerStanding::kReady ||
                    learner()->acked >= committed_);
   return advanced;
 }
@@ -184,36 +185,36 @@ bool LeaderLog::AdvanceLearner() {
   if (learner() == nullptr) return false;
   Follower& follower = followers_.back();
   if (follower.snapshot_end == 0 || follower.acked < follower.snapshot_end) return false;
-  if (follower.standing == Standing::kCopying && Lag(follower.acked) < timing_.copy_silence / 2) {
-    follower.standing = Standing::kCounted;
+  if (follower.standing == FollowerStanding::kCopying && Lag(follower.acked) < timing_.copy_silence / 2) {
+    follower.standing = FollowerStanding::kCounted;
   }
-  if (follower.standing != Standing::kCounted || follower.acked < committed_ ||
+  if (follower.standing != FollowerStanding::kCounted || follower.acked < committed_ ||
       committed_ < follower.snapshot_end)
     return false;
-  follower.standing = Standing::kReady;
+  follower.standing = FollowerStanding::kReady;
   return true;
 }
 
 void LeaderLog::Propose(const std::vector<Incarnation>& backups) {
   may_be_alone_ |= backups.empty();
-  if (learner() == nullptr || learner()->standing != Standing::kReady) return;
+  if (learner() == nullptr || learner()->standing != FollowerStanding::kReady) return;
   if (std::ranges::count(backups, learner()->id) == 0) {
     followers_.pop_back();
   } else if (!KVTARN_MUTANT("proposed_learner_forgotten")) {
-    followers_.back().standing = Standing::kProposed;
+    followers_.back().standing = FollowerStanding::kProposed;
   }
 }
 
 void LeaderLog::Adopt(const std::vector<Incarnation>& backups) {
   const auto listed = [&](const Follower& follower) { return std::ranges::count(backups, follower.id) > 0; };
   std::erase_if(followers_, [&](const Follower& follower) {
-    return follower.standing == Standing::kListed && !listed(follower);
+    return follower.standing == FollowerStanding::kListed && !listed(follower);
   });
   for (Follower& follower : followers_) {
     if (listed(follower)) {
-      follower.standing = Standing::kListed;
-    } else if (follower.standing == Standing::kProposed) {
-      follower.standing = Standing::kReady;
+      follower.standing = FollowerStanding::kListed;
+    } else if (follower.standing == FollowerStanding::kProposed) {
+      follower.standing = FollowerStanding::kReady;
     }
   }
   may_be_alone_ = backups.empty();
@@ -221,11 +222,12 @@ void LeaderLog::Adopt(const std::vector<Incarnation>& backups) {
 
 void LeaderLog::Invite(Incarnation id) {
   if (std::ranges::count(followers_, id, &Follower::id) > 0) return;
-  followers_.push_back({.id = id, .standing = Standing::kCopying});
+  followers_.push_back({.id = id, .standing = FollowerStanding::kCopying});
 }
 
 const Follower* LeaderLog::learner() const {
-  return followers_.empty() || followers_.back().standing == Standing::kListed ? nullptr : &followers_.back();
+  return followers_.empty() || followers_.back().standing == FollowerStanding::kListed ? nullptr
+                                                                                       : &followers_.back();
 }
 
 bool LeaderLog::Stalled(Incarnation id) const {

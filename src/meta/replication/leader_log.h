@@ -10,7 +10,7 @@
 namespace kvtarn::meta {
 
 // A learner passes through these in order. From kCounted on, rounds wait for it.
-enum class Standing {
+enum class FollowerStanding {
   kCopying,
   kCounted,
   kReady,     // It has the snapshot and all that is committed, so it could lead.
@@ -20,7 +20,7 @@ enum class Standing {
 
 struct Follower {
   Incarnation id{};
-  Standing standing = Standing::kListed;
+  FollowerStanding standing = FollowerStanding::kListed;
   uint64_t joined_at = 0;
   uint64_t last_part = 0;
   uint64_t snapshot_end = 0;  // Zero while parts remain to be made.

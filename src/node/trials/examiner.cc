@@ -16,6 +16,7 @@ Job JobOf(Instant now, const wire::TrialOrder& order) {
 }  // namespace
 
 void Examiner::Begin(Instant now, const Address& server, const wire::TrialOrder& order) {
+  if (order.has_unpack()) return unpack_check_.Begin(now, server, order.unpack());
   if (trials_.size() >= kMostTrials || trials_.contains(order.id()) || order.id() == 0) return;
   Trial& trial = trials_[order.id()];
   trial.bytes.resize(SampleBytes());
@@ -53,7 +54,10 @@ void Examiner::WriteBack(Instant now, const wire::TrialOrder& order) {
 }
 
 void Examiner::Tick(Instant now) {
+  unpack_check_.Tick(now);
   for (auto& [id, trial] : trials_) {
+    const uint64_t moved = mover_.ProgressOf(trial.transfer).moved_bytes;
+    if (std::exchange(trial.moved_bytes, moved) != moved) trial.give_up_at = now + kPatience;
     if (now < trial.give_up_at) continue;
     trial.give_up_at = now + kPatience;  // A read may end well in spite of this, and a write follow.
     mover_.Cancel(trial.transfer);

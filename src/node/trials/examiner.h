@@ -6,6 +6,7 @@
 
 #include <vector>
 
+#include "node/trials/unpack_check.h"
 #include "peer/mover.h"
 #include "wire/outbox.h"
 
@@ -17,7 +18,7 @@ class Examiner {
 
   // It ignores an order if it has too many. That node will ask again.
   void Begin(Instant now, const Address& server, const wire::TrialOrder& order);
-  // Ends the transfers that hang.
+  // Ends the transfers that hang. One that only crawls, as when packets are lost, goes on.
   void Tick(Instant now);
 
  private:
@@ -25,6 +26,7 @@ class Examiner {
     std::vector<std::byte> bytes;
     TransferId transfer{};
     Instant give_up_at;
+    uint64_t moved_bytes = 0;  // By that transfer, as of the last tick.
   };
 
   void Report(const Address& server, const wire::TrialOrder& order, bool passed);
@@ -32,6 +34,7 @@ class Examiner {
 
   Mover& mover_;
   Outbox& outbox_;
+  UnpackCheck unpack_check_{mover_, outbox_};
   absl::btree_map<uint64_t, Trial> trials_;  // By id. Each has a transfer under way.
 };
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/scenarios/scenario.h"
+#include "wire/convert.h"
 
 namespace kvtarn::sim {
 namespace {
@@ -59,6 +60,41 @@ TEST_F(Packing, KeysThatOverflowPartFromTheirRunAndAreStoredRaw) {
   EXPECT_EQ(written.bytes_packed + written.bytes_overflowed, prompt.size() * kRawBytes);
   EXPECT_EQ(Restore(prompt, 1).count, prompt.size());
   EXPECT_EQ(client(1).counters().bytes_unpacked, written.bytes_packed);
+}
+
+TEST_F(Packing, AKeyGoesOnlyIfANodeCannotUnpackItEither) {
+  BootWithStaging(1 << 20);
+  const Items prompt = NewPrompt();
+  ASSERT_THAT(Publish(prompt), Each(PutResult::kStored));
+  const auto run_of = [&](const Item& item) { return world().ledger.ObjectsOf(item.key.key).back(); };
+  const Item& item = *std::ranges::find_if(prompt, [&](const Item& each) {
+    return run_of(each)->packed && run_of(each)->data_pieces > 1 &&
+           run_of(each)->keys.front() != each.key.key;
+  });
+  const ObjectFacts& run = *run_of(item);
+  const auto complain = [&] {
+    auto message = std::make_unique<wire::Message>();
+    wire::Complaint& complaint = *message->add_complaints();
+    ToWire(run.key, complaint.mutable_key());
+    complaint.set_replica(Raw(run.replicas.front()->id));
+    complaint.set_member(std::ranges::find(run.keys, item.key.key) - run.keys.begin());
+    complaint.set_does_not_unpack(true);
+    world().network.Send(client(), leader().name(), std::move(message));
+    RunFor(2s);
+  };
+  complain();
+  EXPECT_EQ(Restore(prompt).count, prompt.size());
+
+  // With another raw size, the same bytes do not unpack.
+  world().history.ExpectCollisions(item.key.key);
+  world().network.filter = [](Packet& packet) {
+    for (wire::TrialOrder& order : *packet.message->mutable_trial_orders()) {
+      if (order.has_unpack()) order.mutable_unpack()->mutable_object()->set_unpacked_bytes(2 * kRawBytes);
+    }
+    return true;
+  };
+  complain();
+  for (const Item& each : prompt) EXPECT_EQ(Restore({each}).count, &each != &item);
 }
 
 TEST_F(Packing, WithHardlyAnyStagingAllCallsStillEnd) {

@@ -8,7 +8,7 @@ namespace kvtarn::meta {
 namespace {
 
 // The examiner of the node "s", by a server that first heard the nodes in this order.
-std::string ExaminerBy(const std::string& order, uint32_t failures) {
+std::string ExaminerBy(const std::string& order, uint32_t seat) {
   const Timing timing;
   Fleet fleet(timing);
   for (Instant now = Instant() + 1h; !fleet.KnowsWhoIsAbsent(); now += timing.node_heartbeat) {
@@ -23,7 +23,7 @@ std::string ExaminerBy(const std::string& order, uint32_t failures) {
     }
   }
   wire::TrialRequest request;
-  request.set_failures(failures);
+  request.set_seat(seat);
   Outbox outbox;
   OrderTrial(fleet, fleet.Find("s").value(), request, outbox);
   return outbox.batches().at(0).first;

@@ -63,7 +63,8 @@ TEST(Fleet, AServerThatStartsWhileANodeDiesInEachStartWaitsForAsLongAsTheOthersD
   };
   crash_for(5s, {&witness});
   crash_for(114s, {&witness, &newcomer});
-  for (Fleet* server : {&witness, &newcomer}) EXPECT_FALSE((*server)[server->Expect("node")].overdue);
+  for (Fleet* server : {&witness, &newcomer})
+    EXPECT_TRUE((*server)[server->Expect("node")].standing({Holding::Phase::kListing}).counted);
   crash_for(2s, {&witness, &newcomer});
   for (Fleet* server : {&witness, &newcomer}) EXPECT_TRUE((*server)[server->Expect("node")].fails_to_start());
 }

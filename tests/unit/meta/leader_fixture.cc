@@ -97,6 +97,7 @@ void LeaderTest::Beat() {
     heartbeat.mutable_stats()->set_link_bytes_per_s(node.cap_bytes_per_s);
     heartbeat.mutable_stats()->set_trial_lag_us(ToMicros(node.trial_lag));
     heartbeat.mutable_stats()->set_payload_stuck(node.stuck ? 1 : 0);
+    heartbeat.mutable_stats()->set_still_sends(node.still_sends);
     heartbeat.set_map_version(1);
     heartbeat.set_machine(node.machine);
     heartbeat.mutable_stats()->set_eviction_age_us(ToMicros(node.eviction_age));
@@ -236,6 +237,7 @@ wire::ClaimAnswer LeaderTest::Claim(uint64_t key, uint64_t writer, uint32_t repl
   claim.set_group(group_);
   message.set_sender_host(writers_host_);
   claim.mutable_avoid_nodes()->Assign(avoided_.begin(), avoided_.end());
+  claim.mutable_unreachable_nodes()->Assign(unreachable_.begin(), unreachable_.end());
   claim.set_renewal(renewal);
   return *Send("writer-" + std::to_string(writer), message).claim_answers().rbegin();
 }

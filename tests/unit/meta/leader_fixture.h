@@ -25,6 +25,7 @@ class LeaderTest : public testing::Test, private ShardLog {
     uint64_t sends_per_beat = 0;  // Bytes.
     Duration trial_lag{};
     bool stuck = false;
+    bool still_sends = false;
     uint64_t host = 0;
     uint64_t machine = 0;
     uint64_t cap_bytes_per_s = 0;
@@ -100,6 +101,7 @@ class LeaderTest : public testing::Test, private ShardLog {
   uint64_t writers_host_ = 0;
   uint32_t group_ = 0;                // That claims name.
   std::vector<std::string> avoided_;  // Likewise.
+  std::vector<std::string> unreachable_;
   Instant now_ = Instant{} + 100s;
   std::map<std::string, PlayedNode> nodes_;
   std::map<Address, wire::Message> heard_;  // By clients, and not yet returned by Send.

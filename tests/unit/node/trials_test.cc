@@ -80,7 +80,7 @@ TEST_F(TrialsTest, ALatePassDoesNotSpeakForLaterTrials) {
   examined_ = false;
   const auto requests = Pass(Trials::kRoutineGap + 1s);
   ASSERT_EQ(requests.size(), 3);
-  EXPECT_EQ(requests.back().failures(), 2);
+  EXPECT_EQ(requests.back().seat(), requests.front().seat() + 2);
   trials_.Finish(requests.front().id(), SampleSum());
   EXPECT_EQ(trials_.last_passed(), 1);
 }
@@ -104,6 +104,17 @@ TEST_F(TrialsTest, OneThatIsAskedForDoesNotWaitOutTheGapAfterALatePass) {
   ASSERT_GT(trials_.due(), now_ + Trials::kRetryGap);
   trials_.Hasten();
   EXPECT_LE(trials_.due(), now_ + Trials::kRetryGap);
+}
+
+TEST_F(TrialsTest, AFewSeatsThatPassNeitherSatisfyTheGateNorKeepANodeFromBeingStuck) {
+  examined_ = false;
+  for (const Instant end = now_ + 30s; now_ < end;) {
+    for (const wire::TrialRequest& request : Pass(10ms)) {
+      if (request.seat() % 3 == 0) trials_.Finish(request.id(), SampleSum());
+    }
+  }
+  EXPECT_EQ(trials_.last_passed(), 0);
+  EXPECT_TRUE(trials_.stuck());
 }
 
 TEST_F(TrialsTest, NoneFailsWhileNoMetadataServerCanArrangeIt) {

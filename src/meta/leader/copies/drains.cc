@@ -30,7 +30,7 @@ void Drains::Ask(Record& record, ReplicaId leaving) {
   Request request{leaving, sessions_.NodeIdOf(replica.slot), now + 2 * timing.DrainReminder()};
   if (Advance(record, request)) return;
   // Only a heartbeat could end the request, by showing that the drain is cancelled. So one must begin it.
-  if (!MayBeLeaving(sessions_, replica))
+  if (!sessions_.StandingOf(replica).leaving)
     return Tell(replica.slot, key, leaving, Verdict::STUCK, now + timing.resend);
 
   const auto [found, added] = requests_.try_emplace(key);
@@ -53,7 +53,7 @@ void Drains::Resume(const Key& key) {
       return true;
     }
     const bool wanted = replica->slot == *slot &&
-                        (MayBeLeaving(sessions_, *replica) || KVTARN_MUTANT("cancelled_drain_goes_on"));
+                        (sessions_.StandingOf(*replica).leaving || KVTARN_MUTANT("cancelled_drain_goes_on"));
     return !wanted || Advance(*record, request);
   };
   auto& each = found->second.each;
@@ -129,7 +129,7 @@ void Drains::LetGoOnceSuccessorsAnswer(const Record& record, const Replica& leav
       record.object, successors, [this, key = record.object.key, leaving, successors](const auto&) {
         std::optional<Record> latest = removals_.Find(key);
         if (!latest || latest->Find(leaving.id) == nullptr || !sessions_.IsOpen(leaving.slot) ||
-            !MayBeLeaving(sessions_, leaving) || confirmations_.IsAwaiting(key) ||
+            !sessions_.StandingOf(leaving).leaving || confirmations_.IsAwaiting(key) ||
             StandInsFor(sessions_, *latest, leaving) != successors || !repairs_.MayLeave(*latest, leaving))
           return;
         KVTARN_REACHED("replica_drained_into_a_shared_rack");
@@ -141,14 +141,10 @@ std::optional<Verdict::Move> Drains::LacksNode(const Record& record) const {
   const Fleet& fleet = leadership_.fleet();
   if (!fleet.KnowsWhoIsAbsent()) return std::nullopt;
   const uint32_t pieces =
-      CountPieces(record, [&](const Replica& each) { return IsDependable(sessions_, each); });
+      CountPieces(record, [&](const Replica& each) { return sessions_.StandingOf(each).stands_in; });
   uint32_t staying = 0;
-  for (uint32_t i = 0; i < fleet.size() && staying <= pieces; ++i) {
-    const Node& node = fleet[NodeId{i}];
-    const bool may_return =
-        node.presence != Node::Presence::kGone && !KVTARN_MUTANT("absent_node_is_no_node");
-    staying += (node.present() || may_return) && !node.draining && !node.retired;
-  }
+  for (uint32_t i = 0; i < fleet.size() && staying <= pieces; ++i)
+    staying += fleet[NodeId{i}].standing().may_take_later;
   if (staying > pieces) return std::nullopt;
   return pieces >= record.object.data_pieces ? Verdict::NO_NODE : Verdict::NO_NODE_AND_NEEDED;
 }

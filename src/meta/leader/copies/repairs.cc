@@ -139,19 +139,12 @@ void Repairs::Enqueue(const Record& record, ReplicaId leaving, bool only_surplus
   queue_.erase(std::prev(queue_.end()));
 }
 
-// A replica on an absent node is not yet lost, so as a rule it is not replaced.
-bool Repairs::IsCountedOn(const Replica& replica) const {
-  if (sessions_.IsEnded(replica.slot)) return false;
-  const Node& node = sessions_.NodeOf(replica.slot);
-  return !node.replace_now && (!node.overdue || sessions_.IsOpen(replica.slot));
-}
-
 // A stuck node may only be unable to receive. If it cannot send either, its repairs must not crowd out
 // others.
 bool Repairs::IsLastResort(const Replica& replica) const {
-  if (!sessions_.IsReachable(replica.slot)) return false;
-  const Node& node = sessions_.NodeOf(replica.slot);
-  return node.stuck && leadership_.now() >= node.failed_as_source_at.get() + leadership_.timing().grace;
+  return sessions_.StandingOf(replica).source == Standing::Source::kLastResort &&
+         leadership_.now() >=
+             sessions_.NodeOf(replica.slot).failed_as_source_at.get() + leadership_.timing().grace;
 }
 
 bool Repairs::IsShort(const Record& record) const {
@@ -167,12 +160,13 @@ Repairs::Recipe Repairs::RecipeFor(const Record& record, const Replica* moving) 
     const Instant failed_at =
         KVTARN_MUTANT("repair_clings_to_source") ? Instant::min() : node.failed_as_source_at.get();
     const bool failed_lately = leadership_.now() < failed_at + leadership_.timing().grace;
-    return std::tuple(failed_lately, node.repairs.get(), failed_at, replica->tier);
+    return std::tuple(sessions_.StandingOf(*replica).source, failed_lately, node.repairs.get(), failed_at,
+                      replica->tier);
   };
   std::array<const Replica*, kMaxPieces> best{};  // Of each piece.
   for (const Replica& replica : record.replicas) {
     const Replica*& rival = best[object.PieceOf(replica.id)];
-    if (sessions_.IsReachable(replica.slot) && IsCountedOn(replica) &&
+    if (sessions_.StandingOf(replica).source < Standing::Source::kLastResort &&
         (rival == nullptr || load(&replica) < load(rival)))
       rival = &replica;
   }
@@ -205,11 +199,11 @@ Repairs::Recipe Repairs::RecipeFor(const Record& record, const Replica* moving) 
   }
   if (recipe.sources.size() < object.data_pieces || (object.has_parity() && !first_lacking)) return {};
   if (first_lacking) recipe.piece = first_lacking->second;
-  // A source to spare is the last parity, unless another has just failed a repair.
+  // A source to spare is the last parity, unless another stands worse or has just failed a repair.
   if (recipe.sources.size() > object.data_pieces) {
     recipe.sources.erase(std::ranges::max_element(recipe.sources, {}, [&](const Replica& source) {
-      const auto [failed_lately, repairs, failed_at, tier] = load(&source);
-      return std::pair(failed_lately ? failed_at : Instant::min(), object.PieceOf(source.id));
+      const auto [standing, failed_lately, repairs, failed_at, tier] = load(&source);
+      return std::tuple(standing, failed_lately ? failed_at : Instant::min(), object.PieceOf(source.id));
     }));
   }
   return recipe;
@@ -315,7 +309,7 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   // lost.
   const bool repairs_wait = !queue_.empty() && !queue_.begin()->short_of_nothing;
   const bool paced = !repairs_wait && moving != nullptr && moving->id == leaving &&
-                     sources.front().slot == moving->slot && MayBeLeaving(sessions_, *moving);
+                     sources.front().slot == moving->slot && sessions_.StandingOf(*moving).leaving;
   if (!paced && std::ranges::any_of(sources, busy)) return false;
 
   // A piece that leaves its node may stay in its own rack.
@@ -324,7 +318,7 @@ bool Repairs::Start(const Key& key, ReplicaId leaving) {
   if (!target && has_successor) return true;
   const bool drain = moving != nullptr && sessions_.NodeOf(moving->slot).draining;
   if (const std::optional<Slot> duplicate = target ? std::nullopt : FindDuplicate(*record)) {
-    if (spreading || (moving != nullptr && MayBeLeaving(sessions_, *moving)))
+    if (spreading || (moving != nullptr && sessions_.StandingOf(*moving).leaving))
       MakeWay(*record, *std::ranges::find(record->replicas, *duplicate, &Replica::slot));
     // An object that is short may yet need the duplicate, so that stays until the repair takes its place.
     if (moving == nullptr && sessions_.IsOpen(*duplicate)) target = sessions_.NodeIdOf(*duplicate);

@@ -90,8 +90,7 @@ class Repairs {
   std::optional<Slot> FindDuplicate(const Record& record) const;
   // Frees that holder for another piece, once the other node has verified its own.
   void MakeWay(const Record& record, const Replica& duplicate);
-  // Whether the replica's node is there, or is still being waited for.
-  bool IsCountedOn(const Replica& replica) const;
+  bool IsCountedOn(const Replica& replica) const { return sessions_.StandingOf(replica).counted; }
   bool IsLastResort(const Replica& replica) const;
   bool IsShort(const Record& record) const;
   struct Recipe {

@@ -9,7 +9,8 @@ Replicas Surplus::StandIns(const Record& record, Slot holder) const {
   const auto going = std::ranges::find(record.replicas, holder, &Replica::slot);
   if (going == record.replicas.end() || !sessions_.IsReachable(holder)) return {};
   const auto stays = [&](const Replica& replica) {
-    return replica.slot != holder && IsDependable(sessions_, replica) && !MayBeLeaving(sessions_, replica);
+    return replica.slot != holder && sessions_.StandingOf(replica).stands_in &&
+           !sessions_.StandingOf(replica).leaving;
   };
   if (CountPieces(record, stays) < object.wanted_replicas) return {};
   if (!leadership_.racks().OutliveAny(record, stays) && !KVTARN_MUTANT("surplus_freed_across_racks"))
@@ -17,8 +18,9 @@ Replicas Surplus::StandIns(const Record& record, Slot holder) const {
 
   // A replica on a slow node is no stand-in: the surplus may have been made in order to bypass it.
   Replicas stand_ins;
-  std::ranges::remove_copy_if(StandInsFor(sessions_, record, *going), std::back_inserter(stand_ins),
-                              [&](const Replica& replica) { return sessions_.NodeOf(replica.slot).slow; });
+  std::ranges::remove_copy_if(
+      StandInsFor(sessions_, record, *going), std::back_inserter(stand_ins),
+      [&](const Replica& replica) { return sessions_.StandingOf(replica).read != Standing::Read::kFirst; });
   return stand_ins.size() >= StandInsNeeded(object) ? stand_ins : Replicas{};
 }
 
@@ -32,9 +34,8 @@ bool Surplus::SharesARack(const Record& record, Slot holder) const {
 const Replica* Surplus::Knot(const Record& record) const {
   const Object& object = record.object;
   const auto is_well = [&](const Replica& replica) {
-    const Node& node = sessions_.NodeOf(replica.slot);
-    return sessions_.IsOpen(replica.slot) && node.takes_replicas() && !node.slow &&
-           !MayBeLeaving(sessions_, replica);
+    const Standing standing = sessions_.StandingOf(replica);
+    return standing.write == Standing::Write::kGladly && !standing.leaving;
   };
   const auto is_duplicated = [&](const Replica& replica) {
     return std::ranges::any_of(record.replicas, [&](const Replica& other) {

@@ -16,10 +16,10 @@ using Merit = std::tuple<bool, bool, bool>;
 
 Merit MeritOf(const Node& examiner, const Node& subject) {
   return {examiner.host != subject.host, examiner.rack_id != subject.rack_id,
-          examiner.stats.payload_stuck() == 0 && !examiner.restarting()};
+          examiner.standing().read < Standing::Read::kInDoubt && !examiner.restarting()};
 }
 
-NodeId ChooseExaminer(const Fleet& fleet, NodeId subject, uint32_t failures) {
+NodeId ChooseExaminer(const Fleet& fleet, NodeId subject, uint32_t seat) {
   std::vector<NodeId> best;
   Merit best_merit;
   for (uint64_t step = 1; step < fleet.size(); ++step) {
@@ -34,14 +34,14 @@ NodeId ChooseExaminer(const Fleet& fleet, NodeId subject, uint32_t failures) {
   // A node asks the servers in turn, and each numbers the nodes in its own way. They must agree on the order,
   // or together they could pass over the same examiner for ever.
   std::ranges::sort(best, {}, [&](NodeId id) { return std::string_view(fleet[id].name); });
-  return best.empty() ? subject : best[(Raw(fleet[subject].incarnation) + failures) % best.size()];
+  return best.empty() ? subject : best[(Raw(fleet[subject].incarnation) / 2 + seat) % best.size()];
 }
 
 }  // namespace
 
 void OrderTrial(const Fleet& fleet, NodeId subject, const wire::TrialRequest& request, Outbox& outbox) {
   if (!fleet.KnowsWhoIsAbsent() || !fleet[subject].reachable()) return;
-  const Node& examiner = fleet[ChooseExaminer(fleet, subject, request.failures())];
+  const Node& examiner = fleet[ChooseExaminer(fleet, subject, request.seat())];
   wire::TrialOrder& order = *outbox.To(examiner.connection).add_trial_orders();
   order.set_id(request.id());
   order.set_node(fleet[subject].address);

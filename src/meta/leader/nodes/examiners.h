@@ -8,7 +8,7 @@ namespace kvtarn::meta {
 
 // The examiner is on another machine and in another rack if any node is, so that the sample crosses the links
 // that a client's bytes do. A node examines itself only if there is no other. While the fleet stays the same,
-// so does the choice, which lets trials reuse a connection; each of the subject's failures moves it on.
+// so does the examiner of each seat, and the seats go round up to eight nodes.
 //
 // No trial is ordered while this server has yet to hear the whole fleet.
 void OrderTrial(const Fleet& fleet, NodeId subject, const wire::TrialRequest& request, Outbox& outbox);

@@ -89,9 +89,12 @@ NodeId Fleet::Add(const std::string& name) {
   }
   const NodeId id = vacant_.back();
   vacant_.pop_back();
-  (*this)[id] = {.name = name, .silence = timing_.node_absent, .time_to_attach = UsualTimeToAttach()};
+  Node& node = (*this)[id] = Node();
+  node.name = name;
+  node.silence = timing_.node_absent;
+  node.time_to_attach = UsualTimeToAttach();
   by_name_[name] = id;
-  ApplyOrder((*this)[id]);
+  ApplyOrder(node);
   return id;
 }
 
@@ -183,9 +186,12 @@ std::optional<Fleet::Heard> Fleet::Hear(const Address& from, const wire::Heartbe
   }
   if (arrived || node.stats.payload_stuck() == 0) {
     node.stuck_for = {};
-    node.stuck = false;
+    node.payload = Node::Payload::kMoves;
   }
-  node.replace_now &= node.stuck;
+  if (node.stats.payload_stuck() > 0) node.payload = std::max(node.payload, Node::Payload::kInDoubt);
+  node.still_sends = node.stats.still_sends();
+  node.drive_in_doubt = node.stats.ssd_drives_in_doubt() > 0;
+  node.replace_now = false;
   node.emptied = heartbeat.draining() && (attached || node.emptied) && node.stats.replicas() == 0;
   node.has_failed_drive = node.stats.ssd_failed() > 0 || (node.has_failed_drive && !attached);
   node.best_bytes_per_s = std::max(attached ? 0 : node.best_bytes_per_s, LinkRateOf(node.stats));
@@ -248,7 +254,8 @@ void Fleet::Prolong(Node& node, Duration time_to_attach) const {
 void Fleet::ListDoubts(const Node& node, wire::Message& message) const {
   const bool attaching =
       node.time_to_attach > UsualTimeToAttach() && !KVTARN_MUTANT("time_to_attach_not_passed_on");
-  const bool missed = !node.present() && node.incarnation != Incarnation{};
+  // It asks early, so as to have the answer by the time that the node is absent.
+  const bool missed = !node.present() || node.silence >= timing_.node_absent / 2;
   const bool heard = IsFresh(node) && listened_ < node.vouches_until;
   if (node.presence == Node::Presence::kGone || !(attaching || missed || heard)) return;
   wire::AwaitedNode& report = *message.add_awaited_nodes();
@@ -263,8 +270,10 @@ void Fleet::HearOfDoubt(Node& node, const wire::AwaitedNode& report) const {
   Prolong(node, BoundedRestart(report.attached_within_us()));
   if (report.missed()) node.vouches_until = listened_ + timing_.node_absent;
   // Another life of the node may have none of the replicas.
-  if (report.heard() && Incarnation{report.incarnation()} == node.incarnation)
-    node.vouched_for_until = listened_ + timing_.grace;
+  const bool same_life = Incarnation{report.incarnation()} == node.incarnation;
+  if (report.heard() && same_life) node.vouched_for_until = listened_ + timing_.grace;
+  if (report.heard() && (same_life || node.incarnation == Incarnation{}))
+    node.heard_elsewhere_until = listened_ + timing_.node_absent;
 }
 
 bool Fleet::IsVouchedFor(const Node& node) const {
@@ -478,9 +487,11 @@ void Fleet::WeighService(Duration elapsed, bool doubtful) {
     node.time_to_attach -= std::min(node.time_to_attach, doubtful ? elapsed / 10 : elapsed);
     node.overdue = node.time_to_attach == 0s && node.starts > 0;
     node.stuck_for = fails_trials(node) && most_pass ? node.stuck_for + elapsed : 0s;
-    node.stuck = node.stuck_for >= 2 * timing_.node_absent && !KVTARN_MUTANT("stuck_node_is_counted_on");
-    node.replace_now |= node.stuck && node.stuck_for >= timing_.grace;
-    hurried_ |= node.replace_now || node.overdue;
+    node.payload = fails_trials(node) ? Node::Payload::kInDoubt : Node::Payload::kMoves;
+    if (node.stuck_for >= 2 * timing_.node_absent && !KVTARN_MUTANT("stuck_node_is_counted_on"))
+      node.payload = node.stuck_for >= timing_.grace ? Node::Payload::kLongStuck : Node::Payload::kStuck;
+    node.heard_elsewhere = listened_ < node.heard_elsewhere_until && !node.retired;
+    hurried_ |= node.payload == Node::Payload::kLongStuck || node.overdue;
   }
 }
 
@@ -525,7 +536,8 @@ void Fleet::Forget(NodeId id) {
   by_name_.erase(node.name);
   if (!node.draining) LapseOrder(node.name);
   SetAddress(id, "");
-  node = {.presence = Node::Presence::kGone};
+  node = Node();
+  node.presence = Node::Presence::kGone;
   vacant_.push_back(id);
 }
 

@@ -12,6 +12,7 @@
 #include "base/timing.h"
 #include "meta/control/node_order.h"
 #include "meta/leader/nodes/namesake.h"
+#include "meta/leader/nodes/standing.h"
 #include "meta/leader/relaxed.h"
 #include "wire/actor.h"
 #include "wire/room.h"
@@ -22,22 +23,24 @@ namespace kvtarn::meta {
 enum class NodeId : uint32_t {};
 
 // What a lookup reads comes first, in one cache line. A leader may change only what is Relaxed.
-struct alignas(64) Node {
-  enum class Presence : uint8_t {
-    kPresent,
-    kAbsent,  // Silent: its replicas are hidden.
-    kGone,    // Silent for a grace period more, or past the time that it gave: its replicas are lost.
-  };
-
+//
+// Its health is private, so that no part of a leader can judge a replica by a rule of its own.
+struct alignas(64) Node : private Health {
   static constexpr uint32_t kWholeRepair = 12;
 
-  bool present() const { return presence == Presence::kPresent; }
-  bool reachable() const { return present() && connected; }
-  bool restarting() const { return back_within > 0s; }
-  bool about_to_go(Instant now) const {
-    return restarting() || (now < leave_until && incarnation == incarnation_on_leave);
-  }
-  bool takes_replicas() const { return reachable() && !draining && !restarting() && !stuck; }
+  // Without a holding, it is that of a replica which the node might be given.
+  Standing standing(const Holding& holding = {}) const { return StandingOf(*this, holding); }
+  bool takes_replicas() const { return standing().write != Standing::Write::kNever; }
+
+  // These are for talking to it, and for following the operator's orders.
+  using Health::draining;
+  using Health::gone;
+  using Health::present;
+  using Health::reachable;
+  using Health::restarting;
+  using Health::retired;
+
+  bool on_leave(Instant now) const { return now < leave_until && incarnation == incarnation_on_leave; }
   // It has died in a start, and has been out of service for as long as a node may be silent.
   bool fails_to_start() const { return overdue && starts > 1; }
   double capacity_bytes() const { return static_cast<double>(CapacityOf(stats)); }
@@ -46,29 +49,16 @@ struct alignas(64) Node {
   // What is on a failed drive is in no count, but comes back if the drive works again.
   bool keeps_nothing() const { return emptied && !has_failed_drive; }
 
-  Presence presence = Presence::kAbsent;
-  bool connected = false;
-  bool draining = false;  // That is its order, or it has yet to learn that the order is cancelled.
-  bool emptied = false;   // Its drain is known to have left no replica on it, so it is meant to leave.
+  bool emptied = false;  // Its drain is known to have left no replica on it, so it is meant to leave.
   bool has_failed_drive = false;
-  bool retired = false;          // An operator has called it dead, and it has not spoken since.
   bool gone_by_hearsay = false;  // That is good enough for the status, but not for dropping a session.
   bool unhurried = false;
-  bool has_pool = false;  // This one. Until then it may be about to join another.
-  // These two belong to Stragglers.
-  bool slow = false;
-  bool congested = false;  // What it measures is its share of a full network, and not its link.
-  // It is restarting, but another rack's node is absent too; or it has long been stuck; or it would have been
-  // given up, but another server hears it. Its replicas are kept, and meanwhile made again elsewhere.
-  bool replace_now = false;
-  bool stuck = false;             // It cannot move payload, though most nodes can.
-  bool overdue = false;           // Its `time_to_attach` has run out.
+  bool has_pool = false;          // This one. Until then it may be about to join another.
   Relaxed<uint32_t> repairs = 0;  // Those in progress that it sends or receives, in parts of kWholeRepair.
   // Repairs into it that have failed in a row, and until when others are therefore tried first.
   Relaxed<uint32_t> failed_repairs = 0;
   Relaxed<Instant> avoided_until{};
-  Duration back_within{};  // Counted from its last heartbeat. Zero unless it has said that it is restarting.
-  std::string address;     // Where it serves bytes.
+  std::string address;  // Where it serves bytes.
   // How fast it sends: what it has measured, within the operator's cap. Zero until either is known.
   uint64_t link_bytes_per_s = 0;
   uint64_t best_bytes_per_s = 0;     // The most that this has been. It stands in while the node is congested.
@@ -105,6 +95,7 @@ struct alignas(64) Node {
   // another's word that the node runs.
   Duration vouches_until{};
   Duration vouched_for_until{};
+  Duration heard_elsewhere_until{};  // Likewise, that it runs just now.
   // What is left of its grace period, counted from when it was last attached to every shard. Being heard does
   // not renew it (R11).
   Duration time_to_attach{};
@@ -117,6 +108,12 @@ struct alignas(64) Node {
   bool said_it_restarts = false;  // In its last heartbeat. The wait for it may have ended since.
   uint64_t host = 0;              // The Message.sender_host of its heartbeats.
   uint64_t machine = 0;           // As in its heartbeats.
+
+ private:
+  friend class Fleet;
+  friend class Stragglers;
+
+  bool congested = false;  // What it measures is its share of a full network, and not its link.
 };
 
 class Fleet {
@@ -157,7 +154,8 @@ class Fleet {
   // each node, so they cannot keep renewing each other's memories.
   //
   // One connection can stall for longer than a grace period, on a network that loses many packets. So a
-  // server also names the nodes that it misses, and gives up none that another says it hears (R11).
+  // server also names the nodes that it misses. It gives up none that another says it hears (R11), and lets
+  // no Put replace what they hold (R3).
   void ListAwaited(wire::Message& message) const;
   void HearOf(const wire::AwaitedNode& report);
   // What the archive says of a node (meta/node_register.h). One that this server does not know is listed as

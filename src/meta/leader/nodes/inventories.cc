@@ -17,7 +17,7 @@ Inventories::Inventories(Leadership& leadership, Sessions& sessions, Removals& r
                          Rebuild& rebuild)
     : leadership_(leadership), sessions_(sessions), removals_(removals), bars_(bars), rebuild_(rebuild) {
   for (uint32_t i = 0; i < leadership.fleet().size(); ++i) {
-    if (leadership.fleet()[NodeId{i}].presence == Node::Presence::kGone) sessions.Drop(NodeId{i});
+    if (leadership.fleet()[NodeId{i}].gone()) sessions.Drop(NodeId{i});
     Review(NodeId{i});
   }
 }

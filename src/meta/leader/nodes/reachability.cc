@@ -1,20 +1,16 @@
 #include "meta/leader/nodes/reachability.h"
 
 #include "base/probe.h"
+#include "wire/unreachable.h"
 
 namespace kvtarn::meta {
-namespace {
-
-constexpr int kMaxNodesInReport = 32;
-
-}  // namespace
 
 void Reachability::Hear(Instant now, const Address& client, const wire::Message& message, Outbox& outbox) {
   const wire::UnreachableNodes& said = message.unreachable_nodes();
   ClientReport report{.heard_at = now,
                       .examiner = fleet_.FindOn(message.sender_host(), said.machine()),
                       .read_only = said.read_only()};
-  for (int i = 0; i < std::min(said.addresses_size(), kMaxNodesInReport); ++i) {
+  for (int i = 0; i < std::min(said.addresses_size(), kMostUnreachableNodes); ++i) {
     const std::string& address = said.addresses(i);
     const std::optional<NodeId> node = fleet_.FindAt(address);
     if (!node || !fleet_[*node].reachable()) {

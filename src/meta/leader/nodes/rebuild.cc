@@ -33,8 +33,7 @@ void Rebuild::NotePage(NodeId node, uint32_t page, bool last) {
 bool Rebuild::Owes(NodeId id) const {
   const Node& node = leadership_.fleet()[id];
   const auto given = pages_.find(id);
-  return node.presence != Node::Presence::kGone && !node.retired &&
-         (given == pages_.end() || given->second != kWhole);
+  return !node.gone() && !node.retired && (given == pages_.end() || given->second != kWhole);
 }
 
 // Every poll asks this. Nodes take their turns roughly in the order of their ids, so it begins with the last.

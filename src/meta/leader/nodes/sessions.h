@@ -26,9 +26,20 @@ class Sessions {
   NodeId NodeIdOf(Slot slot) const { return nodes_[Raw(slot)]; }
   Node& NodeOf(Slot slot) const { return leadership_.fleet()[NodeIdOf(slot)]; }
 
+  Standing StandingOf(const Replica& replica) const {
+    using enum Holding::Phase;
+    const Slot slot = replica.slot;
+    if (IsEnded(slot)) return {};
+    return NodeOf(slot).standing({.session = IsOpen(slot)        ? kOpen
+                                             : IsRelisting(slot) ? kRelisting
+                                                                 : kListing,
+                                  .confirmed = !replica.unconfirmed,
+                                  .on_ssd = replica.tier == Tier::kSsd});
+  }
   // Whether its replicas are handed out.
-  bool IsVisible(Slot slot) const { return (IsOpen(slot) || IsRelisting(slot)) && NodeOf(slot).present(); }
-  bool IsReachable(Slot slot) const { return IsOpen(slot) && NodeOf(slot).reachable(); }
+  bool IsVisible(Slot slot) const { return StandingOf({.slot = slot}).visible(); }
+  // Whether its node can be asked about them. That does not mean that they can be read.
+  bool IsReachable(Slot slot) const { return StandingOf({.slot = slot}).answers; }
 
   // A node holds at most one piece of an object, perhaps in both its tiers. Otherwise its loss could cost
   // two.

@@ -107,6 +107,8 @@ void Stragglers::Tick(Instant now) {
   for (const NodeId id : std::vector(marked_)) {
     if (now >= records_[Raw(id)].marked_until || !fleet_[id].present() || fleet_[id].congested) Unmark(id);
   }
+  for (uint32_t i = 0; i < fleet_.size(); ++i)
+    fleet_[NodeId{i}].lately_slow = records_[i].marked_until > now - kLongestTerm;
   if (fleet_.heard() < kLeastNodes) return;
   for (uint32_t i = 0; i < fleet_.size(); ++i) {
     if (records_[i].reports >= kEvidence && Lags(NodeId{i})) Mark(now, NodeId{i});

@@ -90,6 +90,38 @@ bool AddUp(Leader& leader, const Record& record, const Replica& accused, const w
   return leader.readers_rechecks.Begin(object, summands, compare);
 }
 
+// Nor does any recheck find packed bytes that their writer got wrong. A holder reads them all, and tries.
+void HaveUnpacked(Leader& leader, const Record& record, const Replica& accused,
+                  const wire::Complaint& complaint) {
+  const Replicas summands = Summands(leader, record, accused);
+  if (summands.empty() || !record.object.is_packed() ||
+      !(record.object.has_parity() || complaint.has_binding()))
+    return;
+  const Address& holder = leader.sessions.NodeOf(accused.slot).connection;
+  wire::UnpackOrder& order =
+      *leader.leadership.shared_state().outbox.To(holder).add_trial_orders()->mutable_unpack();
+  ToWire(record.object, order.mutable_object());
+  for (const Replica& piece : summands)
+    ToWire(piece, leader.sessions.NodeOf(piece.slot).address, order.add_pieces());
+  *order.mutable_complaint() = complaint;
+}
+
+// The node's word counts only if what it read is what the writer's checksum was made from.
+void DropUnpackable(Leader& leader, Record& record, const wire::Complaint& finding) {
+  const Object object = leader.leadership.index().WithList(record.object);
+  const uint32_t place = finding.member();
+  if (!object.is_packed() || place >= object.key_count() || (record.live() & OnlyMember(place)) == 0 ||
+      std::cmp_not_equal(finding.sums_size(), object.data_pieces))
+    return;
+  std::vector<Checksum> sums;
+  for (const wire::Checksum& sum : finding.sums()) sums.push_back(FromWire(sum));
+  const Checksum& checksum = object.is_run() ? object.members.list()[place].checksum : object.checksum;
+  if (!AddsUp(checksum, sums, FromWire(finding.binding()))) return;
+  KVTARN_LOG(kWarn, "dropping a key whose bytes do not unpack", {"key", ToString(object.KeyAt(place))});
+  object.is_run() ? leader.bars.DropForGood(record, Cause::kDamaged, OnlyMember(place))
+                  : leader.removals.DropAll(record, Cause::kDamaged);
+}
+
 }  // namespace
 
 void Complain(Leader& leader, const wire::Complaint& complaint, bool from_node) {
@@ -102,11 +134,13 @@ void Complain(Leader& leader, const wire::Complaint& complaint, bool from_node) 
   const Replica replica = *listed;
   counters.complaints_under_lease += record->leased_until > leader.leadership.now();
   if (complaint.wrong_object() && from_node) return DropWrongReplica(leader, *record, replica);
+  if (complaint.does_not_unpack() && from_node) return DropUnpackable(leader, *record, complaint);
 
   // While a publish awaits its nodes, they are being asked anyway.
   if (!leader.sessions.IsOpen(replica.slot) || leader.confirmations.IsAwaiting(key) ||
       !IsNews(leader, replica.id))
     return;
+  if (complaint.does_not_unpack()) return HaveUnpacked(leader, *record, replica, complaint);
   KVTARN_REACHED("replica_rechecked");
   if (complaint.does_not_add_up() && AddUp(leader, *record, replica, complaint)) return;
   leader.sessions.TellVerdict(replica.slot, record->object, replica.id, wire::Verdict::RECHECK);

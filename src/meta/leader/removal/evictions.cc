@@ -64,13 +64,14 @@ bool WantsDemotion(const Leader& leader, const Record& record, wire::Eviction::D
 }
 
 // Whether a replica that its node's disk cannot take has to stay in memory for now, since its object could
-// not be read without it, and soon can: another holder is away or about to be, or a lost piece is yet to be
-// made again. A node that does not return is given up, and an object that cannot be repaired is evicted.
+// not be read without it, and soon can: another holder is stuck, away or about to be, or a lost piece is yet
+// to be made again. A node that does not return is given up, and an object that cannot be repaired is
+// evicted.
 bool MustOutstayBadDisk(Leader& leader, const Record& record, ReplicaId leaving) {
   const auto other = [&](const Replica& replica) { return replica.id != leaving; };
   const auto stays = [&](const Replica& replica) {
-    return other(replica) && !replica.unconfirmed && leader.sessions.IsReachable(replica.slot) &&
-           !leader.sessions.NodeOf(replica.slot).about_to_go(leader.leadership.now());
+    return other(replica) && leader.sessions.StandingOf(replica).keeps_readable &&
+           !leader.sessions.NodeOf(replica.slot).on_leave(leader.leadership.now());
   };
   const uint32_t needed = record.object.data_pieces;
   if (CountPieces(record, stays) >= needed) return false;

@@ -11,13 +11,7 @@
 
 namespace kvtarn::meta {
 
-// Whether its node is known to hold it as published, can be reached, and is not about to leave.
-bool IsDependable(const Sessions& sessions, const Replica& replica);
-
-// Whether its node is draining, or may be emptying the drive that it is on. The restart gate knows of both.
-bool MayBeLeaving(const Sessions& sessions, const Replica& replica);
-
-// The dependable replicas of the same piece on other nodes, one from each.
+// The replicas of the same piece that may stand in for it, one from each other node.
 Replicas StandInsFor(const Sessions& sessions, const Record& record, const Replica& replica);
 
 inline size_t StandInsNeeded(const Object& object) {

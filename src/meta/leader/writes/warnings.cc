@@ -4,16 +4,21 @@ namespace kvtarn::meta {
 namespace {
 
 constexpr size_t kMaxWarnings = 32'768;
+constexpr size_t kMostInAWarning = 32;  // Of each kind.
 
-// Returns whether any was new. The earliest make way.
-bool Merge(const std::vector<NodeId>& nodes, std::vector<NodeId>& into) {
+// Returns whether any was new.
+bool Merge(std::span<const NodeId> nodes, std::vector<NodeId>& into) {
   const size_t before = into.size();
   for (const NodeId node : nodes) {
     if (std::ranges::count(into, node) == 0) into.push_back(node);
   }
-  const bool grew = into.size() > before;
-  if (into.size() > kMaxAvoidedNodes) into.erase(into.begin(), into.end() - kMaxAvoidedNodes);
-  return grew;
+  return into.size() > before;
+}
+
+// The earliest make way.
+void KeepLatest(std::span<const NodeId> nodes, std::vector<NodeId>& kept) {
+  Merge(nodes.last(std::min(nodes.size(), kMostInAWarning)), kept);
+  if (kept.size() > kMostInAWarning) kept.erase(kept.begin(), kept.end() - kMostInAWarning);
 }
 
 }  // namespace
@@ -22,8 +27,8 @@ void Warnings::Add(Instant until, const Key& key, const std::vector<NodeId>& avo
                    const std::vector<NodeId>& unreachable_nodes) {
   if ((avoid_nodes.empty() && unreachable_nodes.empty()) || expiries_.size() >= kMaxWarnings) return;
   Warning& warning = warnings_[key];
-  Merge(avoid_nodes, warning.avoid_nodes);
-  Merge(unreachable_nodes, warning.unreachable_nodes);
+  KeepLatest(avoid_nodes, warning.avoid_nodes);
+  KeepLatest(unreachable_nodes, warning.unreachable_nodes);
   warning.until = until;
   expiries_.Set(until, key);
 }

@@ -14,9 +14,6 @@
 
 namespace kvtarn::meta {
 
-// Of each kind, for one placement.
-inline constexpr int kMaxAvoidedNodes = 32;
-
 class Warnings {
  public:
   // Adds to what is known of the key. The lists are as in Writer.
