@@ -37,8 +37,11 @@ bool Trials::still_sends() const {
 
 Instant Trials::due() const {
   if (!gap_began_at_) return {};
-  if (last_upheld_ == begun_) return *gap_began_at_ + gap_;
-  if (last_passed_ == begun_) return *gap_began_at_ + std::min(gap_, std::max(retry_gap_, TimeForATrial()));
+  if (last_passed_ == begun_) {
+    if (stuck_) return *gap_began_at_ + kLeastGap;
+    const bool upheld = last_upheld_ == begun_;
+    return *gap_began_at_ + (upheld ? gap_ : std::min(gap_, std::max(retry_gap_, TimeForATrial())));
+  }
   const Duration retry_gap = gap_ == kLeastGap ? kRetryGap : retry_gap_;  // Someone waits for a hastened one.
   return *gap_began_at_ + std::max(stuck() ? kGapInDoubt : retry_gap, TimeForATrial());
 }
@@ -83,18 +86,21 @@ void Trials::SampleWasRead(uint64_t id) { reads_ |= BitOf(id - origin_); }
 wire::TransferStatus Trials::Finish(uint64_t id, const Checksum& received_sum) {
   if (received_sum != SampleSum()) return wire::DAMAGED;
   const uint64_t number = id - origin_;
+  if (BitOf(number) == 0) return wire::BUSY;
   passes_ |= BitOf(number);
-  if (number <= last_passed_ || BitOf(number) == 0) return wire::BUSY;
-  KVTARN_REACHED("trial_passed");
-  if (stuck_ && !FailsMostSeats()) {
+  // Those that hung end together, in any order, when a path is mended.
+  const uint64_t latest = std::max(number, last_passed_);
+  if (number > last_passed_) failures_ = 0;
+  if (latest > last_upheld_ && BitOf(latest) != 0 && MostPassedUpTo(latest)) last_upheld_ = latest;
+  if (stuck_ && failures_ < kFailuresWhenStuck && !FailsMostSeats()) {
     KVTARN_LOG(kInfo, "other nodes can read and write payload here again");
     stuck_ = false;
   }
+  if (number <= last_passed_) return wire::BUSY;
+  KVTARN_REACHED("trial_passed");
   const bool late = number < begun_ && !KVTARN_MUTANT("late_trials_never_end");
   retry_gap_ = late ? std::min(2 * std::max(retry_gap_, TimeForATrial()), kLongestRetryGap) : kRetryGap;
   last_passed_ = number;
-  if (MostPassedUpTo(number)) last_upheld_ = number;
-  failures_ = 0;
   longest_lag_ = lags_[0];
   return wire::OK;
 }

@@ -29,8 +29,12 @@ double Kept(Duration passed, Duration memory = kMemory) {
 
 Instant Waits::NoteRunning(Instant now) {
   const Duration shortest = KVTARN_MUTANT("short_pause_counts_as_waiting") ? kLongestGap : kShortestPause;
-  const bool paused = now - std::exchange(running_at_, now) > shortest && !owed_.empty();
-  if (paused && !KVTARN_MUTANT("pause_counts_as_waiting")) resumed_at_ = now;
+  const Duration away = now - std::exchange(running_at_, now);
+  if (away > shortest && !owed_.empty() && !KVTARN_MUTANT("pause_counts_as_waiting")) {
+    resumed_at_ = now;
+    // Each long pause ends in a burst, in which some peer may be late. Those must not add up.
+    if (away > kLongestGap) late_ = {};
+  }
   return owed_.empty() ? kNever : now + kShortestPause / 2;
 }
 

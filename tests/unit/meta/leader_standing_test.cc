@@ -77,13 +77,15 @@ TEST_F(LeaderStandingTest, AStuckNodeStandsInForNoDrainedReplica) {
   AddNodes({"a"});
   const wire::Target drained = Put(1, 1).at(0);
   nodes_["a"].draining = true;
+  nodes_["b"].copies = false;
   AddNodes({"b"});
   AskToLeave(drained);
-  nodes_["a"].draining = false;  // The copy is made all the same.
-  nodes_["b"].stuck = true;
-  Pass(1s);
-  nodes_["a"].draining = true;
-  Pass(timing_.node_heartbeat);
+  Stick("b", timing_.node_heartbeat);
+  wire::Message sealed;
+  wire::CopyProgress& progress = About("b", 1, sealed.add_copy_progress());
+  progress.set_replica(nodes_["b"].orders.at(0).replica());
+  progress.set_state(wire::CopyProgress::SEALED);
+  SendFromNode("b", sealed);
   ASSERT_THAT(Readable(1), testing::Contains("b"));
   AskToLeave(drained);
   Pass(1s);
