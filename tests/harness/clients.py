@@ -24,7 +24,7 @@ def _note_clients() -> None:
     @functools.wraps(initialise)
     def noting(client: Client, *args: Any, **options: Any) -> None:
         initialise(client, *args, **options)
-        afar = options | {"near_copies": False, "share_with": None}
+        afar: dict[str, Any] = options | {"near_copies": False, "share_with": None}
         _twins[client] = functools.cache(lambda: Client(*args, **afar))
 
     Client.__init__ = noting  # type: ignore[assignment, method-assign]

@@ -11,13 +11,7 @@
 
 namespace kvtarn::meta {
 
-// Whether its node is known to hold it as published, can be reached, and is not about to leave.
-bool IsDependable(const Sessions& sessions, const Replica& replica);
-
-// Whether its node is draining, or may be emptying the drive that it is on. The restart gate knows of both.
-bool MayBeLeaving(const Sessions& sessions, const Replica& replica);
-
-// The dependable replicas of the same piece on other nodes, one from each.
+// The replicas of the same piece that may stand in for it, one from each other node.
 Replicas StandInsFor(const Sessions& sessions, const Record& record, const Replica& replica);
 
 inline size_t StandInsNeeded(const Object& object) {
@@ -26,6 +20,11 @@ inline size_t StandInsNeeded(const Object& object) {
 
 inline bool CanSpare(const Sessions& sessions, const Record& record, const Replica& replica) {
   return StandInsFor(sessions, record, replica).size() >= StandInsNeeded(record.object);
+}
+
+// It can be read, and the restart gate has not just let its node go.
+inline bool StaysReadable(const Sessions& sessions, const Replica& replica, Instant now) {
+  return sessions.StandingOf(replica).keeps_readable && !sessions.NodeOf(replica.slot).on_leave(now);
 }
 
 }  // namespace kvtarn::meta
