@@ -47,11 +47,11 @@ Replicator::Replicator(MetaConfig config, Random& random, Etcd& etcd, Outbox& ou
                  if (copies_) copies_->FollowRecord(now);
                }}),
       membership_(config_, peers_, random),
-      clears_(record_store_.record(), peers_, random, outbox),
-      quota_changes_(record_store_.record(), peers_, outbox),
-      order_changes_(record_store_.record(), peers_, outbox),
-      retirements_(record_store_.record(), peers_),
-      releases_(record_store_.record(), peers_, outbox),
+      clears_(record_store_.record(), peers_, changes_, random, outbox),
+      quota_changes_(record_store_.record(), changes_, outbox),
+      order_changes_(record_store_.record(), changes_, outbox),
+      retirements_(record_store_.record(), peers_, changes_),
+      releases_(record_store_.record(), changes_, outbox),
       witnesses_(record_store_.record(), config_.timing, outbox) {}
 
 void Replicator::RecordChanged(Instant now, const PoolRecord& previous) {

@@ -93,6 +93,7 @@ class Replicator {
   SwapTurns swap_turns_{peers_, config_.timing};
   RecordStore record_store_;
   Membership membership_;
+  ChangeQueue changes_{record_store_.record(), peers_};
   Clears clears_;
   QuotaChanges quota_changes_;
   OrderChanges order_changes_;

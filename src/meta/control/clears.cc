@@ -9,8 +9,9 @@
 namespace kvtarn::meta {
 namespace {
 
-constexpr size_t kMaxWaiting = 256;
-constexpr Duration kHeldFor = 5s;
+
+// Clears leave so many of the queue's places to an operator's other requests.
+constexpr size_t kPlacesForOthers = ChangeQueue::kPlaces / 2;
 
 // After a burst, a server makes at most ten swaps a second for tenants, and writes at most 64 KiB a second.
 // etcd compacts every five minutes, by when that comes to 19 MiB.
@@ -70,7 +71,6 @@ bool Clears::Receive(const Address& from, const wire::ClearNamespace& clear) {
                   .pattern = clear.pattern(),
                   .tenant = clear.tenant(),
                   .narrow = clear.narrow(),
-                  .expiry = peers_.awake() + kHeldFor,
                   .first = first,
                   .cutoff = cutoff};
   // Only a client that is not ours sends such a thing.
@@ -80,8 +80,8 @@ bool Clears::Receive(const Address& from, const wire::ClearNamespace& clear) {
   const auto repeated = [&](const Request& held) {
     return held.from == from && held.tag == request.tag && held.first == first;
   };
-  if (std::ranges::any_of(waiting_, repeated)) return false;
-  if (HasPlaceFor(request)) return !IsPaused(waiting_.emplace_back(std::move(request)));
+  if (std::ranges::any_of(queue_.All<Request>(), repeated)) return false;
+  if (HasPlaceFor(request) && queue_.Add(request)) return !IsPaused(request);
   wire::Deferral& deferral = *outbox_.To(from).add_deferrals();
   deferral.set_tag(request.tag);
   deferral.set_reason(wire::Deferral::OVERLOADED);
@@ -93,8 +93,8 @@ bool Clears::IsPaused(const Request& request) const {
 }
 
 bool Clears::HasPlaceFor(const Request& request) const {
-  const size_t free = kMaxWaiting - waiting_.size();
-  const auto own = static_cast<size_t>(std::ranges::count(waiting_, request.tenant, &Request::tenant));
+  const size_t free = queue_.free_places() - std::min(queue_.free_places(), kPlacesForOthers);
+  const auto own = static_cast<size_t>(std::ranges::count(queue_.All<Request>(), request.tenant, &Request::tenant));
   return request.narrow ? IsFairShare(own, free) : free > 0;
 }
 
@@ -105,12 +105,12 @@ bool Clears::IsToPlan(const Request& request) const {
 }
 
 bool Clears::WantsSwap() const {
-  return std::ranges::any_of(waiting_, [&](const Request& request) { return IsToPlan(request); });
+  return std::ranges::any_of(queue_.All<Request>(), [&](const Request& request) { return IsToPlan(request); });
 }
 
 void Clears::Plan(PoolRecord& next) {
   bool for_a_tenant = false;
-  for (Request& request : waiting_) {
+  for (Request& request : queue_.All<Request>()) {
     if (!IsToPlan(request)) continue;
     request.refused = !Apply(request, next);
     for_a_tenant |= request.narrow && !request.refused;
@@ -137,9 +137,7 @@ bool Clears::Apply(Request& request, PoolRecord& next) {
 }
 
 void Clears::Answer() {
-  for (auto it = waiting_.begin(); it != waiting_.end();) {
-    it = Answer(*it) || peers_.awake() > it->expiry ? waiting_.erase(it) : it + 1;
-  }
+  queue_.Answer<Request>([this](Request& request) { return Answer(request); });
 }
 
 bool Clears::Answer(Request& request) {
@@ -170,15 +168,13 @@ bool Clears::Answer(Request& request) {
   //   3. The second request, which may arrive at any time, voids those objects too. So what it takes would
   //      depend on when it arrives.
   if (request.first) {
-    if (!peers_.LeadersHave(record_, request.recorded_by) && !KVTARN_MUTANT("clear_cutoff_given_early"))
+    if (!queue_.LeadersKnow(request.recorded_by) && !KVTARN_MUTANT("clear_cutoff_given_early"))
       return false;
     wire::Cutoff& answer = *outbox_.To(request.from).add_cutoffs();
     answer.set_tag(request.tag);
     answer.set_generation(Raw(request.cutoff));
   } else {
-    if (!peers_.LeadersHave(record_, request.recorded_by) && !KVTARN_MUTANT("clear_confirmed_early"))
-      return false;
-    if (!record_.unfenced.empty()) return false;
+    if (!queue_.IsFenced(request.recorded_by) && !KVTARN_MUTANT("clear_confirmed_early")) return false;
     outbox_.To(request.from).add_dones()->set_tag(request.tag);
   }
   return true;

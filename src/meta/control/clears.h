@@ -1,11 +1,8 @@
 // Clearing namespaces, by changing the pool's record.
 #pragma once
 
-#include <vector>
-
 #include "base/random.h"
-#include "meta/control/record.h"
-#include "meta/replication/peers.h"
+#include "meta/control/change_queue.h"
 
 namespace kvtarn::meta {
 
@@ -33,12 +30,10 @@ namespace kvtarn::meta {
 //     node fetch the map again. So tenants' swaps are paced. One swap meets all the requests that are
 //     waiting, so one tenant's flood delays another's request by one pause and no more.
 // The pool's own token is held to none of this, but only to the size of the record.
-//
-// A request is held for a few seconds at most. Whoever still wants it by then has asked again.
 class Clears {
  public:
-  Clears(const PoolRecord& record, const Peers& peers, Random& random, Outbox& outbox)
-      : record_(record), peers_(peers), random_(random), outbox_(outbox) {}
+  Clears(const PoolRecord& record, const Peers& peers, ChangeQueue& queue, Random& random, Outbox& outbox)
+      : record_(record), peers_(peers), queue_(queue), random_(random), outbox_(outbox) {}
 
   // Returns whether there is now something to plan. What is held back by a pause waits for the next plan, of
   // which there is one at every heartbeat.
@@ -57,7 +52,6 @@ class Clears {
     std::string pattern;  // Of a prefix, or empty.
     std::string tenant;
     bool narrow;  // It came with a tenant's token.
-    Duration expiry;
     bool first;                // Of the two.
     Generation cutoff;         // For a first request, not known until it is recorded.
     uint64_t nonce = 0;        // Of the latest swap that was proposed for a first request.
@@ -78,9 +72,9 @@ class Clears {
 
   const PoolRecord& record_;
   const Peers& peers_;
+  ChangeQueue& queue_;
   Random& random_;
   Outbox& outbox_;
-  std::vector<Request> waiting_;
   // Until when tenants' swaps would last, if each were followed by its pause.
   Duration paced_until_{};
 };

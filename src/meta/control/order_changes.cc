@@ -8,8 +8,6 @@ namespace {
 
 using Kind = NodeOrder::Kind;
 
-constexpr size_t kMaxWaiting = 256;
-constexpr Duration kHeldFor = 5s;
 // Room for 2,000 nodes with names of 40 bytes.
 constexpr size_t kMaxOrderBytes = 144 << 10;
 
@@ -34,8 +32,7 @@ std::string Objection(const wire::NodeOrder& request, const PoolRecord& record) 
 }  // namespace
 
 void OrderChanges::Receive(const Address& from, const wire::NodeOrder& request) {
-  if (waiting_.size() == kMaxWaiting) return outbox_.To(from).mutable_order_answer()->set_again(true);
-  waiting_.push_back({from, request, peers_.awake() + kHeldFor});
+  if (!queue_.Add(Request{from, request})) outbox_.To(from).mutable_order_answer()->set_again(true);
 }
 
 // Even a request that changes nothing makes a swap. That proves that this server's record was not out of
@@ -50,7 +47,7 @@ void OrderChanges::Plan(PoolRecord& next) {
     const auto latest = next.orders.find(node);
     if (latest != next.orders.end() && latest->second == order) next.orders.erase(latest);
   }
-  for (const auto& [from, order, expiry] : waiting_) {
+  for (const auto& [from, order] : queue_.All<Request>()) {
     const bool overtaken = record_.orders_changed_in > order.as_of() && !KVTARN_MUTANT("late_order_wins");
     if (overtaken || !record_.Contains(order.as_of()) || !Objection(order, next).empty()) continue;
     next.orders_changed_in = next.version + 1;
@@ -63,8 +60,7 @@ void OrderChanges::Plan(PoolRecord& next) {
 }
 
 void OrderChanges::Answer() {
-  std::erase_if(waiting_,
-                [&](const Request& request) { return Answer(request) || peers_.awake() > request.expiry; });
+  queue_.Answer<Request>([this](Request& request) { return Answer(request); });
 }
 
 bool OrderChanges::Answer(const Request& request) {

@@ -3,20 +3,17 @@
 
 #include <vector>
 
-#include "meta/control/record.h"
-#include "meta/replication/peers.h"
+#include "meta/control/change_queue.h"
 
 namespace kvtarn::meta {
 
 // A node has one order at most, and the latest wins. A request names the version of the record that its
 // sender last saw, and acts only if no order has been given or cancelled since. So one that is repeated, or
 // was held up in a paused server, cannot undo a later one.
-//
-// A request is held for a few seconds at most. Whoever still wants it by then has asked again.
 class OrderChanges {
  public:
-  OrderChanges(const PoolRecord& record, const Peers& peers, Outbox& outbox)
-      : record_(record), peers_(peers), outbox_(outbox) {}
+  OrderChanges(const PoolRecord& record, ChangeQueue& queue, Outbox& outbox)
+      : record_(record), queue_(queue), outbox_(outbox) {}
 
   void Receive(const Address& from, const wire::NodeOrder& request);
   // These have ended without a request (Fleet::lapsed_orders), and are erased if they are still the latest.
@@ -33,16 +30,14 @@ class OrderChanges {
   struct Request {
     Address from;
     wire::NodeOrder order;
-    Duration expiry;
   };
 
   // Returns whether the request is finished with.
   bool Answer(const Request& request);
 
   const PoolRecord& record_;
-  const Peers& peers_;
+  ChangeQueue& queue_;
   Outbox& outbox_;
-  std::vector<Request> waiting_;
   NodeOrders lapsed_;
   std::vector<std::string> inherited_;
 };

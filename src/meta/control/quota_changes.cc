@@ -10,8 +10,6 @@
 namespace kvtarn::meta {
 namespace {
 
-constexpr size_t kMaxWaiting = 256;
-constexpr Duration kHeldFor = 5s;
 
 // About what a quota adds to the record.
 size_t SizeOf(const std::string& pattern) { return 12 + pattern.size(); }
@@ -66,10 +64,10 @@ std::string ObjectionToAnother(const std::string& pattern, const PoolRecord& rec
 }  // namespace
 
 void QuotaChanges::Receive(const Address& from, const wire::SetQuota& request) {
-  if (waiting_.size() == kMaxWaiting) return outbox_.To(from).mutable_quota_answer()->set_again(true);
-  waiting_.push_back(
-      {from, request.pattern(), request.limit_bytes(), request.as_of(), peers_.awake() + kHeldFor,
-       request.has_max_age() ? std::optional(MaxAge::FromStored(request.max_age().age_us())) : std::nullopt});
+  const auto max_age =
+      request.has_max_age() ? std::optional(MaxAge::FromStored(request.max_age().age_us())) : std::nullopt;
+  if (!queue_.Add(Request{from, request.pattern(), request.limit_bytes(), request.as_of(), max_age}))
+    outbox_.To(from).mutable_quota_answer()->set_again(true);
 }
 
 std::string QuotaChanges::Objection(const Request& request, const PoolRecord& record) {
@@ -91,7 +89,7 @@ std::string QuotaChanges::Objection(const Request& request, const PoolRecord& re
 // Even a request that changes nothing makes a swap. That proves that this server's record was not out of
 // date.
 void QuotaChanges::Plan(PoolRecord& next) {
-  for (const Request& request : waiting_) {
+  for (const Request& request : queue_.All<Request>()) {
     const bool overtaken = record_.quotas_changed_in > request.as_of;
     if (overtaken || !record_.Contains(request.as_of) || !Objection(request, next).empty()) continue;
     if (request.max_age) {
@@ -110,8 +108,7 @@ void QuotaChanges::Plan(PoolRecord& next) {
 }
 
 void QuotaChanges::Answer() {
-  std::erase_if(waiting_,
-                [&](const Request& request) { return Answer(request) || peers_.awake() > request.expiry; });
+  queue_.Answer<Request>([this](Request& request) { return Answer(request); });
 }
 
 bool QuotaChanges::Answer(const Request& request) {
@@ -121,7 +118,7 @@ bool QuotaChanges::Answer(const Request& request) {
   const bool met = request.max_age
                        ? MaxAgeOf(request.pattern, record_) == *request.max_age
                        : (found == record_.quotas.end() ? 0 : found->second) == request.limit_bytes;
-  if (met && request.max_age && !peers_.LeadersHave(record_, record_.quotas_changed_in) &&
+  if (met && request.max_age && !queue_.IsFenced(record_.quotas_changed_in) &&
       !KVTARN_MUTANT("max_age_confirmed_early"))
     return false;
   if (!met && objection.empty()) KVTARN_REACHED("quota_change_overtaken");

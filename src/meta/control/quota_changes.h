@@ -1,10 +1,7 @@
 // Setting and removing quotas and greatest ages at an operator's request, by changing the pool's record.
 #pragma once
 
-#include <vector>
-
-#include "meta/control/record.h"
-#include "meta/replication/peers.h"
+#include "meta/control/change_queue.h"
 
 namespace kvtarn::meta {
 
@@ -15,13 +12,11 @@ namespace kvtarn::meta {
 // whether it was stored under a limit that etcd has since lost, and the earlier limit is not held against it
 // (tenants/namespaces.h).
 //
-// A greatest age is a promise, so a change of one is confirmed only when every leader knows of it.
-//
-// A request is held for a few seconds at most. Whoever still wants it by then has asked again.
+// A greatest age is a promise, so a change of one is confirmed only behind the same fence as a Clear.
 class QuotaChanges {
  public:
-  QuotaChanges(const PoolRecord& record, const Peers& peers, Outbox& outbox)
-      : record_(record), peers_(peers), outbox_(outbox) {}
+  QuotaChanges(const PoolRecord& record, ChangeQueue& queue, Outbox& outbox)
+      : record_(record), queue_(queue), outbox_(outbox) {}
 
   void Receive(const Address& from, const wire::SetQuota& request);
   // Edits the record that is about to be proposed.
@@ -34,7 +29,6 @@ class QuotaChanges {
     std::string pattern;
     uint64_t limit_bytes;  // Zero to remove it.
     uint64_t as_of;
-    Duration expiry;
     std::optional<Duration> max_age;  // If it has one, it leaves the quota alone.
   };
 
@@ -44,9 +38,8 @@ class QuotaChanges {
   bool Answer(const Request& request);
 
   const PoolRecord& record_;
-  const Peers& peers_;
+  ChangeQueue& queue_;
   Outbox& outbox_;
-  std::vector<Request> waiting_;
 };
 
 }  // namespace kvtarn::meta

@@ -3,26 +3,20 @@
 #include "base/probe.h"
 
 namespace kvtarn::meta {
-namespace {
-
-constexpr size_t kMaxWaiting = 256;
-constexpr Duration kKeptFor = 5s;
-
-}  // namespace
 
 void Releases::Receive(const Address& from, const wire::ReleaseHold& request) {
-  if (waiting_.size() < kMaxWaiting) waiting_.push_back({from, request.hold(), peers_.awake() + kKeptFor});
+  if (!queue_.Add(Request{from, request.hold()}))
+    outbox_.To(from).mutable_release_answer()->set_refusal(ChangeQueue::kFull);
 }
 
 void Releases::Plan(PoolRecord& next) const {
-  for (const Request& request : waiting_) {
+  for (const Request& request : queue_.All<Request>()) {
     if (request.hold == next.held_before || KVTARN_MUTANT("release_acts_twice")) next.holding = false;
   }
 }
 
 void Releases::Answer() {
-  for (auto it = waiting_.begin(); it != waiting_.end();)
-    it = Answer(*it) || peers_.awake() > it->expiry ? waiting_.erase(it) : it + 1;
+  queue_.Answer<Request>([this](Request& request) { return Answer(request); });
 }
 
 bool Releases::Answer(Request& request) {
@@ -34,7 +28,7 @@ bool Releases::Answer(Request& request) {
   }
   if (record_.holding || record_.held_before < request.hold) return false;
   if (request.recorded_by == 0) request.recorded_by = record_.version;
-  if (!peers_.LeadersHave(record_, request.recorded_by)) return false;
+  if (!queue_.LeadersKnow(request.recorded_by)) return false;
   outbox_.To(request.from).mutable_release_answer();
   return true;
 }

@@ -3,12 +3,6 @@
 #include <absl/strings/str_cat.h>
 
 namespace kvtarn::meta {
-namespace {
-
-constexpr size_t kMaxHeld = 256;
-constexpr Duration kHeldFor = 5s;
-
-}  // namespace
 
 bool Retirements::HasSuccessor(const PoolRecord& record, Incarnation leaving) const {
   return std::ranges::any_of(record.servers, [&](const ServerRecord& other) {
@@ -21,13 +15,11 @@ std::string Retirements::Receive(const Address& from, const wire::Retire& reques
   if (server == record_.servers.end()) return absl::StrCat("no metadata server is called ", request.server());
   if (request.dead() && peers_.Responsive(server->id)) return absl::StrCat(server->name, " is still running");
   if (!HasSuccessor(record_, server->id)) return "no other metadata server could take its shards";
-  if (retirings_.size() == kMaxHeld) return "too many requests are waiting for etcd";
-  retirings_.push_back({from, server->id, request.dead(), peers_.awake() + kHeldFor});
-  return "";
+  return queue_.Add(Retiring{from, server->id, request.dead()}) ? "" : ChangeQueue::kFull;
 }
 
 void Retirements::Plan(PoolRecord& next) {
-  for (const Retiring& retiring : retirings_) {
+  for (const Retiring& retiring : queue_.All<Retiring>()) {
     // Others may have been retired since the request was accepted.
     if (!HasSuccessor(next, retiring.server)) continue;
     if (ServerRecord* server = next.Server(retiring.server)) server->retiring = true;
@@ -38,11 +30,11 @@ void Retirements::Plan(PoolRecord& next) {
 
 std::vector<Address> Retirements::Answer() {
   std::vector<Address> recorded;
-  std::erase_if(retirings_, [&](const Retiring& retiring) {
+  queue_.Answer<Retiring>([&](const Retiring& retiring) {
     const ServerRecord* server = record_.Server(retiring.server);
     const bool done = server == nullptr || (server->retiring && !retiring.dead);
     if (done) recorded.push_back(retiring.from);
-    return done || peers_.awake() > retiring.expiry;
+    return done;
   });
   return recorded;
 }

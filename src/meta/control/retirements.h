@@ -3,15 +3,13 @@
 
 #include <vector>
 
-#include "meta/control/record.h"
-#include "meta/replication/peers.h"
+#include "meta/control/change_queue.h"
 
 namespace kvtarn::meta {
 
-// A request is held for a few seconds at most. Whoever still wants it by then has asked again.
 class Retirements {
  public:
-  Retirements(const PoolRecord& record, const Peers& peers) : record_(record), peers_(peers) {}
+  Retirements(const PoolRecord& record, const Peers& peers, ChangeQueue& queue) : record_(record), peers_(peers), queue_(queue) {}
 
   // Returns why not, or nothing if the request is taken.
   std::string Receive(const Address& from, const wire::Retire& request);
@@ -25,14 +23,13 @@ class Retirements {
     Address from;
     Incarnation server;
     bool dead;
-    Duration expiry;
   };
 
   bool HasSuccessor(const PoolRecord& record, Incarnation leaving) const;
 
   const PoolRecord& record_;
   const Peers& peers_;
-  std::vector<Retiring> retirings_;
+  ChangeQueue& queue_;
 };
 
 }  // namespace kvtarn::meta
