@@ -19,9 +19,9 @@ from kept_memory import claim_for_this_machine
 
 FIXTURES = Path(__file__).parent / "fixtures"
 COMMITS = ("7b3d991", "3cd7f4d", "7bf192d")  # These could forget a Remove.
-RELEASES = (*COMMITS, "format2", "format3", "9484a8c", "4660a828", "e8649735")
+RELEASES = (*COMMITS, "format2", "format3", "9484a8c", "4660a828", "e8649735", "ed364cf0")
 UNDATED = tuple(
-    each for each in RELEASES if each not in ("format3", "e8649735")
+    each for each in RELEASES if each not in ("format3", "e8649735", "ed364cf0")
 )  # Their objects have no date.
 ABSENT_NODE = "store-c"
 _MANIFEST = "manifest.json"
