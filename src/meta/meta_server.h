@@ -29,8 +29,10 @@ class MetaServer : public Actor {
   void Join(Instant now, std::vector<Address> held_addresses);  // See predecessors.h.
   Incarnation self() const { return replicator_.self(); }
 
-  // Call it before the first turn, and often afterwards.
-  void ReadWallClock(Instant now, Date date) { calendar_.ReadWallClock(now, date); }
+  // Call it before every Poll. See Calendar.
+  void ReadClocks(Instant now, Date wall_clock, Duration suspended) {
+    calendar().ReadClocks(now, wall_clock, suspended);
+  }
   // Begins to hand this server's shards to the others, as an event of a turn.
   void Stop(Instant now) { replicator_.Stop(now); }
   // Set once the server has stopped acting, and its process should exit.
@@ -56,6 +58,7 @@ class MetaServer : public Actor {
   void AnswerMapRequest(Instant now, const Address& from, const wire::MapRequest& request);
   void PassToShards(Instant now, const Address& from, const wire::Message& message);
   void FollowWrites(Instant now);
+  Calendar& calendar() { return replicator_.calendar(); }
   void KeepCalendar(Instant now);
   void TellDates(Instant now);
   void Redirect(Instant now);
@@ -69,7 +72,6 @@ class MetaServer : public Actor {
   absl::btree_map<Address, std::pair<NamespaceId, std::string>> early_clients_;
   absl::btree_map<Address, wire::MapRequest> early_map_requests_;  // A command asks only once.
   Replicator replicator_;
-  Calendar calendar_;
   Leaves leaves_;
   Rivals rivals_;
   bool held_back_ = false;

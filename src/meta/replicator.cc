@@ -172,6 +172,17 @@ void Replicator::PlanMark(Instant now, PoolRecord& next) {
                Duration(1s) * std::ssize(record_store_.bytes()) / kMarkedBytesPerSecond;
 }
 
+// It goes with any other swap. Only one server makes a swap for it alone.
+void Replicator::PlanCalendar(Instant now, PoolRecord& next) const {
+  const std::optional<StoredCalendar> latest = calendar_.ToStore(now);
+  if (!copies_ || !latest || latest->floor < next.calendar.floor) return;
+  const bool has_ages =
+      std::ranges::any_of(next.max_ages, [](const auto& entry) { return !entry.second.removed(); });
+  const bool is_due =
+      next.shards.front().leader == self() && Calendar::IsOutdated(next.calendar, *latest, has_ages);
+  if (is_due || next != record()) next.calendar = *latest;
+}
+
 // A plan may resign a backup or stop a leader, so none is made while etcd seems to be down or full: the
 // shards then go on as they are. Returns whether a plan was made, which may have begun work for the next
 // turn.
@@ -198,13 +209,14 @@ bool Replicator::TalkToEtcd(Instant now) {
       KVTARN_REACHED("requests_wait_for_a_starved_server");
     } else {
       clears_.Plan(next);
-      quota_changes_.Plan(next);
+      quota_changes_.Plan(next, calendar_.IsSure() ? std::optional(calendar_.At(now).date) : std::nullopt);
       order_changes_.Plan(next);
     }
     releases_.Plan(next);
     retirements_.Plan(next);
     membership_.Plan(next);
     PlanMark(now, next);
+    PlanCalendar(now, next);
     record_store_.Propose(std::move(next));
   }
   // Rounds may rest on a glance only where no swap could have replaced their leader. A sole server still

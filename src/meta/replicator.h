@@ -13,6 +13,7 @@
 #include "meta/control/swap_turns.h"
 #include "meta/control/witnesses.h"
 #include "meta/replication/copies.h"
+#include "meta/tenants/calendar.h"
 
 namespace kvtarn::meta {
 
@@ -53,6 +54,7 @@ class Replicator {
 
   void set_nodes_heard(uint32_t count) { peers_.set_nodes_heard(count); }
   Witnesses& witnesses() { return witnesses_; }
+  Calendar& calendar() { return calendar_; }
   void NoteWrites(uint64_t count) { record_store_.NoteWrites(count); }
 
   // A turn ends with Advance, then the index's own work, then Flush, which returns when to end another.
@@ -82,6 +84,7 @@ class Replicator {
   void LogChanges(const PoolRecord& previous);
   bool TalkToEtcd(Instant now);
   void PlanEra(PoolRecord& next);
+  void PlanCalendar(Instant now, PoolRecord& next) const;
   void PlanMark(Instant now, PoolRecord& next);
   Duration EtcdPollInterval() const;
   bool HasHandedOver() const;
@@ -100,6 +103,7 @@ class Replicator {
   Retirements retirements_;
   Releases releases_;
   Witnesses witnesses_;
+  Calendar calendar_{config_.machine, config_.timing};
   std::optional<Copies> copies_;  // From enrolment on.
   std::vector<Address> retire_askers_;
   bool review_due_ = true;

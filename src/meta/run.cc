@@ -4,6 +4,7 @@
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 
+#include <ctime>
 #include <future>
 #include <thread>
 
@@ -52,10 +53,25 @@ absl::StatusOr<std::string> AwaitEtcd(const EtcdAccess& etcd,
   }
 }
 
-void ReadWallClock(MetaServer& server) {
-  const Date date{ToMicros(std::chrono::system_clock::now().time_since_epoch())};
-  server.ReadWallClock(Now(), date);
-}
+// It reads the clocks in every turn, so that nothing is decided between a suspension and the news of it.
+class ClockedServer final : public MetaServer {
+ public:
+  using MetaServer::MetaServer;
+
+  // The readings are taken again if a pause came between them, which would look like a jump.
+  Instant Poll(Instant turn) override {
+    for (;;) {
+      const Instant before = Now();
+      timespec since_boot{};
+      clock_gettime(CLOCK_BOOTTIME, &since_boot);
+      const Date date{ToMicros(std::chrono::system_clock::now().time_since_epoch())};
+      const Instant now = Now();
+      if (now - before > 500us) continue;
+      ReadClocks(now, date, 1s * since_boot.tv_sec + 1ns * since_boot.tv_nsec - now.time_since_epoch());
+      return MetaServer::Poll(turn);
+    }
+  }
+};
 
 }  // namespace
 
@@ -80,8 +96,7 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   const auto apply = [&](std::packaged_task<void()> task) {
     asio::post(backups, [task = std::move(task)]() mutable { task(); });
   };
-  MetaServer server(config, random, etcd, archive, apply, loop.StartWorkers(config.lanes));
-  ReadWallClock(server);
+  ClockedServer server(config, random, etcd, archive, apply, loop.StartWorkers(config.lanes));
   SavedNames saved_names(options.etcd);
   const auto exchange_names = [&](Instant now) {
     if (Namespaces* namespaces = server.namespaces()) saved_names.Serve(now, *namespaces);
@@ -98,7 +113,6 @@ absl::Status RunMeta(const MetaOptions& options, net::Fd listener, net::Window<w
   for (bool stopping = false; running.wait_for(stopping ? 5ms : 0ms) != std::future_status::ready;) {
     stopping = stopping || await_stop(100ms);
     loop.Post([&, stopping](Instant now) {
-      ReadWallClock(server);
       exchange_names(now);
       if (server.outcome()) return loop.Stop();
       if (stopping) server.Stop(now);

@@ -110,7 +110,7 @@ void Shards::Disconnected(Instant, const Address& peer) {
 
 bool Shards::HasDatedAnObject() const { return server_->last_date != 0; }
 
-void Shards::FollowCalendar(const Calendar& calendar) { server_->calendar = calendar; }
+void Shards::FollowCalendar(const Today& today) { server_->today = today; }
 
 void Shards::FollowQuotas(const PoolRecord& record, Incarnation self) {
   if (std::exchange(record_version_, record.version) != record.version)

@@ -12,7 +12,7 @@
 #include "meta/index/executor.h"
 #include "meta/leader/time_budget.h"
 #include "meta/replicated.h"
-#include "meta/tenants/calendar.h"
+#include "meta/tenants/object_dates.h"
 #include "wire/actor.h"
 #include "wire/stint.h"
 
@@ -60,7 +60,7 @@ class Shards : public Replicated {
   void Disconnected(Instant now, const Address& peer);
   bool HasDatedAnObject() const;
   // Call these two before every Poll.
-  void FollowCalendar(const Calendar& calendar);
+  void FollowCalendar(const Today& today);
   void FollowQuotas(const PoolRecord& record, Incarnation self);
   void HearQuotaReport(Instant now, const wire::QuotaReport& report);
   // Between servers: see Fleet::ListAwaited. Call the first in every turn.

@@ -428,6 +428,7 @@ void StorageNode::SendHeartbeats(Instant now) {
   heartbeat.set_address(config_.address);
   heartbeat.set_rack(config_.rack);
   heartbeat.set_machine(config_.machine);
+  heartbeat.set_wall_clock(config_.wall_clock());
   heartbeat.set_pool(Raw(pool_));
   heartbeat.set_map_version(leaders_.map().version());
   heartbeat.set_newest_epoch(Raw(sessions_.newest_epoch()));

@@ -77,6 +77,7 @@ inline Object FromWire(const wire::Object& object) {
           .checksum = FromWire(object.checksum()),
           .member_count = object.member_count(),
           .unpacked_bytes = object.unpacked_bytes(),
+          .waited_ms = object.waited_ms(),
           .members = MembersFromWire(object.members())};
 }
 
@@ -92,6 +93,7 @@ inline void ToWire(const Object& object, wire::Object* out) {
   if (object.checksum != Checksum{}) ToWire(object.checksum, out->mutable_checksum());
   out->set_member_count(object.member_count);
   out->set_unpacked_bytes(object.unpacked_bytes);
+  out->set_waited_ms(object.waited_ms);
   object.members.list().empty() ? out->clear_members() : out->set_members(MembersToWire(object.members));
 }
 

@@ -19,8 +19,7 @@ class MetaHost final : public Process {
 
   // Otherwise a server that exits with an error fails the run.
   bool may_fail = false;
-  Duration wall_clock_error{};
-  uint64_t machine = 0;  // Unknown, so each server has a clock of its own.
+  bool counts_freezes = false;  // As its kernel does if it suspends itself, and not if a hypervisor does.
 
  private:
   Actor& Boot() override {
@@ -35,7 +34,7 @@ class MetaHost final : public Process {
   }
 
   Instant Poll(Instant now) override {
-    server_->ReadWallClock(now, meta::Date{ToMicros(50 * 365 * 24h + scheduler_.now() + wall_clock_error)});
+    server_->ReadClocks(now, meta::Date{WallClock()}, counts_freezes ? frozen_for() : 0s);
     return server_->Poll(now);
   }
 

@@ -29,6 +29,8 @@ Actor& NodeHost::Boot() {
   node::NodeConfig config{.name = name(),
                           .address = name(),
                           .rack = stage_.ledger.RackOf(*this),
+                          .machine = machine,
+                          .wall_clock = [this] { return WallClock(); },
                           .meta_servers = stage_.MetaAddresses(),
                           .link_bytes_per_s = stage_.settings.link_bytes_per_s,
                           .timing = stage_.settings.timing,

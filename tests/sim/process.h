@@ -33,6 +33,10 @@ class Process {
   void Resume();
   // How much time its clock has missed in freezes that are over.
   Duration frozen_for() const { return frozen_for_; }
+  // Microseconds since 1970.
+  uint64_t WallClock() const { return ToMicros(50 * 365 * 24h + scheduler_.now() + wall_clock_error); }
+  Duration wall_clock_error{};
+  uint64_t machine = 0;  // Unknown, so each process has a clock of its own.
   // From now on its clock does not drift.
   void KeepTrueTime();
 

@@ -45,6 +45,11 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
     if (dice_.Chance(0.3)) max_age_ = dice_.Spread(100ms, 1s);
     add(max_age_ > 0s ? &Workload::SetMaxAge : &Workload::ChangeQuota, 6, 1);
   }
+  if (max_age_ > 0s) {
+    for (MetaHost& server : world.metas) server.counts_freezes = dice_.Chance(0.5);
+    wrong_clock_ = dice_.Chance(0.7) ? static_cast<Process*>(&dice_.Pick(world.metas)) : &dice_.Pick(world.nodes);
+    add(&Workload::SetWrongClock, 2, world.metas.size() + world.nodes.size() > 2 ? 0.6 : 0);
+  }
 
   for (ClientHost& client : world.clients) {
     if (dice_.Chance(0.3))
@@ -194,6 +199,12 @@ void Workload::ChangeQuota(ClientHost&) {
   const uint64_t most = std::max<uint64_t>(world_.history.quotas().most_bytes(), 1);
   const uint64_t limit = roomy_quota_ ? most : dice_.Between(1, most);
   world_.SetQuota(dice_.Pick(world_.metas), dice_.Chance(0.1) ? 0 : limit);
+}
+
+void Workload::SetWrongClock(ClientHost&) {
+  if (world_.calm || dice_.Chance(0.8)) return;
+  wrong_clock_->wall_clock_error = dice_.Spread(1s, 24h) * (static_cast<int>(dice_.Between(0, 2)) - 1);
+  dice_.Trace(wrong_clock_->name(), "'s wall clock is off by ", ToSeconds(wrong_clock_->wall_clock_error));
 }
 
 void Workload::SetMaxAge(ClientHost&) {

@@ -38,6 +38,7 @@ class Workload {
   void Remove(ClientHost& client);
   void Clear(ClientHost& client);
   void ChangeQuota(ClientHost& client);
+  void SetWrongClock(ClientHost& client);
   void SetMaxAge(ClientHost& client);
 
   World& world_;
@@ -48,6 +49,7 @@ class Workload {
   Duration gap_;
   uint64_t namespaces_ = 2;  // Or three, the last of which gets a quota or a greatest age.
   Duration max_age_{};
+  Process* wrong_clock_ = nullptr;  // The one whose wall clock may be wrong, under that age.
   bool roomy_quota_ = false;
   bool stopped_ = false;
 };

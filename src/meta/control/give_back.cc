@@ -104,13 +104,16 @@ void GiveBackQuotas(const PoolRecord& lost, PoolRecord& next) {
   }
 }
 
-// Of two changes to one pattern, the later stands. If a removal has been forgotten, the age does.
+// Of two changes to one pattern, the later stands. If a removal has been forgotten, the age does. What either
+// history had expired stays so.
 void GiveBackMaxAges(const PoolRecord& lost, PoolRecord& next) {
   for (const auto& [pattern, theirs] : lost.max_ages) {
     if (next.Contains(theirs.changed_in)) continue;
     MaxAge& ours = next.max_ages[pattern];
-    if (ours.changed_in != 0 && !next.eras.Before(ours.changed_in, theirs.changed_in)) continue;
-    ours = theirs;
+    const MaxAge before = ours;
+    if (ours.changed_in == 0 || next.eras.Before(ours.changed_in, theirs.changed_in)) ours = theirs;
+    ours.expired_before = std::max(before.expired_before, theirs.expired_before);
+    if (ours == before) continue;
     next.quotas_changed_in = next.version + 1;
   }
 }

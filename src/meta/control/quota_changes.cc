@@ -38,14 +38,28 @@ void ForgetOldRemovals(PoolRecord& record) {
     record.quota_changed_in.erase(std::ranges::min(removed).second);
 }
 
-void SetMaxAge(const std::string& pattern, Duration age, PoolRecord& next) {
-  next.quotas_changed_in = next.version + 1;
-  next.max_ages[pattern] = {age, next.quotas_changed_in};
-  std::vector<std::pair<Rank, std::string>> removed;
+// Whether a node may still have an object that only this entry keeps from being read.
+bool Binds(const std::string& pattern, const MaxAge& max_age, const PoolRecord& record) {
+  const auto clears_it = [&](const auto& prefix) {
+    return Covers(prefix.first, pattern) &&
+           record.eras.Before(max_age.changed_in, Raw(prefix.second.cleared_before));
+  };
+  return !max_age.removed() ||
+         (max_age.expired_before != Date{} && std::ranges::none_of(record.prefixes, clears_it));
+}
+
+void SetMaxAge(const std::string& pattern, Duration age, Date today, PoolRecord& next) {
+  MaxAge& entry = next.max_ages[pattern];
+  if (age > entry.age && !KVTARN_MUTANT("raised_age_revives"))
+    entry.expired_before = std::max(entry.expired_before, Earlier(today, entry.age));
+  entry.age = age;
+  entry.changed_in = next.quotas_changed_in = next.version + 1;
+  std::vector<std::pair<Rank, std::string>> idle;
   for (const auto& [other, max_age] : next.max_ages) {
-    if (max_age.removed()) removed.emplace_back(next.eras.RankOf(max_age.changed_in), other);
+    if (!Binds(other, max_age, next)) idle.emplace_back(next.eras.RankOf(max_age.changed_in), other);
   }
-  if (removed.size() > Remembered().removed_quotas) next.max_ages.erase(std::ranges::min(removed).second);
+  std::ranges::sort(idle, std::greater());
+  for (; idle.size() > Remembered().removed_quotas; idle.pop_back()) next.max_ages.erase(idle.back().second);
 }
 
 Duration MaxAgeOf(const std::string& pattern, const PoolRecord& record) {
@@ -56,8 +70,12 @@ Duration MaxAgeOf(const std::string& pattern, const PoolRecord& record) {
 std::string ObjectionToAnother(const std::string& pattern, const PoolRecord& record) {
   size_t bytes = SizeOf(pattern);
   for (const auto& [other, limit_bytes] : record.quotas) bytes += SizeOf(other);
-  for (const auto& [other, max_age] : record.max_ages) bytes += max_age.removed() ? 0 : SizeOf(other);
-  return bytes > kMaxQuotaBytes ? "the pool has no room for more quotas or greatest ages; remove some first"
+  for (const auto& [other, max_age] : record.max_ages) {
+    const bool is_taken_up = other == pattern && max_age.removed();
+    if (!is_taken_up && Binds(other, max_age, record)) bytes += SizeOf(other);
+  }
+  return bytes > kMaxQuotaBytes ? "the pool has no room for more quotas or greatest ages; remove some first, "
+                                  "and clear the prefixes whose greatest ages you have removed"
                                 : "";
 }
 
@@ -88,12 +106,13 @@ std::string QuotaChanges::Objection(const Request& request, const PoolRecord& re
 
 // Even a request that changes nothing makes a swap. That proves that this server's record was not out of
 // date.
-void QuotaChanges::Plan(PoolRecord& next) {
+void QuotaChanges::Plan(PoolRecord& next, std::optional<Date> today) {
   for (const Request& request : queue_.All<Request>()) {
     const bool overtaken = record_.quotas_changed_in > request.as_of;
     if (overtaken || !record_.Contains(request.as_of) || !Objection(request, next).empty()) continue;
     if (request.max_age) {
-      SetMaxAge(request.pattern, *request.max_age, next);
+      if (today || *request.max_age <= MaxAgeOf(request.pattern, next))
+        SetMaxAge(request.pattern, *request.max_age, today.value_or(Date{}), next);
       continue;
     }
     next.quota_removals_listed_from = RemovalsListedFrom(next, next.eras);

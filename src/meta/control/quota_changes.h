@@ -12,15 +12,16 @@ namespace kvtarn::meta {
 // whether it was stored under a limit that etcd has since lost, and the earlier limit is not held against it
 // (tenants/namespaces.h).
 //
-// A greatest age is a promise, so a change of one is confirmed only behind the same fence as a Clear.
+// A greatest age is a promise, so a change of one is confirmed only behind the same fence as a Clear. One that
+// is raised or removed leaves the date before which all had expired, since nodes may still have those objects.
 class QuotaChanges {
  public:
   QuotaChanges(const PoolRecord& record, ChangeQueue& queue, Outbox& outbox)
       : record_(record), queue_(queue), outbox_(outbox) {}
 
   void Receive(const Address& from, const wire::SetQuota& request);
-  // Edits the record that is about to be proposed.
-  void Plan(PoolRecord& next);
+  // Edits the record that is about to be proposed. Without a date, no age is raised or removed.
+  void Plan(PoolRecord& next, std::optional<Date> today);
   void Answer();
 
  private:

@@ -63,7 +63,13 @@ void WriteQuotas(const PoolRecord& record, stored::Pool& pool) {
     out.set_pattern(pattern);
     out.set_age_us(max_age.stored());
     out.set_changed_in(max_age.changed_in);
+    if (max_age.expired_before == Date{}) continue;
+    auto& expiry = *pool.add_expiries();
+    expiry.set_pattern(pattern);
+    expiry.set_before_us(Raw(max_age.expired_before));
   }
+  pool.set_calendar_floor_us(Raw(record.calendar.floor));
+  pool.set_calendar_lead_us(ToMicros(record.calendar.lead));
   pool.set_quotas_changed_in(record.quotas_changed_in);
 }
 
@@ -74,6 +80,9 @@ void ReadQuotas(const stored::Pool& pool, PoolRecord& record) {
   }
   for (const auto& in : pool.max_ages())
     record.max_ages[in.pattern()] = {MaxAge::FromStored(in.age_us()), in.changed_in()};
+  for (const auto& in : pool.expiries()) record.max_ages[in.pattern()].expired_before = Date{in.before_us()};
+  record.calendar = {std::min(Date{pool.calendar_floor_us()}, kLatestDate),
+                     FromMicros(std::min(pool.calendar_lead_us(), Raw(kLatestDate)))};
   record.quotas_changed_in = pool.quotas_changed_in();
   record.quota_removals_listed_from = pool.quota_removals_listed_from();
 }
@@ -130,6 +139,7 @@ PoolRecord FactsOf(PoolRecord record) {
   std::ranges::fill(record.shards, ShardRecord{});
   record.clear_nonce = record.mark = record.written_back_in = record.slack_noted_in = 0;
   record.least_slack = 0;
+  record.calendar = {};
   record.unfenced.clear();
   return record;
 }

@@ -93,6 +93,7 @@ struct PoolRecord {
   absl::btree_map<std::string, uint64_t> quota_changed_in;
   uint64_t quota_removals_listed_from = 0;      // See RemovalsListedFrom, in give_back.h.
   MaxAges max_ages;                             // A change of these counts in `quotas_changed_in` too.
+  StoredCalendar calendar;
   std::vector<ClockRecovery> clock_recoveries;  // In order.
   Eras eras;
   // For each restore of etcd that has had its hold, the base of the first era that surely followed it.

@@ -27,6 +27,8 @@ std::map<std::string, std::string> SplitRecord(std::string_view bytes) {
   for (const auto& entry : head.quotas()) *page_of(entry.pattern())->add_quotas() = entry;
   for (const auto& entry : head.orders()) *page_of(entry.node())->add_orders() = entry;
   for (const auto& entry : head.max_ages()) *page_of(entry.pattern())->add_max_ages() = entry;
+  for (const auto& entry : head.expiries()) *page_of(entry.pattern())->add_expiries() = entry;
+  head.clear_expiries();
   head.clear_max_ages();
   head.clear_orders();
   head.clear_namespaces();

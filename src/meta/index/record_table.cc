@@ -107,7 +107,8 @@ Record RecordTable::At(Position position) const {
                            .group = row.group,
                            .checksum = row.checksum,
                            .member_count = row.member_count,
-                           .unpacked_bytes = UnpackedBytesOf(row)},
+                           .unpacked_bytes = UnpackedBytesOf(row),
+                           .waited_ms = waits_[position]},
                 .used_at = Instant(milliseconds(row.used_ms)),
                 .leased_until = LeasedUntil(position),
                 .uses = static_cast<uint8_t>(row.uses),
@@ -140,6 +141,7 @@ RecordTable::Position RecordTable::Insert(const Record& record) {
   ++size_;
   buckets_.GrowTo(2 * size_, [this](const Row& row) { return HashOf(row); });
   const Position position = Allocate(rows_, vacant_row_, kNoRow);
+  if (position == waits_.size()) waits_.Append(0);
   Row& row = rows_[position];
   row.high = record.object.key.high;
   row.low = record.object.key.low;
@@ -204,6 +206,7 @@ void RecordTable::Fill(Position position, const Record& record) {
   row.size_less_one = object.size_bytes - 1;
   row.data_pieces_less_one = object.data_pieces - 1;
   row.group = object.group;
+  waits_[position] = object.waited_ms;
   row.space = spaces_.Join(object, Holdings::Of(OutlineOf(row)));
   row.uses = std::min(record.uses, kMostUses);
   SetTimes(position, record.used_at, record.leased_until);

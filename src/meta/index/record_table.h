@@ -20,7 +20,7 @@ class RecordTable {
  public:
   using Position = uint32_t;
 
-  explicit RecordTable(PagePool& pool) : rows_(pool), extras_(pool), buckets_(pool, rows_), members_(pool) {}
+  explicit RecordTable(PagePool& pool) : rows_(pool), waits_(pool), extras_(pool), buckets_(pool, rows_), members_(pool) {}
 
   uint64_t size() const { return size_; }
   const Spaces& spaces() const { return spaces_; }
@@ -119,6 +119,7 @@ class RecordTable {
   void Vacate(Row& row);
 
   PagedArray<Row> rows_;
+  PagedArray<uint32_t> waits_;  // Object::waited_ms of each row, which has no room for it.
   PagedArray<Extra> extras_;
   Buckets<Row> buckets_;
   MemberTable members_;

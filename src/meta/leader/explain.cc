@@ -10,6 +10,8 @@ namespace {
 
 std::string SummariseRecord(const Leader& leader, const Record& record) {
   const Object& object = record.object;
+  if (leader.leadership.MayHaveExpired(object))
+    return "It is held, since it has expired by some of the pool's wall clocks. Set them right.";
   if (leader.leadership.IsHeld(object) && !IsFragment(record)) {
     return "It is held, since etcd may have lost a Remove or a Clear that took it. It misses until it is put "
            "again, or "
@@ -51,8 +53,8 @@ std::string SummariseMiss(const Leader& leader, const Key& key) {
 }
 
 std::string SummariseAge(const Leadership& leadership, const Object& object) {
-  const std::optional<Duration> age = leadership.AgeOf(object);
-  const Duration max_age = leadership.namespaces().MaxAgeOf(object.key.name_space);
+  const std::optional<Duration> age = leadership.today().AgeOf(object);
+  const Duration max_age = leadership.namespaces().AgeLimitOf(object.key.name_space).age;
   if (!age || max_age == kNoMaxAge) return "";
   return absl::StrFormat(" It is %s old, and expires in %s.", FormatDuration(*age),
                          FormatDuration(max_age - *age));

@@ -104,8 +104,7 @@ void Leadership::LogName(NamespaceId id) {
 }
 
 bool Leadership::IsExpired(const Object& object) const {
-  const Duration max_age = namespaces().MaxAgeOf(object.key.name_space);
-  return max_age != kNoMaxAge && AgeOf(object).value_or(max_age) >= max_age &&
+  return namespaces().AgeLimitOf(object.key.name_space).HasExpired(object, today()) &&
          !KVTARN_MUTANT("max_age_ignored");
 }
 

@@ -56,15 +56,18 @@ class Leadership {
   bool IsCleared(NamespaceId name_space, Generation generation, Epoch epoch) const {
     return namespaces().IsCleared(name_space, shared_state_.log.GenerationForClears(generation, epoch));
   }
-  std::optional<Duration> AgeOf(const Object& object) const {
-    return meta::AgeOf(object.id, shared_state_.server.today());
-  }
+  const Today& today() const { return shared_state_.server.today; }
   // Whether its namespace has a greatest age, and it is not known to be younger (R19).
   bool IsExpired(const Object& object) const;
+  // Whether it has expired by a later date, which the calendar can neither take nor rule out. It is then held.
+  bool MayHaveExpired(const Object& object) const {
+    return today().Doubts(object) &&
+           namespaces().AgeLimitOf(object.key.name_space).MayHaveExpired(object, today());
+  }
   // A held object may have been taken by a call that etcd has lost (R12). It stays in the index, where it is
   // repaired and evicted as usual. A release counts here only once the index has the Removes that were put
   // back.
-  bool IsHeld(const Object& object) const { return IsHeld(object.epoch); }
+  bool IsHeld(const Object& object) const { return IsHeld(object.epoch) || MayHaveExpired(object); }
   bool IsHeld(Epoch epoch) const {
     const ShardLog& log = shared_state_.log;
     const std::optional<SetBarState>& bars = index_.bar_state();
@@ -72,9 +75,10 @@ class Leadership {
   }
   // Whether its key is a miss all the same, and so may be put again.
   bool Hides(const Record& record) const {
-    return IsFragment(record) || shared_state_.log.IsHeld(record.object.epoch);
+    return IsFragment(record) || shared_state_.log.IsHeld(record.object.epoch) ||
+ (!today().settling && MayHaveExpired(record.object));
   }
-  // It has been released, but a Remove that was put back may cover it. So it neither hits nor misses yet.
+  // It has been released, but a Remove that was put back may cover it; or its age will soon be known. So it neither hits nor misses yet.
   bool AwaitsBars(const Record& record) const { return IsHeld(record.object) && !Hides(record); }
 
   // From when a quota may evict it, if it is not used again.

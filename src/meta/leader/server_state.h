@@ -15,8 +15,8 @@
 #include "meta/leader/reads/holder_loads.h"
 #include "meta/leader/writes/placement.h"
 #include "meta/replicated.h"
-#include "meta/tenants/calendar.h"
 #include "meta/tenants/namespaces.h"
+#include "meta/tenants/object_dates.h"
 #include "meta/tenants/wished_space.h"
 #include "net/brief_mutex.h"
 
@@ -50,10 +50,9 @@ struct ServerState {
   // writer on which shards the keys of others lie.
   ObjectId NextObjectId(ShardId shard) {
     static_assert(kMaxShards <= 1 << kShardBitsOfId);
-    return DatedId(Date{last_date.Update([&](uint64_t last) { return std::max(last + 1, Raw(today())); })},
+    return DatedId(Date{last_date.Update([&](uint64_t last) { return std::max(last + 1, Raw(today.date)); })},
                    shard);
   }
-  Date today() const { return calendar.At(now); }
 
   const uint32_t shard_count;
   const uint32_t default_replicas;
@@ -71,7 +70,7 @@ struct ServerState {
   Instant overwhelmed_until{};
   Duration unread{};
   Instant now{};         // Of the event being handled.
-  Calendar calendar{0};  // A copy of the server's, made in each turn.
+  Today today{};  // Read in each turn.
 
   PagePool pages{};
   Fleet fleet{timing};

@@ -2,41 +2,156 @@
 
 #include <utility>
 
+#include "base/key.h"
 #include "base/probe.h"
 
 namespace kvtarn::meta {
+namespace {
 
-Duration Calendar::LeadOf(uint64_t date, Instant now) {
-  return std::chrono::microseconds(std::min(date, Raw(kLatestDate))) - now.time_since_epoch();
+// Clocks that are behind the floor cannot say how long the pool was down.
+constexpr Duration kBoundlessDoubt = 8 * 365 * 24h;
+// A lead of less than this is not stored, and shows no clock to be wrong.
+constexpr Duration kLeastLead = 1s;
+// Nor is a greater lead than this. Such clocks were never set, and soon will be.
+constexpr Duration kMostLead = 30 * 24h;
+constexpr Duration kLeastJump = 2ms;
+// About a hundred times what it takes to count one.
+constexpr Duration kPausePerClock = 10us;
+
+}  // namespace
+
+void Calendar::ReadClocks(Instant now, Date wall_clock, Duration suspended) {
+  const Duration before = std::exchange(wall_lead_, LeadOf(wall_clock, now));
+  const std::optional<Instant> read_at = std::exchange(read_at_, now);
+  if (!read_at) {
+    lead_ = upper_ = wall_lead_;
+    suspended_ = suspended;
+    return;
+  }
+  const Duration slept = std::max<Duration>(suspended - suspended_, 0s);
+  suspended_ += slept;
+  if (!KVTARN_MUTANT("suspension_not_counted")) {
+    lead_ += slept;
+    upper_ += slept;
+    upper_at_start_ += slept;
+  }
+  if (wall_lead_ <= std::max(before + slept, lead_) + Guarded(now - *read_at) - (now - *read_at) + kLeastJump)
+    return;
+  // By then, every clock that counts has been heard since the jump.
+  settled_by_ = now + timing_.node_absent + timing_.node_heartbeat;
+  settling_ = !KVTARN_MUTANT("jump_raises_no_doubt");
+  next_count_ = Instant::min();
 }
 
-Date Calendar::DateOf(Duration lead, Instant now) {
-  return Date{static_cast<uint64_t>((now.time_since_epoch() + lead) / 1us)};
+void Calendar::Hear(Incarnation server, const wire::Dates& dates) {
+  clocks_.Hear({Raw(server), dates.machine(), /*of_server=*/true, Date{dates.wall_clock()}});
+  if (dates.calendar() > (from_peer_ ? from_peer_->calendar() : 0) && !KVTARN_MUTANT("calendar_not_shared"))
+    from_peer_ = dates;
 }
 
-void Calendar::Hear(const wire::Dates& dates) {
-  if (KVTARN_MUTANT("calendar_not_shared")) return;
-  peers_calendar_ = std::max<uint64_t>(peers_calendar_, dates.calendar());
-  // Servers on one machine share its clock, which cannot vouch for itself.
-  if (machine_ == 0 || dates.machine() != machine_ || KVTARN_MUTANT("shared_clock_counts_twice"))
-    peers_wall_clock_ = std::max<uint64_t>(peers_wall_clock_, dates.wall_clock());
+void Calendar::Hear(const wire::Heartbeat& heartbeat) {
+  clocks_.Hear({Raw(HashNamespace(heartbeat.name())), heartbeat.machine(), /*of_server=*/false,
+                Date{heartbeat.wall_clock()}});
 }
 
-void Calendar::Advance(Instant now, bool leads, bool has_been_dated) {
-  const auto raise = [&](Duration lead) { lead_ = std::max(lead_.value_or(lead), lead); };
-  if (!lead_ && has_been_dated) raise(wall_lead_);
-  if (const uint64_t date = std::exchange(peers_calendar_, 0)) raise(LeadOf(date, now));
-  if (const uint64_t date = std::exchange(peers_wall_clock_, 0))
-    raise(std::min(LeadOf(date, now), wall_lead_));
-  if (leads && !leading_since_) leading_since_ = now;
-  if (!lead_ && leads && now - *leading_since_ >= kLeadsUnset) raise(wall_lead_);
-  if (KVTARN_MUTANT("one_clock_moves_calendar")) raise(wall_lead_);
+void Calendar::Advance(Instant now, const StoredCalendar& stored, bool leads, bool has_been_dated) {
+  const size_t known = clocks_.size();
+  clocks_.Stamp(now);
+  is_set_ |= has_been_dated;
+  if (const std::optional<wire::Dates> dates = std::exchange(from_peer_, std::nullopt)) TakeFromPeer(now, *dates);
+  if (now >= next_count_ || (!is_set_ && clocks_.size() != known)) {
+    is_set_ ? FollowVote(now) : Guess(now, stored);
+    const Duration pause = kPausePerClock * static_cast<int64_t>(clocks_.size());
+    next_count_ = now + (is_set_ && !settling_ ? std::max<Duration>(pause, timing_.copy_heartbeat) : pause);
+  }
+  if (leads && clocks_.has_node() && !listening_since_) listening_since_ = now;
+  is_set_ |= listening_since_ && now - *listening_since_ >= kListens;
+  if (KVTARN_MUTANT("one_clock_moves_calendar")) lead_ = std::max(lead_, wall_lead_);
+}
+
+// A clock that is behind the floor is known to be wrong. Several servers' clocks are not overruled by the
+// nodes' alone, where that would free objects.
+void Calendar::Guess(Instant now, const StoredCalendar& given) {
+  const StoredCalendar stored = KVTARN_MUTANT("stored_calendar_ignored") ? StoredCalendar{} : given;
+  const Duration floor = LeadOf(stored.floor, now);
+  if (const auto vote = clocks_.Count(now, wall_lead_, floor - stored.lead - kLeastLead)) {
+    const Duration lower = vote->servers_machines > 1 ? std::min(vote->lower, vote->servers) : vote->lower;
+    lead_ = std::max(floor, lower + stored.lead);
+    upper_ = std::max(lead_, vote->upper + stored.lead);
+  } else {
+    KVTARN_REACHED("clocks_behind_the_floor");
+    lead_ = floor;
+    upper_ = floor + kBoundlessDoubt;
+  }
+  settling_ = false;
+  ahead_of_clocks_ = stored.lead;
+  upper_at_start_ = upper_;
+  noted_doubt_ = upper_ - lead_;
+  // The objects from before may have later dates than the floor, and than this calendar.
+  doubted_before_ = std::max(DateOf(lead_, now), Later(stored.floor, kStoredEvery));
+}
+
+void Calendar::TakeFromPeer(Instant now, const wire::Dates& dates) {
+  const Duration theirs = LeadOf(Date{dates.calendar()}, now);
+  if (std::exchange(is_set_, true)) {
+    lead_ = std::max(lead_, theirs);
+    return;
+  }
+  lead_ = theirs;
+  noted_doubt_ = std::min(FromMicros(dates.doubt_us()), kBoundlessDoubt);
+  upper_ = upper_at_start_ = lead_ + noted_doubt_;
+  doubted_before_ = Date{dates.doubted_before()};
+  next_count_ = now;
+}
+
+void Calendar::FollowVote(Instant now) {
+  const WallClocks::Vote vote = clocks_.Count(now, wall_lead_).value();
+  if (vote.machines > 1) lead_ = std::max(lead_, std::min(vote.lower, vote.servers));
+  ahead_of_clocks_ = lead_ - std::max(wall_lead_, vote.upper);
+  settling_ = settling_ && now < settled_by_ && wall_lead_ > lead_ + kLeastJump;
+  const bool boundless = upper_at_start_ - lead_ > kBoundlessDoubt / 2;
+  if (boundless && vote.upper < lead_ - kLeastLead) return;
+  if (boundless) upper_at_start_ = lead_;
+  // While the servers run, the nodes' clocks alone raise no new doubt.
+  const Duration upper = std::min(vote.upper, std::max(vote.servers, upper_at_start_));
+  SetDoubt(now, settling_ ? std::max(upper, wall_lead_) : upper);
+}
+
+// An object that is dated after a doubt has arisen is aged by the same calendar, whichever date is right.
+void Calendar::SetDoubt(Instant now, Duration upper) {
+  upper_ = upper;
+  const Duration doubt = std::max<Duration>(upper_ - lead_, 0s);
+  if (settling_ || doubt > noted_doubt_ + WallClocks::kAgreement)
+    doubted_before_ = std::max(doubted_before_, DateOf(lead_, now));
+  if (std::chrono::abs(doubt - noted_doubt_) > WallClocks::kAgreement) noted_doubt_ = doubt;
+}
+
+Today Calendar::At(Instant now) const {
+  return {.date = DateOf(lead_, now),
+          .doubt = KVTARN_MUTANT("doubted_object_shown") ? 0s : std::max<Duration>(upper_ - lead_, 0s),
+          .doubted_before = settling_ ? kLatestDate : doubted_before_,
+          .settling = settling_};
+}
+
+std::optional<StoredCalendar> Calendar::ToStore(Instant now) const {
+  if (!is_set_ || settling_) return std::nullopt;
+  const Duration lead = std::chrono::floor<std::chrono::microseconds>(ahead_of_clocks_);
+  return StoredCalendar{DateOf(lead_, now), lead < kLeastLead || lead > kMostLead ? 0s : lead};
+}
+
+bool Calendar::IsOutdated(const StoredCalendar& stored, const StoredCalendar& latest, bool has_ages) {
+  const bool has_other_lead = std::chrono::abs(latest.lead - stored.lead) >= kLeastLead;
+  return (has_other_lead && latest.floor >= Later(stored.floor, kLeastLead)) ||
+         (has_ages && latest.floor >= Later(stored.floor, kStoredEvery - kLeastLead));
 }
 
 void Calendar::Tell(Instant now, wire::Dates& dates) const {
-  dates.set_calendar(lead_ ? Raw(DateOf(*lead_, now)) : 0);
+  dates.set_calendar(is_set_ ? Raw(DateOf(lead_, now)) : 0);
   dates.set_wall_clock(Raw(DateOf(wall_lead_, now)));
   dates.set_machine(machine_);
+  if (upper_ <= lead_) return;
+  dates.set_doubt_us(ToMicros(upper_ - lead_));
+  dates.set_doubted_before(Raw(doubted_before_));
 }
 
 }  // namespace kvtarn::meta

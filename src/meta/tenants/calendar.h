@@ -1,50 +1,77 @@
-// The pool's time of day, by which objects are aged (R19, journal/max-age.md).
+// The pool's time of day, by which objects are aged (R19, journal/calendar-by-vote.md).
 //
-// Once set, it runs with the monotonic clock and never goes back. Only two things raise it: a peer's
-// calendar, and a date that the wall clocks of two machines have both reached. So no one clock can move it,
-// and the servers agree on it for as long as any of them runs.
+// Once set, it runs with the monotonic clock, counts suspensions, and never goes back. Only two things raise
+// it: a peer's calendar, and a date that most machines' wall clocks have reached, of two at least, and a
+// server's among them. A server that starts takes it from a peer. If it must lead and has heard none, it goes
+// by the machines' vote, and never below the floor that etcd has.
 //
-// A server that has just started takes it from a peer in the same way. It trusts its own wall clock alone
-// only if it must lead, and has heard nobody.
+// Where the clocks disagree and none is outvoted, the calendar keeps to the earlier date, and the later one
+// is its *doubt*. An object is freed only by the first, and shown only if it is young enough by the second.
 #pragma once
 
 #include <optional>
 
-#include "meta/tenants/object_dates.h"
+#include "meta/control/max_ages.h"
+#include "meta/tenants/wall_clocks.h"
 #include "wire/replication.pb.h"
 
 namespace kvtarn::meta {
 
 class Calendar {
  public:
-  // So long may a server lead before it gives up on a second clock. It takes no stored object that soon.
-  static constexpr Duration kLeadsUnset = 1s;
+  // So long does a leader listen to the nodes before it goes by their vote.
+  static constexpr Duration kListens = 1s;
+  // While the pool has a greatest age, the floor is never much older than this.
+  static constexpr Duration kStoredEvery = 30s;
 
-  explicit Calendar(uint64_t machine) : machine_(machine) {}
+  Calendar(uint64_t machine, const Timing& timing) : machine_(machine), timing_(timing) {}
 
-  // `now` must have been read after the wall clock, or a pause between the two would put that ahead.
-  void ReadWallClock(Instant now, Date date) { wall_lead_ = LeadOf(Raw(date), now); }
-  void Hear(const wire::Dates& dates);
+  // All three are of one moment. The last is the time for which the machine has been suspended, from any start.
+  void ReadClocks(Instant now, Date wall_clock, Duration suspended);
+  void Hear(Incarnation server, const wire::Dates& dates);
+  void Hear(const wire::Heartbeat& heartbeat);
   // Call it in each turn, with a `now` from after all that it has heard. Once an object `has_been_dated`, the
   // calendar may not go back.
-  void Advance(Instant now, bool leads, bool has_been_dated);
+  void Advance(Instant now, const StoredCalendar& stored, bool leads, bool has_been_dated);
 
-  // By the wall clock, until the calendar is set.
-  Date At(Instant now) const { return DateOf(lead_.value_or(wall_lead_), now); }
+  // By the vote so far, until the calendar is set.
+  Today At(Instant now) const;
+  // Whether that date rests on more than this server's word, and so may be stored.
+  bool IsSure() const { return (is_set_ || clocks_.size() > 0) && !settling_; }
+  // Nothing unless it is set and sure.
+  std::optional<StoredCalendar> ToStore(Instant now) const;
+  // Whether the difference is worth a swap of its own.
+  static bool IsOutdated(const StoredCalendar& stored, const StoredCalendar& latest, bool has_ages);
   void Tell(Instant now, wire::Dates& dates) const;
 
  private:
-  // A clock is kept as its lead over the monotonic one.
-  static Duration LeadOf(uint64_t date, Instant now);
-  static Date DateOf(Duration lead, Instant now);
+  void Guess(Instant now, const StoredCalendar& stored);
+  void TakeFromPeer(Instant now, const wire::Dates& dates);
+  void FollowVote(Instant now);
+  void SetDoubt(Instant now, Duration upper);
 
   uint64_t machine_;
+  Timing timing_;
+  WallClocks clocks_{machine_, timing_};
+  Instant next_count_ = Instant::min();
+
+  // This server's own clocks, as last read.
   Duration wall_lead_{};
-  std::optional<Duration> lead_;
-  std::optional<Instant> leading_since_;
-  // The latest dates that it has heard in this turn, or zero.
-  uint64_t peers_calendar_ = 0;
-  uint64_t peers_wall_clock_ = 0;
+  Duration suspended_{};
+  std::optional<Instant> read_at_;
+  bool settling_ = false;
+  Instant settled_by_{};
+
+  bool is_set_ = false;
+  Duration lead_{};
+  std::optional<Instant> listening_since_;
+  std::optional<wire::Dates> from_peer_;  // The furthest calendar that it has heard in this turn.
+  Duration ahead_of_clocks_{};
+
+  Duration upper_{};  // The lead of the later date.
+  Date doubted_before_{};
+  Duration noted_doubt_{};  // When that last changed.
+  Duration upper_at_start_{};
 };
 
 }  // namespace kvtarn::meta

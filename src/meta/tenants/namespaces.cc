@@ -106,7 +106,7 @@ void Namespaces::SetName(Namespace& name_space, const std::string& name) {
     if (Covers(pattern, name)) name_space.by_prefix.Raise(cleared, log_.eras());
   }
   for (const auto& [pattern, max_age] : max_ages_) {
-    if (Covers(pattern, name)) name_space.max_age = std::min(name_space.max_age, max_age.age);
+    if (Covers(pattern, name)) name_space.age_limit.Tighten(max_age.limit());
   }
   if (Quota* quota = quotas_.Covering(name)) PutUnder(*quota, name_space);
   if (nameless_.erase(name_space.id) == 0) return;
@@ -260,24 +260,24 @@ Quota* Namespaces::QuotaOf(NamespaceId id) {
 // ---- Greatest ages ----
 
 void Namespaces::FollowMaxAges(MaxAges max_ages) {
-  absl::erase_if(max_ages, [](const auto& entry) { return entry.second.removed(); });
+  absl::erase_if(max_ages, [](const auto& entry) { return entry.second.limit() == AgeLimit{}; });
   if (max_ages == max_ages_) return;
   max_ages_ = std::move(max_ages);
-  for (const auto& [name, name_space] : by_name_) name_space->max_age = kNoMaxAge;
+  for (const auto& [name, name_space] : by_name_) name_space->age_limit = {};
   for (const auto& entry : max_ages_)
     ForEachMatch(entry.first,
-                 [&](Namespace& each) { each.max_age = std::min(each.max_age, entry.second.age); });
+                 [&](Namespace& each) { each.age_limit.Tighten(entry.second.limit()); });
 }
 
-Duration Namespaces::MaxAgeOf(NamespaceId id) {
+AgeLimit Namespaces::AgeLimitOf(NamespaceId id) {
   const Namespace* name_space = Find(id);
-  return name_space == nullptr ? kNoMaxAge : name_space->max_age;
+  return name_space == nullptr ? AgeLimit{} : name_space->age_limit;
 }
 
 void Namespaces::ListMaxAges(std::string_view pattern,
                              google::protobuf::RepeatedPtrField<wire::MaxAge>& out) const {
   for (const auto& [other, max_age] : max_ages_) {
-    if (!Covers(pattern, other) && !Covers(other, pattern)) continue;
+    if (max_age.removed() || (!Covers(pattern, other) && !Covers(other, pattern))) continue;
     wire::MaxAge& listed = *out.Add();
     listed.set_pattern(other);
     listed.set_age_us(max_age.stored());

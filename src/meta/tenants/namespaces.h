@@ -96,8 +96,8 @@ class Namespaces {
   // ---- Greatest ages. FollowQuotas follows these too. ----
 
   bool has_max_ages() const { return !max_ages_.empty(); }
-  // kNoMaxAge if it is under none, or has no name.
-  Duration MaxAgeOf(NamespaceId id);
+  // No limit, if it has no name.
+  AgeLimit AgeLimitOf(NamespaceId id);
   // Those that bear on any namespace within the pattern.
   void ListMaxAges(std::string_view pattern, google::protobuf::RepeatedPtrField<wire::MaxAge>& out) const;
 
@@ -130,7 +130,7 @@ class Namespaces {
     std::string name;  // Empty, and `tenant` null, until it is known.
     Tenant* tenant = nullptr;
     Quota* quota = nullptr;
-    Duration max_age = kNoMaxAge;
+    AgeLimit age_limit{};
     Generation charged_through{};                                  // The quota counts no later generation.
     absl::InlinedVector<std::pair<Generation, Holdings>, 1> held;  // None is empty.
     Generations by_prefix;                       // The greatest of all the cleared prefixes of its name.
@@ -171,7 +171,7 @@ class Namespaces {
   Activity nobodys_;
 
   ClearedPrefixes prefixes_;  // As last applied.
-  MaxAges max_ages_;          // Likewise, and none that has been removed.
+  MaxAges max_ages_;          // Likewise, and none that limits nothing.
   uint64_t counted_clears_version_ = 0;
   uint64_t followed_version_ = 0;
   Relaxed<uint64_t> names_found_cleared_;

@@ -1,11 +1,11 @@
-// An object's id holds the date of its claim. Every replica and copy has that id, so none can look younger
-// than its object.
+// An object's id holds the date of its claim, and its writer adds how long the Put had waited by then. Every
+// replica and copy has both, so none can look younger than its object.
 #pragma once
 
 #include <algorithm>
 #include <optional>
 
-#include "base/ids.h"
+#include "base/object.h"
 #include "base/time.h"
 
 namespace kvtarn::meta {
@@ -21,15 +21,59 @@ inline constexpr Date kLatestDate{uint64_t{1} << 52};  // In 2112, and half of w
 // No two ids of a server share a date, so a burst runs ahead of the calendar.
 inline constexpr Duration kMostAhead = 1s;
 
+inline Date Earlier(Date date, Duration by) { return Date{Raw(date) - std::min(Raw(date), ToMicros(by))}; }
+inline Date Later(Date date, Duration by) { return Date{Raw(date) + ToMicros(by)}; }
+
 inline ObjectId DatedId(Date date, ShardId shard) {
   return ObjectId{kDatedId | Raw(date) << kShardBitsOfId | Raw(shard)};
 }
 
-// Nothing if the object has no date, or one that is yet to come, which shows that the calendar has gone back.
-inline std::optional<Duration> AgeOf(ObjectId id, Date today) {
-  const uint64_t date = (Raw(id) & ~kDatedId) >> kShardBitsOfId;
-  if ((Raw(id) & kDatedId) == 0 || date > Raw(today) + ToMicros(kMostAhead)) return std::nullopt;
-  return FromMicros(Raw(today) - std::min(date, Raw(today)));
+// Zero if it has none.
+inline Date DateOfClaim(const Object& object) {
+  return Date{(Raw(object.id) & kDatedId) == 0 ? 0 : (Raw(object.id) & ~kDatedId) >> kShardBitsOfId};
 }
+
+// When its Put began, from which its age counts.
+inline Date DateOfPut(const Object& object) {
+  return Earlier(DateOfClaim(object), std::chrono::milliseconds(object.waited_ms));
+}
+
+// The calendar's reading (calendar.h).
+struct Today {
+  Date date{};
+  // An object that was claimed before that date may be so much older than it seems.
+  Duration doubt{};
+  Date doubted_before{};
+  // This server's wall clock has just jumped ahead, and the other clocks will soon show whether it is right.
+  bool settling = false;
+
+  // Nothing if the object has no date, or one that is yet to come by any clock that counts.
+  std::optional<Duration> AgeOf(const Object& object) const {
+    const Date claimed = DateOfClaim(object);
+    if (claimed == Date{} || claimed > Later(date, doubt + kMostAhead)) return std::nullopt;
+    return FromMicros(Raw(date) - Raw(std::min(DateOfPut(object), date)));
+  }
+  bool Doubts(const Object& object) const { return doubt > 0s && DateOfClaim(object) < doubted_before; }
+};
+
+// What the greatest ages say of one namespace, all together.
+struct AgeLimit {
+  Duration age = Duration::max();
+  // Every Put that began before this date had expired under an age that has since been raised or removed.
+  Date expired_before{};
+
+  bool has_age() const { return age != Duration::max(); }
+  void Tighten(const AgeLimit& other) {
+    age = std::min(age, other.age);
+    expired_before = std::max(expired_before, other.expired_before);
+  }
+  bool HasExpired(const Object& object, const Today& today) const {
+    return DateOfPut(object) < expired_before || (has_age() && today.AgeOf(object).value_or(age) >= age);
+  }
+  bool MayHaveExpired(const Object& object, const Today& today) const {
+    return has_age() && today.Doubts(object) && Later(DateOfPut(object), age) <= Later(today.date, today.doubt);
+  }
+  bool operator==(const AgeLimit&) const = default;
+};
 
 }  // namespace kvtarn::meta

@@ -69,10 +69,10 @@ bool TenantView::IsCleared(NamespaceId id, Generation generation) {
   return namespaces_.IsCleared(id, generation);
 }
 
-Duration TenantView::MaxAgeOf(NamespaceId id) {
-  if (!has_max_ages()) return kNoMaxAge;
+AgeLimit TenantView::AgeLimitOf(NamespaceId id) {
+  if (!has_max_ages()) return {};
   const Lock lock = Take();
-  return namespaces_.MaxAgeOf(id);
+  return namespaces_.AgeLimitOf(id);
 }
 
 uint64_t TenantView::TenantDigestOf(NamespaceId id) {

@@ -42,7 +42,7 @@ class TenantView {
   Generation CurrentGeneration(NamespaceId id);
   bool IsCleared(NamespaceId id, Generation generation);
   bool has_max_ages() const { return namespaces_.has_max_ages(); }
-  Duration MaxAgeOf(NamespaceId id);
+  AgeLimit AgeLimitOf(NamespaceId id);
   uint64_t clears_version() const { return namespaces_.clears_version(); }
   uint64_t TenantDigestOf(NamespaceId id);
   void Add(NamespaceId id, Generation generation, const Holdings& holdings);

@@ -211,6 +211,7 @@ absl::Status Serve(const NodeOptions& options, std::vector<Folder> folders, Driv
                    .address = options.address,
                    .rack = options.rack,
                    .machine = net::MachineId(),
+                   .wall_clock = [] { return ToMicros(std::chrono::system_clock::now().time_since_epoch()); },
                    .meta_servers = options.meta_servers,
                    .link_bytes_per_s = options.max_bytes_per_s,
                    .ssd = options.ssd_policy,

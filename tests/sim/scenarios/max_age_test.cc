@@ -27,6 +27,39 @@ class MaxAge : public Scenario {
     EXPECT_EQ(Get(item_), StopReason::kMiss);
   }
 
+  // Of every server and node.
+  void SetAllClocksOffBy(Duration error) {
+    for (MetaHost& server : world().metas) server.wall_clock_error = error;
+    for (NodeHost& node : world().nodes) node.wall_clock_error = error;
+  }
+
+  void ShareOneMachine() {
+    for (MetaHost& server : world().metas) server.machine = 7;
+    for (NodeHost& node : world().nodes) node.machine = 7;
+    Restart(Metas());
+    for (NodeHost& node : world().nodes) Restart({&node});
+    RunFor(15s);
+  }
+
+  // It rebuilds the shard, and has heard no peer when it does.
+  void RestartOneWhileTheOthersArePaused(Duration error) {
+    MetaHost& wrong = leader();
+    const Processes others = MetasBut({&wrong});
+    wrong.Kill();
+    for (Process* server : others) server->Pause();
+    wrong.wall_clock_error = error;
+    wrong.Start();
+    RunFor(10s);
+    EXPECT_EQ(Get(item_), StopReason::kNone);
+    for (Process* server : others) server->Resume();
+  }
+
+  void FreezeServersFor(Duration length) {
+    for (MetaHost& server : world().metas) server.Freeze();
+    RunFor(length);
+    for (MetaHost& server : world().metas) server.Resume();
+  }
+
   Item item_;
   Time stored_at_{};
 };
@@ -129,6 +162,131 @@ TEST_F(MaxAge, TheTimeForWhichServersWereSuspendedCountsOnceTheyMeet) {
   for (MetaHost& server : world().metas) server.Freeze();
   RunFor(10s);
   for (MetaHost& server : world().metas) server.Resume();
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, AServerThatRebuildsAloneIsOutvotedIfItsClockIsFast) {
+  Boot({});
+  StoreUnderIt();
+  RestartOneWhileTheOthersArePaused(1h);
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, AndIfItIsSlow) {
+  Boot({.metas = 1});
+  StoreUnderIt();
+  RunFor(20s);
+  leader().wall_clock_error = -15s;
+  Restart(Metas());
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, ServersThatAllRestartWithFastClocksFreeNothing) {
+  Boot({});
+  StoreUnderIt();
+  world().history.ages().LetClocksRunAhead(1h);  // It is held meanwhile.
+  for (MetaHost& server : world().metas) server.wall_clock_error = 1h;
+  Restart(Metas());
+  RunFor(20s);
+  SetAllClocksOffBy(0s);
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, ClocksBehindTheFloorHoldOlderObjectsUntilTheyAreSet) {
+  Boot({});
+  StoreUnderIt();
+  world().history.ages().LetClocksRunAhead(kAge);  // Likewise.
+  SetAllClocksOffBy(-1h);
+  Restart(Metas());
+  RunFor(20s);
+  EXPECT_EQ(Get(item_), StopReason::kMiss);
+  SetAllClocksOffBy(0s);
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, ACalendarThatHasRunAheadDoesNotGoBackWhenAllRestart) {
+  Boot({});
+  SetAllClocksOffBy(10s);
+  RunFor(3s);
+  SetAllClocksOffBy(0s);
+  RunFor(3s);
+  StoreUnderIt();
+  const Processes servers = Metas();
+  for (Process* server : servers) server->Kill();
+  RunFor(15s);
+  for (Process* server : servers) server->Start();
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, AServerThatIsThawedShowsNothingOldBeforeItHearsAnotherClock) {
+  Boot({.metas = 1});
+  StoreUnderIt();
+  RunToAge(kAge - 2s);
+  Hold([](const Packet& packet) { return packet.message->has_heartbeat(); });
+  FreezeServersFor(5s);
+  EXPECT_NE(world().Lookup(client(), item_), StopReason::kNone);
+  StopHolding();
+}
+
+TEST_F(MaxAge, TheOnlyMachineCountsItsSuspension) {
+  Boot({});
+  for (MetaHost& server : world().metas) server.counts_freezes = true;
+  ShareOneMachine();
+  StoreUnderIt();
+  FreezeServersFor(10s);
+  ExpectItToExpireOnTime();
+  RunFor(7s);
+  EXPECT_EQ(world().BytesHeld(kLimitedNamespace), 0);
+}
+
+TEST_F(MaxAge, AJumpOfItsWallClockHoldsWhatMayBeTooOldAndNothingNewer) {
+  Boot({});
+  ShareOneMachine();
+  StoreUnderIt();
+  world().history.ages().LetClocksRunAhead(1h);
+  SetAllClocksOffBy(1h);
+  RunFor(10s);
+  EXPECT_EQ(Get(item_), StopReason::kMiss);
+  const Item newer = world().NewItem(kLimitedNamespace);
+  EXPECT_EQ(Put(newer), PutResult::kStored);
+  EXPECT_EQ(Get(newer), StopReason::kNone);
+  SetAllClocksOffBy(0s);
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, RaisingItBringsBackNothingThatHadExpired) {
+  Boot({.replicas = 1});
+  StoreUnderIt();
+  RunFor(20s);
+  Process& holder = *HoldersOf(item_).front();
+  holder.Pause();
+  RunFor(15s);
+  const Item younger = world().NewItem(kLimitedNamespace);
+  ASSERT_EQ(Put(younger), PutResult::kStored);
+  RunToAge(kAge + 2s);
+  world().SetMaxAge(leader(), 0s);  // It is removed.
+  RunFor(1s);
+  Restart(Metas());
+  holder.Resume();
+  RunFor(kAge);
+  EXPECT_EQ(Get(item_), StopReason::kMiss);
+  EXPECT_TRUE(ReplicasOf(item_).empty());
+  EXPECT_EQ(Get(younger), StopReason::kNone);
+}
+
+TEST_F(MaxAge, ItCountsFromTheStartOfAPutThatWaitedAlsoAfterARebuild) {
+  Boot({.metas = 1});
+  StoreUnderIt();
+  item_ = world().NewItem(kLimitedNamespace);
+  stored_at_ = world().scheduler.now();
+  MetaHost& server = leader();
+  server.Pause();
+  const std::optional<PutResult>& result = BeginPut(item_, 10s);
+  RunFor(4s);
+  server.Resume();
+  ASSERT_TRUE(RunUntil([&] { return result.has_value(); }));
+  ASSERT_EQ(result, PutResult::kStored);
+  Restart(Metas());
   ExpectItToExpireOnTime();
 }
 

@@ -34,10 +34,13 @@ bool Sweeper::TakeTurnForAges() {
   const RecordTable& records = leadership_.index().records();
   ages_due_ = leadership_.now() + kLeastRest + kRestPerRecord * records.end();
   bool limited = false;
+  uint64_t expiries = 0;
   records.spaces().ForEach([&](const Spaces::Name& name, const Holdings&) {
-    limited = limited || namespaces.MaxAgeOf(name.name_space) != kNoMaxAge;
+    const AgeLimit limit = namespaces.AgeLimitOf(name.name_space);
+    limited = limited || limit.has_age();
+    expiries += Raw(limit.expired_before);
   });
-  return limited;
+  return std::exchange(expiries_seen_, expiries) != expiries || limited;
 }
 
 void Sweeper::Step() {

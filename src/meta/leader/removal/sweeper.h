@@ -32,6 +32,7 @@ class Sweeper {
   std::optional<uint64_t> generations_seen_;
   std::optional<uint64_t> unfiled_seen_;
   Instant ages_due_{};
+  uint64_t expiries_seen_ = 0;  // Their sum. An age that has been removed needs only one more walk.
   RecordTable::Position cursor_ = 0;
   bool has_losses_ = false;
   bool pass_wanted_ = false;  // A whole one, after any that is under way.

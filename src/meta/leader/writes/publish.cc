@@ -48,13 +48,14 @@ void Reject(Leader& leader, const Caller& caller, bool never_published) {
   answer.set_never_published(never_published);
 }
 
-// The writer adds only the checksums.
+// The writer adds only the checksums and its wait.
 bool IsOfTicket(const Object& claimed, Object ticket) {
   const auto digest = [](const RunMember& member) { return std::pair(member.high, member.low); };
   if (!std::ranges::equal(claimed.members.list(), ticket.members.list(), {}, digest, digest) &&
       !KVTARN_MUTANT("publish_trusts_its_list"))
     return false;
   ticket.checksum = claimed.checksum;
+  ticket.waited_ms = claimed.waited_ms;
   ticket.members = claimed.members;
   return claimed == ticket;
 }

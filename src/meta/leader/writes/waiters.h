@@ -18,7 +18,7 @@ namespace kvtarn::meta {
 struct Writer {
   Caller caller;
   uint64_t attempt;
-  Object wanted;          // Only its keys and its size.
+  Object wanted;          // Only its keys, size and wait.
   uint32_t replicas;      // Whole copies, or zero for pieces.
   uint32_t parities = 0;  // Of those. Zero for the pool's default.
   GroupId group;

@@ -24,6 +24,7 @@ void ToRow(const Object& object, CatalogueRow::Object* stored) {
   stored->set_data_pieces(object.has_parity() ? object.data_pieces : 0);
   stored->set_group(Raw(object.group));
   stored->set_unpacked_bytes(object.unpacked_bytes);
+  stored->set_waited_ms(object.waited_ms);
   if (object.checksum != Checksum{}) ToRow(object.checksum, stored->mutable_checksum());
   for (const RunMember& member : object.members.list()) {
     for (const uint64_t word : {member.high, member.low, member.checksum.high, member.checksum.low})
@@ -53,6 +54,7 @@ Object FromRow(const CatalogueRow::Object& stored) {
           .checksum = FromRow(stored.checksum()),
           .member_count = static_cast<uint32_t>(stored.members_size() / kWordsOfMember),
           .unpacked_bytes = stored.unpacked_bytes(),
+          .waited_ms = stored.waited_ms(),
           .members = MembersOf(stored)};
 }
 
