@@ -205,6 +205,7 @@ bool Replicator::TalkToEtcd(Instant now) {
     PlanEra(next);
     if (copies_ && !membership_.Listening(record(), witnesses_.AllHeard(now)))
       Planner(next, *copies_, peers_, membership_, stop_by_ != kNever).Plan();
+    witnesses_.PlanUnwitnessed(next);
     if (swap_turns_.MustWait(record_store_.overtaken())) {
       KVTARN_REACHED("requests_wait_for_a_starved_server");
     } else {

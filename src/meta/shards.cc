@@ -113,6 +113,7 @@ bool Shards::HasDatedAnObject() const { return server_->last_date != 0; }
 void Shards::FollowCalendar(const Today& today) { server_->today = today; }
 
 void Shards::FollowQuotas(const PoolRecord& record, Incarnation self) {
+  server_->unwitnessed_before = record.unwitnessed_before;
   if (std::exchange(record_version_, record.version) != record.version)
     server_->namespaces.FollowQuotas(record, self);
 }

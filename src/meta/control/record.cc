@@ -141,6 +141,7 @@ PoolRecord FactsOf(PoolRecord record) {
   record.least_slack = 0;
   record.calendar = {};
   record.unfenced.clear();
+  record.unwitnessed_before = {};
   return record;
 }
 
@@ -207,6 +208,7 @@ std::string Serialize(const PoolRecord& record) {
   pool.set_held_before(record.held_before);
   pool.set_holding(record.holding);
   for (const Incarnation server : record.unfenced) pool.add_unfenced(Raw(server));
+  pool.set_unwitnessed_before(Raw(record.unwitnessed_before));
   pool.set_least_slack(record.least_slack);
   pool.set_slack_noted_in(record.slack_noted_in);
   pool.set_quota_removals_listed_from(record.quota_removals_listed_from);
@@ -243,6 +245,7 @@ std::optional<PoolRecord> ParseRecord(const std::string& bytes) {
                     .known_restores = {pool.known_restores().begin(), pool.known_restores().end()},
                     .held_before = pool.held_before(),
                     .holding = pool.holding(),
+                    .unwitnessed_before = Epoch{pool.unwitnessed_before()},
                     .least_slack = pool.least_slack(),
                     .slack_noted_in = pool.slack_noted_in(),
                     .written_back_in = pool.written_back_in(),

@@ -105,6 +105,9 @@ struct PoolRecord {
   // The servers that were listed when that hold began, and may still be answering from the lost history.
   // Until none is left, no Remove or Clear is confirmed. A release does not change that.
   absl::btree_set<Incarnation> unfenced;
+  // Every shard has been rebuilt, in this epoch or later, and no server has since checked half of the nodes'
+  // notebooks. Meanwhile objects from before it miss (witnesses.h). Otherwise zero.
+  Epoch unwitnessed_before{};
   // etcd's slack (etcd.h) was at least this before the version `slack_noted_in`. See HasSlackBound.
   int64_t least_slack = 0;
   uint64_t slack_noted_in = 0;

@@ -22,6 +22,10 @@ bool IsCredible(uint64_t version, const PoolRecord& record) {
   return false;
 }
 
+Epoch AllEmptiedBy(const PoolRecord& record) {
+  return record.shards.empty() ? Epoch{} : std::ranges::min(record.shards, {}, &ShardRecord::emptied_in).emptied_in;
+}
+
 }  // namespace
 
 void Witnesses::Listen(Instant now) {
@@ -64,7 +68,7 @@ void Witnesses::Hear(Instant now, const Address& from, const wire::Heartbeat& he
   heard_at_[std::hash<std::string>()(heartbeat.name())] = now;
   const bool has_session =
       heartbeat.map_version() != 0 && heartbeat.unattached_shards_size() < std::ssize(record_.shards);
-  if (awaits_half_ && has_session) checked_nodes_.insert(std::hash<std::string>()(heartbeat.name()));
+  if (!has_half_ && has_session) checked_nodes_.insert(std::hash<std::string>()(heartbeat.name()));
   bool asked = false;
   for (const wire::Notebook& notebook : heartbeat.notebooks()) {
     const bool trusted = KVTARN_MUTANT("notebook_replaced_unchecked");
@@ -124,7 +128,7 @@ void Witnesses::Hear(const wire::Notebook& notebook) {
 }
 
 bool Witnesses::Admits(Instant now, const std::string& node, const wire::Inventory& page, bool rebuilding) {
-  if (awaits_half_) checked_nodes_.insert(std::hash<std::string>()(node));
+  if (!has_half_) checked_nodes_.insert(std::hash<std::string>()(node));
   if (page.replicas().empty() || KVTARN_MUTANT("inventory_taken_unchecked")) return true;
   if (now < listened_by_ || (rebuilding && awaits_half_) || !AllAccountedFor()) return false;
   // A ticket can reach a node before the record that it was issued under does.
@@ -135,17 +139,19 @@ bool Witnesses::Admits(Instant now, const std::string& node, const wire::Invento
 
 // A longer gap between two turns is a pause, in which no node could have been heard.
 void Witnesses::CountTowardsHalf(Instant now) {
-  if (!awaits_half_ || counted_at_ == kNever) return;
+  if (counted_at_ == kNever) return;
   awaited_half_for_ += std::min<Duration>(now - std::exchange(counted_at_, now), timing_.node_heartbeat);
-  const bool has_half = listed_nodes_ && 2 * checked_nodes_.size() >= *listed_nodes_;
-  awaits_half_ = !has_half && awaited_half_for_ < timing_.grace && !KVTARN_MUTANT("rebuild_awaits_no_half");
-  if (!awaits_half_) checked_nodes_ = {};
+  if (has_half_) return;
+  has_half_ = (listed_nodes_ && 2 * checked_nodes_.size() >= *listed_nodes_) ||
+              KVTARN_MUTANT("rebuild_awaits_no_half");
+  if (has_half_) checked_nodes_ = {};
 }
 
 // A node that is slow to send its facts has shown their version all the same. That alone cannot say which
 // restore lost it.
 void Witnesses::Poll(Instant now, Archive& archive) {
   CountTowardsHalf(now);
+  awaits_half_ = (!has_half_ || record_.unwitnessed_before != Epoch{}) && awaited_half_for_ < timing_.grace;
   for (auto& [facts_version, awaited] : awaited_) {
     if (awaited.until == kGivenUp || now < awaited.until) continue;
     awaited.until = kGivenUp;
@@ -184,6 +190,14 @@ uint64_t Witnesses::newest_missing() const {
   uint64_t newest = missing_versions_.empty() ? past_eras_.doubted() : *missing_versions_.rbegin();
   for (const auto& [facts_version, lost] : missing_records_) newest = std::max(newest, lost.version);
   return newest;
+}
+
+// While any shard keeps a copy, its server is a witness itself.
+void Witnesses::PlanUnwitnessed(PoolRecord& next) const {
+  const Epoch emptied = AllEmptiedBy(next);
+  if (emptied > std::max(AllEmptiedBy(record_), kNeverEmptied) && !KVTARN_MUTANT("unwitnessed_object_shown"))
+    next.unwitnessed_before = emptied;
+  if (has_half_ && AllAccountedFor()) next.unwitnessed_before = {};
 }
 
 void Witnesses::Plan(PoolRecord& next) const {

@@ -34,7 +34,8 @@ class Witnesses {
   // have had time to be heard, nor while anything that they have shown is unaccounted for.
   bool Admits(Instant now, const std::string& node, const wire::Inventory& page, bool rebuilding);
   // After this server's start, a rebuild also waits for the notebooks of half of the nodes that etcd lists,
-  // for a grace period at most. Only a notebook shows that all of etcd's disks are older copies.
+  // for a grace period at most. Only a notebook shows that all of etcd's disks are older copies. So
+  // if it goes on without them, older objects miss until they have been checked.
   bool AwaitsHalf() const { return awaits_half_; }
   void NoteListedNodes(size_t count) { listed_nodes_ = count; }
 
@@ -51,6 +52,8 @@ class Witnesses {
   uint64_t newest_missing() const;
   // Edits the record that is about to be proposed, which has begun an era beyond that version.
   void Plan(PoolRecord& next) const;
+  // Begins or ends that wait, in a record whose shards have been planned.
+  void PlanUnwitnessed(PoolRecord& next) const;
 
  private:
   // The facts of a notebook, which have been asked for.
@@ -87,6 +90,7 @@ class Witnesses {
   absl::flat_hash_map<size_t, Instant> heard_at_;  // By the hash of a node's name.
   Instant next_forgetting_{};
   Instant listened_by_ = kNever;
+  bool has_half_ = false;
   bool awaits_half_ = true;
   std::optional<size_t> listed_nodes_;
   // By the hash of a node's name. It offers no page, and so has no session, before its notebooks are checked.

@@ -12,6 +12,10 @@ std::string SummariseRecord(const Leader& leader, const Record& record) {
   const Object& object = record.object;
   if (leader.leadership.MayHaveExpired(object))
     return "It is held, since it has expired by some of the pool's wall clocks. Set them right.";
+  if (leader.leadership.IsUnwitnessed(object.epoch)) {
+    return "It is held until half of the nodes have reported, since all metadata servers have restarted. Start "
+           "them, or run `kvtarn retire NODE --dead` for those that are gone.";
+  }
   if (leader.leadership.IsHeld(object) && !IsFragment(record)) {
     return "It is held, since etcd may have lost a Remove or a Clear that took it. It misses until it is put "
            "again, or "

@@ -64,18 +64,25 @@ class Leadership {
     return today().Doubts(object) &&
            namespaces().AgeLimitOf(object.key.name_space).MayHaveExpired(object, today());
   }
+  // Whether it is from before a rebuild of every shard, since which too few nodes have shown that etcd lost
+  // nothing. It is then held.
+  bool IsUnwitnessed(Epoch epoch) const {
+    const Epoch before = shared_state_.server.unwitnessed_before;
+    return before != Epoch{} && shared_state_.log.eras().Before(epoch, before);
+  }
   // A held object may have been taken by a call that etcd has lost (R12). It stays in the index, where it is
   // repaired and evicted as usual. A release counts here only once the index has the Removes that were put
   // back.
   bool IsHeld(const Object& object) const { return IsHeld(object.epoch) || MayHaveExpired(object); }
   bool IsHeld(Epoch epoch) const {
     const ShardLog& log = shared_state_.log;
+    if (IsUnwitnessed(epoch)) return true;
     const std::optional<SetBarState>& bars = index_.bar_state();
     return bars && bars->written_back_in != log.written_back_in() ? log.WasHeld(epoch) : log.IsHeld(epoch);
   }
   // Whether its key is a miss all the same, and so may be put again.
   bool Hides(const Record& record) const {
-    return IsFragment(record) || shared_state_.log.IsHeld(record.object.epoch) ||
+    return IsFragment(record) || shared_state_.log.IsHeld(record.object.epoch) || IsUnwitnessed(record.object.epoch) ||
  (!today().settling && MayHaveExpired(record.object));
   }
   // It has been released, but a Remove that was put back may cover it; or its age will soon be known. So it neither hits nor misses yet.

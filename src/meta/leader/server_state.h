@@ -72,6 +72,8 @@ struct ServerState {
   Instant now{};         // Of the event being handled.
   Today today{};  // Read in each turn.
 
+  Epoch unwitnessed_before{};  // As in PoolRecord.
+
   PagePool pages{};
   Fleet fleet{timing};
   Stragglers stragglers{fleet};

@@ -343,7 +343,7 @@ TEST_F(Restore, ASnapshotShowsItsOwnRestore) {
 
 TEST_F(Restore, ARebuildWaitsForHalfOfTheNotebooks) {
   const Item item = LoseARemoveOfAnAbsentKey(/*nodes=*/4, /*snapshot=*/false);
-  EXPECT_FALSE(IsEverRead(item, kTiming.grace - 2s));
+  EXPECT_FALSE(IsEverRead(item, 10 * kTiming.grace));
   RepeatAndRelease(item);
 }
 
@@ -359,7 +359,13 @@ TEST_F(Restore, APowerCutThatMostNodesDoNotSurviveNeedsNoOperator) {
   }
   PutBack(world().etcd.BackUp(), /*recover=*/false);
   holder.Start();
-  EXPECT_TRUE(IsEverRead(item, kTiming.grace + 1s));
+  RunFor(kTiming.grace + 3s);
+  const Item newer = NewItem();
+  EXPECT_EQ(Put(newer), PutResult::kStored);
+  EXPECT_EQ(Get(newer), StopReason::kNone);
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+  world().nodes[&holder == &world().nodes.front() ? 1 : 0].Start();
+  EXPECT_TRUE(IsEverRead(item, 3s));
   EXPECT_FALSE(record().holding);
 }
 
@@ -389,11 +395,16 @@ TEST_F(Restore, NoRemoveOrClearIsConfirmedWhileServersOfTheLostHistoryMayAnswer)
   for (Process* server : two) {
     EXPECT_FALSE(world().ConfirmsRemove(client(), item, 10s));
     EXPECT_FALSE(world().ConfirmsClear(client(), item.key.key.name_space, 10s));
+    world().SetMaxAge(third, 1h);
+    RunFor(6s);
+    EXPECT_FALSE(world().history.ages().confirmed());
     server->Kill();
     server == two.front() ? server->Start()
                           : world().Retire(static_cast<MetaHost&>(*server), third, /*dead=*/true);
   }
   EXPECT_TRUE(world().ConfirmsRemove(client(), item) && Cleared(item));
+  world().SetMaxAge(third, 1h);
+  EXPECT_TRUE(RunUntil([&] { return world().history.ages().confirmed(); }));
 }
 
 TEST_F(Restore, ASlowWitnessOfAReleasedLossCausesNoSecondHold) {
