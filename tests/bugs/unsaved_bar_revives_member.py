@@ -3,6 +3,7 @@
 Two keys are saved as a run. Their node is given up, and the first key is put again on another. The node
 returns while etcd is down. Then the metadata servers and the younger object's node are killed. Passes if the
 key misses after the rebuild. With `control`, each key was saved alone, so the earlier object was freed.
+With `restarted`, the first node restarts too while the servers are down, and keeps its memory.
 """
 
 import json
@@ -32,6 +33,11 @@ def start_metadata() -> list[subprocess.Popen[Any]]:
     ]
 
 
+def start_node(i: int) -> subprocess.Popen[str]:
+    flags = ADDRESS, "--memory=16MiB", f"--memory-dir={folder}-{i}"
+    return start("node", f"--name=n{i}", f"--listen=127.0.0.1:{7101 + i}", *flags, **QUIET)
+
+
 def add_node(i: int) -> subprocess.Popen[str]:
     def serves() -> object:
         now = json.loads(run("status", "--json", ADDRESS, code=None).stdout or "{}")
@@ -39,7 +45,7 @@ def add_node(i: int) -> subprocess.Popen[str]:
         attached = sum(not each["unattached_shards"] for each in now.get("nodes", []))
         return now.get("ready") and in_sync == len(METAS) and attached == i + 1
 
-    node = start("node", f"--name=n{i}", f"--listen=127.0.0.1:{7101 + i}", ADDRESS, "--memory=16MiB", **QUIET)
+    node = start_node(i)
     wait_until(serves, "the node")
     return node
 
@@ -70,6 +76,10 @@ time.sleep(3)  # For the node to free what it is told to.
 for process in [*metas, late]:
     process.kill()
     process.wait()
+if "restarted" in sys.argv:
+    early.terminate()
+    early.wait()
+    start_node(0)
 start_metadata()
 wait_until(has_neighbour, "the rebuild", 120)
 got = client.get(key)

@@ -17,7 +17,8 @@ namespace kvtarn::meta {
 
 struct Leader {
   Leader(SharedState& shared_state, Index& index, ShardId shard, Epoch epoch, Succession succession)
-      : leadership(shared_state, index, shard, epoch, succession), bars(leadership, removals, succession) {}
+      : leadership(shared_state, index, shard, epoch, succession),
+        bars(leadership, sessions, removals, succession) {}
   Leader(const Leader&) = delete;
 
   // Acts on the timers that are due, and returns when the next one is.

@@ -29,7 +29,8 @@ struct Replica {
 
   ReplicaId id{};
   Object object;
-  Checksum payload_sum;  // Set once any byte is readable.
+  MemberSet dropped = 0;  // As in wire::Verdict. It lasts as long as this process.
+  Checksum payload_sum;   // Set once any byte is readable.
   wire::Tier tier = wire::MEMORY;
   DriveId drive{};  // If it is on SSD.
   Extents extents;  // In memory, or on that drive.

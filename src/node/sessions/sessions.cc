@@ -73,6 +73,7 @@ void Sessions::SendPage(ShardId id, uint32_t page, uint32_t most_replicas, InDou
     listed.set_id(Raw(replica->id));
     listed.set_tier(replica->tier);
     listed.set_in_doubt(in_doubt(*replica));
+    listed.set_dropped(replica->dropped);
     ToWire(replica->object, listed.mutable_object());
   }
   page_bytes_sent_ += inventory.ByteSizeLong();

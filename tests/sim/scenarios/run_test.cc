@@ -157,6 +157,25 @@ TEST_F(Runs, AKeyThatWasPutAgainAndThenRemovedDoesNotReturnWithItsFirstRun) {
   EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
 }
 
+TEST_F(Runs, AKeyThatWasPutAgainDoesNotReturnThoughEtcdNeverHadItsBar) {
+  Boot({.replicas = 1, .block_bytes = 20});
+  const Items run = SavedRun();
+  Process* early = HoldersOf(run[0]).front();
+  early->Pause();
+  RunFor(2 * kTiming.grace);
+  ASSERT_THAT(Publish({run[1]}), Each(kStored));
+  Process* late = ObjectOf(run[1]).replicas.front()->node;
+  for (MetaHost& server : world().metas) world().etcd.Cut(server);
+  early->Resume();
+  RunFor(3s);
+  ASSERT_THAT(Restore(run), Each(true));
+  late->Kill();
+  for (MetaHost& server : world().metas) server.Kill();
+  world().Heal();
+  ASSERT_TRUE(AwaitReady());
+  EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
+}
+
 TEST_F(Runs, APromptThatPartsInMidRunFetchesOnlyItsOwnKeys) {
   Boot(kPieces);
   const Items group = world().NewGroup(6, kMemberBytes);

@@ -73,6 +73,7 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
         ++taking->withheld;
       } else {
         Adopt(from, offered);
+        if (bars_.Reconcile(offered)) taking->untold.push_back(FromWire(offered.object().key()));
       }
     }
   }
@@ -91,10 +92,12 @@ void Inventories::Receive(Slot from, const wire::Inventory& page) {
   }
   const NodeId node = taking->node;
   const uint32_t withheld = taking->withheld;
+  const std::vector<Key> untold = std::move(taking->untold);
   enlisted_.erase(node);
   taking_.erase(taking);
   sessions_.Open(from, withheld);
   TellAttached(from);
+  for (const Key& run : untold) bars_.TellDropped(run, from);
   Review(node);  // It may have restarted again.
 }
 

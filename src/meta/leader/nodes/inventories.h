@@ -46,6 +46,7 @@ class Inventories {
     Instant ask_at;
     bool awaits_pool = false;  // The last request was not sent, since the node had none.
     uint32_t withheld = 0;
+    std::vector<Key> untold{};  // Runs that have lost members, of which the node is yet to hear.
   };
 
   bool IsAttached(NodeId node) const;

@@ -108,7 +108,11 @@ wire::Verdict& Sessions::TellVerdict(Slot slot, const Object& object, ReplicaId 
   wire::Verdict& verdict = TellVerdict(slot, object.key, replica, wire::Verdict::PENDING);
   verdict.set_outcome(outcome);
   ToWire(object.checksum, verdict.mutable_checksum());
-  if (object.is_run()) verdict.set_members(MembersToWire(leadership_.index().WithList(object).members));
+  if (!object.is_run()) return verdict;
+  verdict.set_members(MembersToWire(leadership_.index().WithList(object).members));
+  const std::optional<Record> record = leadership_.index().Find(object.key);
+  if (record && record->object.id == object.id && !KVTARN_MUTANT("nodes_hear_of_no_dropped_member"))
+    verdict.set_dropped(record->dropped);
   return verdict;
 }
 

@@ -5,6 +5,7 @@
 #include "base/namespaces.h"
 #include "base/probe.h"
 #include "meta/leader/removal/bar_pack.h"
+#include "wire/convert.h"
 
 namespace kvtarn::meta {
 namespace {
@@ -15,8 +16,8 @@ constexpr uint64_t kPartForMembers = 8;
 
 }  // namespace
 
-Bars::Bars(Leadership& leadership, Removals& removals, Succession succession)
-    : leadership_(leadership), removals_(removals) {
+Bars::Bars(Leadership& leadership, Sessions& sessions, Removals& removals, Succession succession)
+    : leadership_(leadership), sessions_(sessions), removals_(removals) {
   const bool has_none = succession == Succession::kFirst || leadership.shared_state().archive == nullptr;
   if (!known() && (has_none || KVTARN_MUTANT("bars_lost_in_rebuild")))
     leadership.Commit(SetBarState{.format_unsaved = true});
@@ -73,6 +74,28 @@ void Bars::DropForGood(Record& record, Cause cause, MemberSet keys) {
     return removals_.DropAll(record, cause);
   BarMembers(leadership_.index().WithList(record.object), keys);
   ForEachPlace(keys, [&](uint32_t place) { removals_.DropKey(record, cause, place); });
+  TellDropped(record.object.key);
+}
+
+bool Bars::Reconcile(const wire::Inventory::Replica& offered) {
+  if (offered.object().member_count() == 0) return false;
+  std::optional<Record> record = leadership_.index().Find(FromWire(offered.object().key()));
+  if (!record || record->Find(ReplicaId{offered.id()}) == nullptr) return false;
+  if (const MemberSet gone = record->live() & offered.dropped()) {
+    KVTARN_REACHED("node_knew_of_dropped_member");
+    DropForGood(*record, Cause::kSuperseded, gone);
+  }
+  return (record->dropped & ~offered.dropped()) != 0;
+}
+
+void Bars::TellDropped(const Key& run, std::optional<Slot> only) {
+  const std::optional<Record> record = leadership_.index().Find(run);
+  if (!record) return;
+  for (const Replica& replica : record->replicas) {
+    if (only.value_or(replica.slot) != replica.slot || !sessions_.IsOpen(replica.slot)) continue;
+    sessions_.TellVerdict(replica.slot, record->object, replica.id, wire::Verdict::PUBLISHED)
+        .set_needs_no_answer(true);
+  }
 }
 
 // Each object loses all its keys in one step, since one that is freed needs no bars.

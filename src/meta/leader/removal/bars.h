@@ -10,7 +10,8 @@
 //
 // A run's replicas keep the bytes of a member that is superseded or damaged, where a plain object's would be
 // freed. So such a member gets a bar too, which covers its run and nothing younger. These bars have a
-// room of their own. A member that finds none is dropped without one, and its run stays.
+// room of their own. A member that finds none is dropped without one, and its run stays. The run's nodes are
+// told too, as they would be told to free a plain object, since a bar may find no room or no etcd.
 //
 // Earlier versions did forget Removes. nodes/inventories.h says what becomes of the replicas that they
 // stored.
@@ -23,7 +24,7 @@ namespace kvtarn::meta {
 
 class Bars {
  public:
-  Bars(Leadership& leadership, Removals& removals, Succession succession);
+  Bars(Leadership& leadership, Sessions& sessions, Removals& removals, Succession succession);
 
   // A rebuilt shard must first read its bars from the archive. Until then, call only Poll and sweeping.
   bool known() const { return leadership_.index().bar_state().has_value(); }
@@ -49,6 +50,11 @@ class Bars {
   void BarMembers(const Object& run, MemberSet members);
   // Takes keys from their object for good, other than for a Remove.
   void DropForGood(Record& record, Cause cause, MemberSet keys);
+  // After a replica of a run has been offered: drops the members that its node knows to be dropped. Returns
+  // whether the node is yet to hear of others.
+  bool Reconcile(const wire::Inventory::Replica& offered);
+  // Tells the run's nodes, or only that one, which members it has lost.
+  void TellDropped(const Key& run, std::optional<Slot> only = std::nullopt);
   // Takes those keys of `younger` from the objects that have them.
   void Supersede(const Object& younger, MemberSet keys, Cause cause);
 
@@ -80,6 +86,7 @@ class Bars {
   bool TakeUp(const std::string& value);
 
   Leadership& leadership_;
+  Sessions& sessions_;
   Removals& removals_;
   SavedBars saved_{leadership_};
   bool must_read_ = false;

@@ -1,0 +1,16 @@
+# A member whose bar was never saved gave its earlier bytes
+
+**Found by** a tester of [the bars for superseded members](superseded-member-returns.md). A run's node returned while etcd was down, after one of its keys had been put again.
+All metadata servers and the younger object's node then died, and the key gave its first bytes. A key that was saved alone did not.
+
+**Cause.** Only the index and its bar knew that the member was dropped. A plain object's node is told to free it, and a run's node was told nothing.
+
+**Fix.** A run's nodes are told which members it has lost: when it loses them, with each new copy, and after each inventory that lacks any. They offer that with the replica, and the word of one is enough.
+This needs neither etcd nor room for a bar.
+
+**Cost.** Eight bytes for each replica on a node, and a verdict to each holder when a member is replaced.
+
+**What remains.** The node keeps this only in its process, and the verdict is not repeated. If it restarts too before etcd has the bar, the key returns: the case `restarted` is expected to fail.
+Storing it was not tried. That takes a field in kept memory, and a rewrite of the row of a replica that is already on SSD.
+
+**Tests.** `tests/bugs/unsaved_bar_revives_member.py`, and `Runs.AKeyThatWasPutAgainDoesNotReturnThoughEtcdNeverHadItsBar`.
