@@ -9,13 +9,16 @@
  *
  *   Final.   A confirmed Remove binds every server, unless it was lost, or confirmed before a restore was noticed.
  *   Held.    A lost Remove binds every leader since the restore until a release, if etcd came from a snapshot, or
- *            if most notebooks show the loss and their nodes report in time.
+ *            if most notebooks show the loss, however late their nodes report.
  *   Quiet.   There are no more holds than restores. So a power cut needs no operator.
  *
  * Each of these flags asks for more than is promised, and must fail:
  *   OLDER_DISKS    Held, whatever the notebooks show.
  *   LATE_JOINER    Final, though a server of the lost history is not in the backup.
  *   BUSY_ETCD      Held, though others fill a restored etcd's log before any server looks at it.
+ *
+ * COUNTERSIGNED is a design that is not built (journal/unwitnessed-rebuilds.md). A Remove waits for most notebooks, and Held
+ * is asked of any restore that no server outlives. It holds, and fails with FORGETFUL: a node loses its notebook then too.
  */
 
 mtype = {
@@ -26,6 +29,7 @@ mtype = {
   SAME_RECORD,    /* safeguard: as of the record that came with the gauge, and not of a later one */
   NEW_BOUND,      /* safeguard: a hold voids the bound */
   AWAIT_HALF,     /* safeguard: a rebuild waits for half of the notebooks */
+  HIDE_TILL_HALF, /* safeguard: if it goes on without them, older objects miss */
   NAME_IS_WEAK,   /* safeguard: a namesake on another address fences nothing */
   AWAIT_FENCE,    /* safeguard: after a hold has begun, a Remove waits until every listed server is fenced */
   FENCE_OUTLASTS, /* safeguard: a release does not end that wait */
@@ -133,13 +137,16 @@ end:
        lead(me); take(has_key, me); has_copy = has_copy | BIT(me); rebuilding = BIT(me); reports = 0 }
   :: d_step { LEADS && HAS(rebuilding, me) && restored && witnesses -> hold_once() }
   :: d_step { LEADS && HAS(rebuilding, me) && reports < 2 && reports + (restored -> witnesses : 0) < 3 -> reports++ }
-  /* It has waited for 12 s. */
-  :: d_step { LEADS && HAS(rebuilding, me) && reports == 1 -> reports = 2; most_can_tell = false }
+  /* It has waited for 12 s. That changes nothing for the key, which stays hidden. */
+  :: d_step { LEADS && HAS(rebuilding, me) && reports == 1 && !ON(HIDE_TILL_HALF) -> reports = 2 }
   :: d_step { LEADS && HAS(rebuilding, me) && reports && (reports >= 2 || !ON(AWAIT_HALF)) ->
        rebuilding = 0; reports = 0; if :: !etcd.bar -> has_key = has_key | BIT(me) :: else fi }
   /* Remove */
   :: d_step { LEADS && !HAS(rebuilding, me) && (!etcd.unfenced || !ON(AWAIT_FENCE)) ->
        etcd.bar = true; wrote_bar = wrote_bar | BIT(me); has_key = has_key & ~set_of[me]; swap(me);
+#ifdef COUNTERSIGNED
+       if :: backed_up && !restored -> witnesses = 2 :: else fi;
+#endif
        if :: !restored || holds -> binding = true :: else fi }
   /* A heartbeat brings a notebook up to date. */
   :: d_step { TALKS && !restored && HAS(saw_since_backup, me) && witnesses < 2 -> witnesses++ }
@@ -158,6 +165,12 @@ inline restore(snapshot) {
   knows_loss = saw_since_backup; saw_since_backup = 0; lapse(0); lapse(1); rebuilding = 0; reports = 0;
   /* Only a rebuild waits for the notebooks. A server that kept its copy listens for 1.5 s, as holds.pml has it. */
   most_can_tell = witnesses >= 2 && !running;
+#ifdef COUNTERSIGNED
+  most_can_tell = !running;
+#endif
+#ifdef FORGETFUL
+  if :: witnesses -> witnesses-- :: else fi;
+#endif
   copy(etcd, backup);
   if :: snapshot -> etcd.slack = FRESH_LOG; witnesses = 0; most_can_tell = false :: else fi;
   backup.leader = 0; backup.set = 0; backup.listed = 0; backup.bound = 0; backup.slack = 0; backup.bar = false

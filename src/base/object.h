@@ -69,7 +69,7 @@ struct Object {
   // Zero unless it is packed (pack/format.h). It is then the length of each key's raw bytes. All other sizes
   // and sums are of the stored bytes.
   uint32_t unpacked_bytes = 0;
-  uint32_t waited_ms = 0;  // From the start of its Put until the writer had its ticket. Zero in a ticket.
+  uint32_t waited_ms = 0;   // From the start of its Put until the writer had its ticket. Zero in a ticket.
   RunMembers members = {};  // Readers and relays are not given this.
 
   bool operator==(const Object&) const = default;

@@ -25,9 +25,10 @@ class AgeFacts {
   }
 
   bool MayHaveExpired(const ObjectFacts& object) const {
-    return object.key.name_space == kLimitedNamespace &&
-           std::min(scheduler_.now(), raise_confirmed_at_) - object.puts.front()->began_at + Doubt() + lead_ >=
-               max_age_;
+    return object.key.name_space == kLimitedNamespace && std::min(scheduler_.now(), raise_confirmed_at_) -
+                                                                 object.puts.front()->began_at + Doubt() +
+                                                                 lead_ >=
+                                                             max_age_;
   }
 
  private:

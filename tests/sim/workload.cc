@@ -47,7 +47,8 @@ Workload::Workload(World& world) : world_(world), dice_(world.scheduler), gap_(d
   }
   if (max_age_ > 0s) {
     for (MetaHost& server : world.metas) server.counts_freezes = dice_.Chance(0.5);
-    wrong_clock_ = dice_.Chance(0.7) ? static_cast<Process*>(&dice_.Pick(world.metas)) : &dice_.Pick(world.nodes);
+    wrong_clock_ =
+        dice_.Chance(0.7) ? static_cast<Process*>(&dice_.Pick(world.metas)) : &dice_.Pick(world.nodes);
     add(&Workload::SetWrongClock, 2, world.metas.size() + world.nodes.size() > 2 ? 0.6 : 0);
   }
 

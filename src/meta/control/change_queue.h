@@ -30,7 +30,8 @@ class ChangeQueue {
   // Those of one kind, the earliest first.
   template <typename Request>
   auto All() {
-    return waiting_ | std::views::filter([](Entry& entry) { return entry.request.type() == typeid(Request); }) |
+    return waiting_ |
+           std::views::filter([](Entry& entry) { return entry.request.type() == typeid(Request); }) |
            std::views::transform(
                [](Entry& entry) -> Request& { return std::any_cast<Request&>(entry.request); });
   }

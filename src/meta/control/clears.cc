@@ -9,7 +9,6 @@
 namespace kvtarn::meta {
 namespace {
 
-
 // Clears leave so many of the queue's places to an operator's other requests.
 constexpr size_t kPlacesForOthers = ChangeQueue::kPlaces / 2;
 
@@ -94,7 +93,8 @@ bool Clears::IsPaused(const Request& request) const {
 
 bool Clears::HasPlaceFor(const Request& request) const {
   const size_t free = queue_.free_places() - std::min(queue_.free_places(), kPlacesForOthers);
-  const auto own = static_cast<size_t>(std::ranges::count(queue_.All<Request>(), request.tenant, &Request::tenant));
+  const auto own =
+      static_cast<size_t>(std::ranges::count(queue_.All<Request>(), request.tenant, &Request::tenant));
   return request.narrow ? IsFairShare(own, free) : free > 0;
 }
 
@@ -105,7 +105,8 @@ bool Clears::IsToPlan(const Request& request) const {
 }
 
 bool Clears::WantsSwap() const {
-  return std::ranges::any_of(queue_.All<Request>(), [&](const Request& request) { return IsToPlan(request); });
+  return std::ranges::any_of(queue_.All<Request>(),
+                             [&](const Request& request) { return IsToPlan(request); });
 }
 
 void Clears::Plan(PoolRecord& next) {
@@ -168,8 +169,7 @@ bool Clears::Answer(Request& request) {
   //   3. The second request, which may arrive at any time, voids those objects too. So what it takes would
   //      depend on when it arrives.
   if (request.first) {
-    if (!queue_.LeadersKnow(request.recorded_by) && !KVTARN_MUTANT("clear_cutoff_given_early"))
-      return false;
+    if (!queue_.LeadersKnow(request.recorded_by) && !KVTARN_MUTANT("clear_cutoff_given_early")) return false;
     wire::Cutoff& answer = *outbox_.To(request.from).add_cutoffs();
     answer.set_tag(request.tag);
     answer.set_generation(Raw(request.cutoff));

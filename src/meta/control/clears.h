@@ -51,7 +51,7 @@ class Clears {
     NamespaceId name_space;
     std::string pattern;  // Of a prefix, or empty.
     std::string tenant;
-    bool narrow;  // It came with a tenant's token.
+    bool narrow;               // It came with a tenant's token.
     bool first;                // Of the two.
     Generation cutoff;         // For a first request, not known until it is recorded.
     uint64_t nonce = 0;        // Of the latest swap that was proposed for a first request.

@@ -10,7 +10,6 @@
 namespace kvtarn::meta {
 namespace {
 
-
 // About what a quota adds to the record.
 size_t SizeOf(const std::string& pattern) { return 12 + pattern.size(); }
 

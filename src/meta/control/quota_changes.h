@@ -12,8 +12,9 @@ namespace kvtarn::meta {
 // whether it was stored under a limit that etcd has since lost, and the earlier limit is not held against it
 // (tenants/namespaces.h).
 //
-// A greatest age is a promise, so a change of one is confirmed only behind the same fence as a Clear. One that
-// is raised or removed leaves the date before which all had expired, since nodes may still have those objects.
+// A greatest age is a promise, so a change of one is confirmed only behind the same fence as a Clear. One
+// that is raised or removed leaves the date before which all had expired, since nodes may still have those
+// objects.
 class QuotaChanges {
  public:
   QuotaChanges(const PoolRecord& record, ChangeQueue& queue, Outbox& outbox)

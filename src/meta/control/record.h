@@ -91,8 +91,8 @@ struct PoolRecord {
   uint64_t quotas_changed_in = 0;                 // A version.
   // The same for each pattern, and for those whose quotas were removed last.
   absl::btree_map<std::string, uint64_t> quota_changed_in;
-  uint64_t quota_removals_listed_from = 0;      // See RemovalsListedFrom, in give_back.h.
-  MaxAges max_ages;                             // A change of these counts in `quotas_changed_in` too.
+  uint64_t quota_removals_listed_from = 0;  // See RemovalsListedFrom, in give_back.h.
+  MaxAges max_ages;                         // A change of these counts in `quotas_changed_in` too.
   StoredCalendar calendar;
   std::vector<ClockRecovery> clock_recoveries;  // In order.
   Eras eras;

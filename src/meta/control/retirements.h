@@ -9,7 +9,8 @@ namespace kvtarn::meta {
 
 class Retirements {
  public:
-  Retirements(const PoolRecord& record, const Peers& peers, ChangeQueue& queue) : record_(record), peers_(peers), queue_(queue) {}
+  Retirements(const PoolRecord& record, const Peers& peers, ChangeQueue& queue)
+      : record_(record), peers_(peers), queue_(queue) {}
 
   // Returns why not, or nothing if the request is taken.
   std::string Receive(const Address& from, const wire::Retire& request);

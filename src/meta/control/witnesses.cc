@@ -23,7 +23,8 @@ bool IsCredible(uint64_t version, const PoolRecord& record) {
 }
 
 Epoch AllEmptiedBy(const PoolRecord& record) {
-  return record.shards.empty() ? Epoch{} : std::ranges::min(record.shards, {}, &ShardRecord::emptied_in).emptied_in;
+  return record.shards.empty() ? Epoch{}
+                               : std::ranges::min(record.shards, {}, &ShardRecord::emptied_in).emptied_in;
 }
 
 }  // namespace

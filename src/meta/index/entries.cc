@@ -122,10 +122,10 @@ void Layout(Io& io, Kind& entry) {
     io.Deadline(entry.until);
     io.Flag(entry.is_use);
   } else if constexpr (std::is_same_v<Bare, SetRecord>) {
-    auto& [key, generation, epoch, id, size, wanted, pieces, group, checksum, member_count, unpacked,
-           waited, members] = entry.record.object;
-    io.Fields(key, generation, epoch, id, size, wanted, pieces, group, checksum, member_count, unpacked, waited,
-              entry.record.uses, entry.record.depth);
+    auto& [key, generation, epoch, id, size, wanted, pieces, group, checksum, member_count, unpacked, waited,
+           members] = entry.record.object;
+    io.Fields(key, generation, epoch, id, size, wanted, pieces, group, checksum, member_count, unpacked,
+              waited, entry.record.uses, entry.record.depth);
     if (member_count > 0) {
       io.Fields(entry.record.dropped);
       io.List(members);

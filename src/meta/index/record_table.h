@@ -20,7 +20,8 @@ class RecordTable {
  public:
   using Position = uint32_t;
 
-  explicit RecordTable(PagePool& pool) : rows_(pool), waits_(pool), extras_(pool), buckets_(pool, rows_), members_(pool) {}
+  explicit RecordTable(PagePool& pool)
+      : rows_(pool), waits_(pool), extras_(pool), buckets_(pool, rows_), members_(pool) {}
 
   uint64_t size() const { return size_; }
   const Spaces& spaces() const { return spaces_; }

@@ -13,7 +13,8 @@ std::string SummariseRecord(const Leader& leader, const Record& record) {
   if (leader.leadership.MayHaveExpired(object))
     return "It is held, since it has expired by some of the pool's wall clocks. Set them right.";
   if (leader.leadership.IsUnwitnessed(object.epoch)) {
-    return "It is held until half of the nodes have reported, since all metadata servers have restarted. Start "
+    return "It is held until half of the nodes have reported, since all metadata servers have restarted. "
+           "Start "
            "them, or run `kvtarn retire NODE --dead` for those that are gone.";
   }
   if (leader.leadership.IsHeld(object) && !IsFragment(record)) {

@@ -59,7 +59,8 @@ class Leadership {
   const Today& today() const { return shared_state_.server.today; }
   // Whether its namespace has a greatest age, and it is not known to be younger (R19).
   bool IsExpired(const Object& object) const;
-  // Whether it has expired by a later date, which the calendar can neither take nor rule out. It is then held.
+  // Whether it has expired by a later date, which the calendar can neither take nor rule out. It is then
+  // held.
   bool MayHaveExpired(const Object& object) const {
     return today().Doubts(object) &&
            namespaces().AgeLimitOf(object.key.name_space).MayHaveExpired(object, today());
@@ -82,10 +83,15 @@ class Leadership {
   }
   // Whether its key is a miss all the same, and so may be put again.
   bool Hides(const Record& record) const {
-    return IsFragment(record) || shared_state_.log.IsHeld(record.object.epoch) || IsUnwitnessed(record.object.epoch) ||
- (!today().settling && MayHaveExpired(record.object));
+    return IsFragment(record) || shared_state_.log.IsHeld(record.object.epoch);
   }
-  // It has been released, but a Remove that was put back may cover it; or its age will soon be known. So it neither hits nor misses yet.
+  // It may be read again without an operator, though not soon. So it is unavailable, and no Put replaces it.
+  bool IsInDoubt(const Record& record) const {
+    return !Hides(record) &&
+           (IsUnwitnessed(record.object.epoch) || (!today().settling && MayHaveExpired(record.object)));
+  }
+  // It has been released, but a Remove that was put back may cover it; or its age will soon be known. So it
+  // neither hits nor misses yet.
   bool AwaitsBars(const Record& record) const { return IsHeld(record.object) && !Hides(record); }
 
   // From when a quota may evict it, if it is not used again.

@@ -69,7 +69,7 @@ struct ServerState {
   uint32_t shards_led = 0;
   Instant overwhelmed_until{};
   Duration unread{};
-  Instant now{};         // Of the event being handled.
+  Instant now{};  // Of the event being handled.
   Today today{};  // Read in each turn.
 
   Epoch unwitnessed_before{};  // As in PoolRecord.

@@ -43,8 +43,9 @@ void Calendar::ReadClocks(Instant now, Date wall_clock, Duration suspended) {
   next_count_ = Instant::min();
 }
 
-void Calendar::Hear(Incarnation server, const wire::Dates& dates) {
-  clocks_.Hear({Raw(server), dates.machine(), /*of_server=*/true, Date{dates.wall_clock()}});
+void Calendar::Hear(const std::string& server, const wire::Dates& dates) {
+  clocks_.Hear({Raw(HashNamespace("server " + server)), dates.machine(), /*of_server=*/true,
+                Date{dates.wall_clock()}});
   if (dates.calendar() > (from_peer_ ? from_peer_->calendar() : 0) && !KVTARN_MUTANT("calendar_not_shared"))
     from_peer_ = dates;
 }
@@ -58,7 +59,8 @@ void Calendar::Advance(Instant now, const StoredCalendar& stored, bool leads, bo
   const size_t known = clocks_.size();
   clocks_.Stamp(now);
   is_set_ |= has_been_dated;
-  if (const std::optional<wire::Dates> dates = std::exchange(from_peer_, std::nullopt)) TakeFromPeer(now, *dates);
+  if (const std::optional<wire::Dates> dates = std::exchange(from_peer_, std::nullopt))
+    TakeFromPeer(now, *dates);
   if (now >= next_count_ || (!is_set_ && clocks_.size() != known)) {
     is_set_ ? FollowVote(now) : Guess(now, stored);
     const Duration pause = kPausePerClock * static_cast<int64_t>(clocks_.size());

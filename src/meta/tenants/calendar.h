@@ -26,9 +26,10 @@ class Calendar {
 
   Calendar(uint64_t machine, const Timing& timing) : machine_(machine), timing_(timing) {}
 
-  // All three are of one moment. The last is the time for which the machine has been suspended, from any start.
+  // All three are of one moment. The last is the time for which the machine has been suspended, from any
+  // start.
   void ReadClocks(Instant now, Date wall_clock, Duration suspended);
-  void Hear(Incarnation server, const wire::Dates& dates);
+  void Hear(const std::string& server, const wire::Dates& dates);
   void Hear(const wire::Heartbeat& heartbeat);
   // Call it in each turn, with a `now` from after all that it has heard. Once an object `has_been_dated`, the
   // calendar may not go back.

@@ -265,8 +265,7 @@ void Namespaces::FollowMaxAges(MaxAges max_ages) {
   max_ages_ = std::move(max_ages);
   for (const auto& [name, name_space] : by_name_) name_space->age_limit = {};
   for (const auto& entry : max_ages_)
-    ForEachMatch(entry.first,
-                 [&](Namespace& each) { each.age_limit.Tighten(entry.second.limit()); });
+    ForEachMatch(entry.first, [&](Namespace& each) { each.age_limit.Tighten(entry.second.limit()); });
 }
 
 AgeLimit Namespaces::AgeLimitOf(NamespaceId id) {

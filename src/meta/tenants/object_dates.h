@@ -71,7 +71,8 @@ struct AgeLimit {
     return DateOfPut(object) < expired_before || (has_age() && today.AgeOf(object).value_or(age) >= age);
   }
   bool MayHaveExpired(const Object& object, const Today& today) const {
-    return has_age() && today.Doubts(object) && Later(DateOfPut(object), age) <= Later(today.date, today.doubt);
+    return has_age() && today.Doubts(object) &&
+           Later(DateOfPut(object), age) <= Later(today.date, today.doubt);
   }
   bool operator==(const AgeLimit&) const = default;
 };

@@ -26,7 +26,8 @@ void WallClocks::Stamp(Instant now) {
 }
 
 std::optional<WallClocks::Vote> WallClocks::Count(Instant now, Duration own, Duration least) {
-  absl::erase_if(heard_, [&](const auto& entry) { return now - entry.second.heard_at >= timing_.node_absent; });
+  absl::erase_if(heard_,
+                 [&](const auto& entry) { return now - entry.second.heard_at >= timing_.node_absent; });
   std::vector<Clock> clocks;
   if (own >= least) clocks.push_back({machine_, true, own, now});
   for (const auto& [process, clock] : heard_) {
@@ -41,8 +42,8 @@ std::optional<WallClocks::Vote> WallClocks::Count(Instant now, Duration own, Dur
   std::vector<Duration> servers;
   Vote vote{.servers = own};
   for (auto first = clocks.begin(); first != clocks.end();) {
-    const auto end =
-        std::find_if(first, clocks.end(), [&](const Clock& clock) { return clock.machine != first->machine; });
+    const auto end = std::find_if(first, clocks.end(),
+                                  [&](const Clock& clock) { return clock.machine != first->machine; });
     all.push_back(first[(end - first) / 2].lead);
     if (std::any_of(first, end, [](const Clock& clock) { return clock.of_server; }))
       servers.push_back(all.back());

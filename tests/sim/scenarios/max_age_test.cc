@@ -147,11 +147,20 @@ TEST_F(MaxAge, NorWhenTwoThatShareItRestartAndMeetFirst) {
 }
 
 // As after a suspension of the servers' machines, which their monotonic clocks do not count.
-TEST_F(MaxAge, TwoClocksThatAgreeAreBelieved) {
+TEST_F(MaxAge, TwoServersClocksThatAgreeHoldWhatIsTooOldByThem) {
+  Boot({});
+  StoreUnderIt();
+  backup(0).wall_clock_error = backup(1).wall_clock_error = kAge;
+  RunFor(1s);
+  EXPECT_EQ(Get(item_), StopReason::kUnavailable);
+}
+
+TEST_F(MaxAge, MostClocksThatAgreeAreBelieved) {
   Boot({});
   StoreUnderIt();
   backup(0).wall_clock_error = backup(1).wall_clock_error = kAge;
   world().history.ages().LetClocksRunAhead(kAge);
+  world().nodes[0].wall_clock_error = world().nodes[1].wall_clock_error = kAge;
   RunFor(1s);
   EXPECT_EQ(Get(item_), StopReason::kMiss);
 }
@@ -184,7 +193,6 @@ TEST_F(MaxAge, AndIfItIsSlow) {
 TEST_F(MaxAge, ServersThatAllRestartWithFastClocksFreeNothing) {
   Boot({});
   StoreUnderIt();
-  world().history.ages().LetClocksRunAhead(1h);  // It is held meanwhile.
   for (MetaHost& server : world().metas) server.wall_clock_error = 1h;
   Restart(Metas());
   RunFor(20s);
@@ -195,11 +203,10 @@ TEST_F(MaxAge, ServersThatAllRestartWithFastClocksFreeNothing) {
 TEST_F(MaxAge, ClocksBehindTheFloorHoldOlderObjectsUntilTheyAreSet) {
   Boot({});
   StoreUnderIt();
-  world().history.ages().LetClocksRunAhead(kAge);  // Likewise.
   SetAllClocksOffBy(-1h);
   Restart(Metas());
   RunFor(20s);
-  EXPECT_EQ(Get(item_), StopReason::kMiss);
+  EXPECT_EQ(Get(item_), StopReason::kUnavailable);
   SetAllClocksOffBy(0s);
   ExpectItToExpireOnTime();
 }
@@ -243,10 +250,9 @@ TEST_F(MaxAge, AJumpOfItsWallClockHoldsWhatMayBeTooOldAndNothingNewer) {
   Boot({});
   ShareOneMachine();
   StoreUnderIt();
-  world().history.ages().LetClocksRunAhead(1h);
   SetAllClocksOffBy(1h);
   RunFor(10s);
-  EXPECT_EQ(Get(item_), StopReason::kMiss);
+  EXPECT_EQ(Get(item_), StopReason::kUnavailable);
   const Item newer = world().NewItem(kLimitedNamespace);
   EXPECT_EQ(Put(newer), PutResult::kStored);
   EXPECT_EQ(Get(newer), StopReason::kNone);

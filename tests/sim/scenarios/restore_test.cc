@@ -363,7 +363,8 @@ TEST_F(Restore, APowerCutThatMostNodesDoNotSurviveNeedsNoOperator) {
   const Item newer = NewItem();
   EXPECT_EQ(Put(newer), PutResult::kStored);
   EXPECT_EQ(Get(newer), StopReason::kNone);
-  EXPECT_EQ(Get(item), StopReason::kMiss);
+  EXPECT_EQ(Get(item), StopReason::kUnavailable);
+  EXPECT_EQ(Put(item), PutResult::kRefused);
   world().nodes[&holder == &world().nodes.front() ? 1 : 0].Start();
   EXPECT_TRUE(IsEverRead(item, 3s));
   EXPECT_FALSE(record().holding);

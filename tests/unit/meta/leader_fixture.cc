@@ -118,6 +118,7 @@ void LeaderTest::Pass(Duration duration) {
 
 void LeaderTest::Settle() {
   for (bool quiet = false; !quiet;) {
+    leader_->FollowCalendar({.date = Date{ToMicros(now_.time_since_epoch())}});
     wake_ = leader_->Poll(now_);
     if (rounds_finish_) leader_->RoundDone(now_, kShard, Round{++rounds_done_});
     wake_ = leader_->Poll(now_);
