@@ -188,6 +188,7 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
   }
 
   if (verdict.outcome() == wire::Verdict::PUBLISHED) {
+    if (replica != nullptr) replica->dropped |= verdict.dropped();
     const bool sound = replica != nullptr && replica->state == ReplicaState::kPublished && !replica->damaged;
     if (!sound || !verdict.needs_no_answer()) ReportOn(key, id);
   } else if (verdict.outcome() == wire::Verdict::FREE) {
@@ -434,6 +435,7 @@ void StorageNode::SendHeartbeats(Instant now) {
   heartbeat.set_address(config_.address);
   heartbeat.set_rack(config_.rack);
   heartbeat.set_machine(config_.machine);
+  heartbeat.set_wall_clock(config_.wall_clock());
   heartbeat.set_pool(Raw(pool_));
   heartbeat.set_map_version(leaders_.map().version());
   heartbeat.set_newest_epoch(Raw(sessions_.newest_epoch()));

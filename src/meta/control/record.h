@@ -93,8 +93,9 @@ struct PoolRecord {
   uint64_t quotas_changed_in = 0;                 // A version.
   // The same for each pattern, and for those whose quotas were removed last.
   absl::btree_map<std::string, uint64_t> quota_changed_in;
-  uint64_t quota_removals_listed_from = 0;      // See RemovalsListedFrom, in give_back.h.
-  MaxAges max_ages;                             // A change of these counts in `quotas_changed_in` too.
+  uint64_t quota_removals_listed_from = 0;  // See RemovalsListedFrom, in give_back.h.
+  MaxAges max_ages;                         // A change of these counts in `quotas_changed_in` too.
+  StoredCalendar calendar;
   std::vector<ClockRecovery> clock_recoveries;  // In order.
   Eras eras;
   // For each restore of etcd that has had its hold, the base of the first era that surely followed it.
@@ -106,6 +107,9 @@ struct PoolRecord {
   // The servers that were listed when that hold began, and may still be answering from the lost history.
   // Until none is left, no Remove or Clear is confirmed. A release does not change that.
   absl::btree_set<Incarnation> unfenced;
+  // Every shard has been rebuilt, in this epoch or later, and no server has since checked half of the nodes'
+  // notebooks. Meanwhile objects from before it miss (witnesses.h). Otherwise zero.
+  Epoch unwitnessed_before{};
   // etcd's slack (etcd.h) was at least this before the version `slack_noted_in`. See HasSlackBound.
   int64_t least_slack = 0;
   uint64_t slack_noted_in = 0;
