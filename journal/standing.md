@@ -31,6 +31,9 @@ These were weighed, and only the last was built.
 | A ring of examiners, so that every group has one outside it | Each server numbers the nodes in its own way. |
 | **Eight seats, of which most must fail three times running** | A cut fails the same seats each time, and loss does not. |
 
+At first one pass still freed a node that was stuck by six failures in a row. In 3 of 125 simulated runs a group then freed each other in turn for over 40 s,
+since a neighbour that is busy with hopeless trials is late, and lateness slows the trials. So it takes three passes in a round.
+
 ## What is left
 
 - Until a node has failed a trial, one pass satisfies the gate. So for the first seconds of a fault, a pair can get a yes if each happens to examine the other.

@@ -9,6 +9,9 @@
 namespace kvtarn::node {
 namespace {
 
+// In one round. In a small pool, one neighbour can have two seats.
+constexpr int kPassesToFree = 3;
+
 constexpr uint64_t LowBits(uint64_t count) { return (uint64_t{1} << count) - 1; }
 
 }  // namespace
@@ -77,7 +80,10 @@ void Trials::Poll(Instant now, absl::FunctionRef<std::vector<Address>()> servers
 void Trials::Reached(Instant now, uint64_t id) {
   const uint64_t number = id - origin_;
   if (BitOf(number) == 0) return;
-  lags_ = {now - began_at_[number % began_at_.size()], lags_[0]};
+  // A read that hangs is asked for again, which says nothing of how small packets fare.
+  const Instant began_at = std::exchange(began_at_[number % began_at_.size()], kNever);
+  if (began_at == kNever) return;
+  lags_ = {now - began_at, lags_[0]};
   if (!KVTARN_MUTANT("swamped_node_is_stuck")) longest_lag_ = std::max(longest_lag_, lags_[0]);
 }
 
@@ -92,7 +98,7 @@ wire::TransferStatus Trials::Finish(uint64_t id, const Checksum& received_sum) {
   const uint64_t latest = std::max(number, last_passed_);
   if (number > last_passed_) failures_ = 0;
   if (latest > last_upheld_ && BitOf(latest) != 0 && MostPassedUpTo(latest)) last_upheld_ = latest;
-  if (stuck_ && failures_ < kFailuresWhenStuck && !FailsMostSeats()) {
+  if (stuck_ && std::popcount(passes_ & LowBits(kSeats)) >= kPassesToFree && !FailsMostSeats()) {
     KVTARN_LOG(kInfo, "other nodes can read and write payload here again");
     stuck_ = false;
   }

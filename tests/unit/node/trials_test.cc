@@ -40,7 +40,7 @@ TEST_F(TrialsTest, TheirRateDoesNotGrowWithTheQuestions) {
   EXPECT_FALSE(trials_.stuck());
 }
 
-TEST_F(TrialsTest, OnlyTheIntactSampleOfOneOfItsOwnTrialsFreesAStuckNode) {
+TEST_F(TrialsTest, OnlyIntactSamplesOfThreeOfItsOwnTrialsFreeAStuckNode) {
   examined_ = false;
   const uint64_t id = Pass(Trials::kRoutineGap + 5s).back().id();
   ASSERT_TRUE(trials_.stuck());
@@ -49,6 +49,9 @@ TEST_F(TrialsTest, OnlyTheIntactSampleOfOneOfItsOwnTrialsFreesAStuckNode) {
   EXPECT_EQ(trials_.Finish(1, SampleSum()), wire::BUSY);
   EXPECT_TRUE(trials_.stuck());
   EXPECT_EQ(trials_.Finish(id, SampleSum()), wire::OK);
+  trials_.Finish(id - 1, SampleSum());
+  EXPECT_TRUE(trials_.stuck());
+  trials_.Finish(id - 2, SampleSum());
   EXPECT_FALSE(trials_.stuck());
 }
 
