@@ -38,4 +38,4 @@ since a neighbour that is busy with hopeless trials is late, and lateness slows 
 
 - Until a node has failed a trial, one pass satisfies the gate. So for the first seconds of a fault, a pair can get a yes if each happens to examine the other.
 - If most nodes lie behind the bad switch, the others are the ones that are called stuck.
-- At 20% loss, sound nodes are called stuck. An examiner now waits as long as bytes come, but TCP's silences there pass its 5 s.
+- At 20% loss, sound nodes are called stuck. An examiner now waits as long as bytes come, but that did not help: `tests/bugs/lossy_links_called_stuck.py` still names three of seven. At 10%, on one link or on all, it names none.

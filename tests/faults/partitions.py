@@ -127,7 +127,9 @@ def stuck_pair(scene: Scene) -> dict:
     with scene.net.losing_payload(pair, spared=METAS):
         wait_until(lambda: stuck() == pair, "the pair to be named", 90)
         failed = unreadable()
-        wait_until(lambda: all(client.put(key, saved[key]).cached for key in failed) and not unreadable(), "Puts", 60)
+        wait_until(
+            lambda: all(client.put(key, saved[key]).cached for key in failed) and not unreadable(), "Puts", 60
+        )
     return {
         "keys_put_again": len(failed),
         "seconds_until_healthy": seconds_until(lambda: not scene.status()["problems"]),
