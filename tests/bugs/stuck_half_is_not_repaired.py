@@ -14,8 +14,7 @@ pool = LinkedPool(6, 0, "64MiB")
 pool.save("k", 32, MIB, kvtarn.Client(ADDRESS, token=TOKEN, replicas=2))
 for node in "n0", "n1", "n2":
     for port in "--dport", "--sport":
-        sh(
-            f"ip netns exec {node}-port iptables -A FORWARD -p tcp {port} 7100 -m length --length 1450: -j DROP"
-        )
+        rule = f"-p tcp {port} 7100 -m length --length 1450: -j DROP"
+        sh(f"ip netns exec {node}-port iptables -A FORWARD {rule}")
 time.sleep(45)
 verdict(not (repairs := pool.counter("repairs")), f"{repairs} copies were made")

@@ -112,7 +112,9 @@ def deaf_client(scene: Scene) -> dict:
 
 def stuck_pair(scene: Scene) -> dict:
     """Two nodes behind one switch move payload only to each other."""
-    pair, client = NODES[:2], scene.connect(replicas=1)
+    pair = NODES[:2]
+    # A near copy would hide that the nodes cannot be read.
+    client = kvtarn.Client(scene.address, token=scene.token.strip(), replicas=1, near_copies=False)
     saved = save(client, "single", 24, 64 * KIB)
 
     def stuck() -> list[str]:
