@@ -112,7 +112,9 @@ def deaf_client(scene: Scene) -> dict:
 
 def stuck_pair(scene: Scene) -> dict:
     """Two nodes behind one switch move payload only to each other."""
-    pair, client = NODES[:2], scene.connect(replicas=1)
+    pair = NODES[:2]
+    # A near copy would hide that the nodes cannot be read.
+    client = kvtarn.Client(scene.address, token=scene.token.strip(), replicas=1, near_copies=False)
     saved = save(client, "single", 24, 64 * KIB)
 
     def stuck() -> list[str]:
@@ -127,7 +129,9 @@ def stuck_pair(scene: Scene) -> dict:
     with scene.net.losing_payload(pair, spared=METAS):
         wait_until(lambda: stuck() == pair, "the pair to be named", 90)
         failed = unreadable()
-        wait_until(lambda: all(client.put(key, saved[key]).cached for key in failed) and not unreadable(), "Puts", 60)
+        wait_until(
+            lambda: all(client.put(key, saved[key]).cached for key in failed) and not unreadable(), "Puts", 60
+        )
     return {
         "keys_put_again": len(failed),
         "seconds_until_healthy": seconds_until(lambda: not scene.status()["problems"]),
