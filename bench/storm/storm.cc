@@ -93,7 +93,10 @@ double TimeSpaceBack(const Pool& pool) {
   do {
     const launch::Survey survey = pool.Survey();
     const bool all_heard = !survey.nodes.empty() && std::ranges::all_of(survey.nodes, &wire::NodeStatus::up);
-    if (all_heard && Total(survey, &wire::NodeStats::reserved_bytes) == 0) return ToMillis(Now() - began);
+    const auto is_back = [](const wire::NodeStatus& node) {
+      return node.stats().reserved_bytes() <= node.stats().relay_bytes();
+    };
+    if (all_heard && std::ranges::all_of(survey.nodes, is_back)) return ToMillis(Now() - began);
     std::this_thread::sleep_for(20ms);
   } while (Now() < began + kSpaceBackPatience);
   return kInfinite;

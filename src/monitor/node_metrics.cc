@@ -12,6 +12,7 @@ void AddSpace(const wire::NodeStats& stats, Exposition& out) {
   out.Gauge("used_bytes", "Space in use.", "tier", ByTier(stats.memory_used_bytes(), stats.ssd_used_bytes()));
   out.Gauge("reserved_bytes", "Space held by writes and copies that are not yet published.",
             stats.reserved_bytes());
+  out.Gauge("relay_bytes", "The part of that which fan-out copies hold.", stats.relay_bytes());
   out.Gauge("replicas", "Replicas held, in either tier.", stats.replicas());
   out.Counter("evictions", "Objects that have left this node, for any reason.", stats.evictions());
   out.Gauge("eviction_age_seconds",

@@ -466,6 +466,7 @@ wire::NodeStats StorageNode::Stats(Instant now) const {
   stats.set_near_hit_bytes(near_counts_.hit_bytes);
   stats.set_near_misses(near_counts_.misses);
   stats.set_reserved_bytes(table_.reserved_bytes());
+  stats.set_relay_bytes(relays_.bytes());
   stats.set_relay_sources_failed(relays_.sources_failed());
   stats.set_payload_bytes_received(stats.payload_bytes_received() + copier_.bytes_received() +
                                    relays_.bytes_received());

@@ -48,27 +48,21 @@ def test_one_writer_wins_each_key_and_only_its_bytes_move(make_pool, meta):
     assert report["next_get"] == {"hits": WRITERS, "misses": 0, "wrong": 0, "short_lookups": 0}
 
 
-# The survivors read the prompt back. Relays' copies count as reserved space, and a long prompt's stay longer.
-@pytest.mark.parametrize(
-    ("fan_out", "chunks", "bound_s"),
-    [
-        (False, CHUNKS, RESERVATION_BOUND_S),
-        (True, CHUNKS // 4, RESERVATION_BOUND_S),
-        (True, CHUNKS, LONGEST_COPY_LIFE_S + SCHEDULING_SLACK_S),
-    ],
-)
-def test_with_a_quarter_of_the_writers_killed_the_rest_finish_and_the_space_comes_back(
-    make_pool, fan_out, chunks, bound_s
-):
+@pytest.mark.parametrize("fan_out", [False, True])
+def test_with_a_quarter_of_the_writers_killed_the_rest_finish_and_the_space_comes_back(make_pool, fan_out):
     # Slow nodes keep the storm going while writers are killed.
     pool = make_pool(node_flag=["--max-rate=10MB"], meta_flag=["--no-fan-out"] * (not fan_out))
-    report = storm(pool, "--kill=0.25", f"--kill-within={500 * chunks // CHUNKS}ms", f"--chunks={chunks}")
+    report = storm(pool, "--kill=0.25", "--kill-within=500ms")
     survivors = report["writers"]["finished"]
     assert report["writers"]["killed"] == WRITERS - survivors > WRITERS // 5
-    assert report["puts"]["stored"] + report["puts"]["exists"] == chunks * survivors
+    assert report["puts"]["stored"] + report["puts"]["exists"] == CHUNKS * survivors
     assert report["next_get"]["hits"] == survivors
-    assert float(report["space_back_ms"]) < bound_s * 1000
-    assert pool.status()["objects"] == chunks
+    assert float(report["space_back_ms"]) < RESERVATION_BOUND_S * 1000
+    assert pool.status()["objects"] == CHUNKS
+    # The survivors have read the prompt back, and relays keep their copies for longer.
+    wait_until(
+        lambda: not pool.total("reserved_bytes"), "the copies to go", LONGEST_COPY_LIFE_S + SCHEDULING_SLACK_S
+    )
 
 
 @pytest.mark.parametrize("fate", [kill, pause], ids=["killed", "paused"])

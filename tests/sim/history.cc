@@ -297,9 +297,14 @@ void History::Compare(const Key& of, const KeyFacts& key, const Sighting& before
   } else if (in_order && before.object != nullptr && !gone(before) && !MayHaveLacked(before, after.hidden)) {
     lost("saved", absl::StrCat("a key held ", name(before), ", then for no reason ", name(after)));
   }
+  // Hidden holders excuse it only if the rest may not have been enough.
+  const auto was_unreadable = [&] {
+    Sighting all_along = after;
+    all_along.from = after.object->published_at;
+    return std::ranges::any_of(after.object->replicas, was_hidden) && MayHaveLacked(all_along, before.hidden);
+  };
   if (in_order && after.object != nullptr &&
-      std::max(after.object->published_at, after.object->listed_at) < before.from &&
-      std::ranges::none_of(after.object->replicas, was_hidden)) {
+      std::max(after.object->published_at, after.object->listed_at) < before.from && !was_unreadable()) {
     scheduler_.Fail("revived", "a key held ", name(before), ", then for no reason ", name(after));
   }
 }
