@@ -27,6 +27,9 @@ using nlohmann::json;
 // A member forwards a write to its leader, and if that has just died the request hangs for seconds. A fresh
 // one gets through as soon as the election is over.
 constexpr Duration kHedgeAfter = 80ms;
+// That doubles with each call that runs out of time, and halves with each answer. Otherwise an etcd that is
+// short of processor time would get a dozen requests for each one that it had been too late for.
+constexpr int kMostDoublings = 3;
 constexpr size_t kMaxAnswerBytes = 8 << 20;
 // Enough for one of seven members to answer twice, even if a proxy sends each request to the next.
 constexpr int kMostStatusesInAGauge = 16;
@@ -207,15 +210,17 @@ absl::StatusOr<std::string> Gateway::Post(std::string_view path, const std::stri
   const Instant deadline = Now() + timeout;
   absl::Status failure = absl::UnavailableError(absl::StrCat(urls_[preferred_], ": no answer in time"));
   Race race(multi_);
-  for (size_t tried = 0; Now() < deadline; ++tried) {
+  size_t tried = 0;
+  for (; Now() < deadline; ++tried) {
     const bool all_tried = tried >= urls_.size();
     if (all_tried && race.empty()) break;
     race.Enter(urls_[(preferred_ + tried) % urls_.size()], tls_dir_, path, body);
 
-    const Instant hedge_at = std::min(deadline, Now() + kHedgeAfter);
+    const Instant hedge_at = std::min(deadline, Now() + kHedgeAfter * (1 << doublings_));
     while (auto outcome = race.Await(hedge_at)) {
       if (outcome->ok()) {
         preferred_ = race.last_url() - urls_.data();
+        doublings_ = std::max(doublings_ - 1, 0);
         NoteHeader(**outcome);
         return *std::move(outcome);
       }
@@ -224,6 +229,9 @@ absl::StatusOr<std::string> Gateway::Post(std::string_view path, const std::stri
       if (!all_tried || race.empty()) break;  // Otherwise members that refuse at once would be hammered.
     }
   }
+  if (race.empty()) return failure;
+  doublings_ = std::min(doublings_ + 1, kMostDoublings);
+  if (tried < urls_.size()) preferred_ = (preferred_ + tried) % urls_.size();  // The others get their turn.
   return failure;
 }
 

@@ -64,6 +64,7 @@ class Gateway {
   const std::string tls_dir_;
   LastWrite* const last_write_;
   size_t preferred_ = 0;
+  int doublings_ = 0;  // Of the time before another attempt.
   std::string term_;
   uint64_t restarts_ = 0;
   int64_t revision_ = 0;  // Of the last answer.
