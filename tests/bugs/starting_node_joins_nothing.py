@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 import kvtarn
-from harness import KIB, missing, pause, run, save, start, wait_until
+from harness import KIB, MIB, missing, pause, peak_memory, run, save, start, wait_until
 from verdict import verdict
 
 NULL, folder = subprocess.DEVNULL, Path(tempfile.mkdtemp())
@@ -83,7 +83,8 @@ elif "long" in sys.argv:
         meta.send_signal(signal.SIGCONT)
 else:
     node = start_node(0, OTHER, "2GiB")
-    await_log("putting it back")
+    while peak_memory(node.pid) < 128 * MIB:  # It is taking up its memory for that pool.
+        time.sleep(0.001)
     pause(node.pid)
     stranger.kill()
     stranger.wait()
