@@ -18,6 +18,9 @@ Job JobOf(Instant now, const wire::TrialOrder& order) {
 void Examiner::Begin(Instant now, const Address& server, const wire::TrialOrder& order) {
   if (order.has_unpack()) return unpack_check_.Begin(now, server, order.unpack());
   if (trials_.size() >= kMostTrials || trials_.contains(order.id()) || order.id() == 0) return;
+  // Its request would wait behind that payload, and the node would take the wait for lag (trials.h).
+  const auto is_in_the_way = [&](const auto& each) { return each.second.writes_to == order.node(); };
+  if (!order.for_report() && std::ranges::any_of(trials_, is_in_the_way)) return;
   Trial& trial = trials_[order.id()];
   trial.bytes.resize(SampleBytes());
   trial.give_up_at = now + kPatience;
@@ -44,6 +47,7 @@ void Examiner::Report(const Address& server, const wire::TrialOrder& order, bool
 
 void Examiner::WriteBack(Instant now, const wire::TrialOrder& order) {
   Trial& trial = trials_.at(order.id());
+  trial.writes_to = order.node();
   Transfer transfer{.node = order.node(), .job = JobOf(now, order)};
   WritePart& write = transfer.writes.emplace_back();
   write.request.set_trial(order.id());

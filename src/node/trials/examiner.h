@@ -16,7 +16,7 @@ class Examiner {
  public:
   Examiner(Mover& mover, Outbox& outbox) : mover_(mover), outbox_(outbox) {}
 
-  // It ignores an order if it has too many. That node will ask again.
+  // It ignores an order if it has too many, or is still writing to that node. That node will ask again.
   void Begin(Instant now, const Address& server, const wire::TrialOrder& order);
   // Ends the transfers that hang. One that only crawls, as when packets are lost, goes on.
   void Tick(Instant now);
@@ -24,6 +24,7 @@ class Examiner {
  private:
   struct Trial {
     std::vector<std::byte> bytes;
+    Address writes_to;  // Once it has read the sample.
     TransferId transfer{};
     Instant give_up_at;
     uint64_t moved_bytes = 0;  // By that transfer, as of the last tick.

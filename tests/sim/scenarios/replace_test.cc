@@ -132,7 +132,7 @@ TEST_F(Replace, SoDoHoldersThatAreOnlyHeardAgain) {
   Separate({holders[0], holders[1]}, Metas());
   RunFor(kUntilAbsent);
   const auto& result = BeginPutAndHoldItsPublish(item);
-  world().Heal();
+  world().network.MendAll();
   RunFor(2 * kTiming.node_heartbeat);
   ASSERT_EQ(Gives(item), ObjectsOf(item).front()->id);
   Release();
