@@ -56,6 +56,8 @@ class Gauge {
   double peak_rate() const { return std::max(peak_, 125e6); }
   // The most that the known rate has been, which is what the link itself can do.
   double best_ever() const { return best_glimpse_ > 2 * peak_ ? best_glimpse_ : peak_; }
+  // The least that the link can do by that. A glimpse may be nearly twice the truth.
+  double surely_can() const { return std::max(peak_, best_glimpse_ / 2); }
   // The most that one connection has carried. It is infinite unless `range_bytes` is long and many such
   // ranges have ended, since a short one shows only latency, and a few may have come from a stalled peer.
   double ConnectionsRate(uint64_t range_bytes) const;
