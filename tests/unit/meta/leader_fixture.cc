@@ -89,7 +89,7 @@ void LeaderTest::Beat() {
     heartbeat.set_draining(node.draining);
     heartbeat.set_back_within_us(ToMicros(node.back_within));
     heartbeat.mutable_stats()->set_memory_bytes(node.memory_bytes);
-    if (node.eviction_age > 0s)
+    if (node.eviction_age > 0s || node.fill < 7.0 / 8)
       heartbeat.mutable_stats()->set_memory_used_bytes(
           static_cast<uint64_t>(node.fill * static_cast<double>(node.memory_bytes)));
     node.link.set_sent_bytes(node.link.sent_bytes() + node.sends_per_beat);

@@ -19,7 +19,7 @@ class LeaderTest : public testing::Test, private ShardLog {
     uint64_t incarnation = 1;
     std::string rack;
     uint64_t memory_bytes = 1 << 30;
-    double fill = 1;  // Of its memory, once it has an eviction age.
+    double fill = 1;  // Of its memory. From seven eighths on, only once it has an eviction age.
     Duration eviction_age{};
     wire::LinkReport link;
     uint64_t sends_per_beat = 0;  // Bytes.
