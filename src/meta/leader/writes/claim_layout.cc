@@ -53,8 +53,8 @@ std::variant<Placement::Layout, Claims::NoLayout> Claims::FindLayout(const Write
   const std::optional<Placement::Layout> usual = Place(writer, group, [](NodeId) { return true; });
   std::optional<Placement::Layout> layout;
   if (usual)
-    layout = PlaceWhereRoomIs(leadership_.shared_state(), *usual, group, writer.wanted.size_bytes,
-                              place_for(writer));
+    layout =
+        PlaceWhereRoomIs(leadership_.shared_state(), *usual, writer.wanted.size_bytes, place_for(writer));
   // A writer rules out the nodes that have failed it or kept it waiting. That is no cause to evict from
   // others. Once refused, the writer tries them again.
   const bool rules_out = !writer.avoid_nodes.empty() || !writer.unreachable_nodes.empty();
@@ -62,8 +62,7 @@ std::variant<Placement::Layout, Claims::NoLayout> Claims::FindLayout(const Write
     Writer patient = writer;
     patient.avoid_nodes.clear();
     patient.unreachable_nodes.clear();
-    if (EvictsBesideRoom(leadership_.shared_state(), *layout, group, writer.wanted.size_bytes,
-                         place_for(patient)))
+    if (EvictsBesideRoom(leadership_.shared_state(), *layout, writer.wanted.size_bytes, place_for(patient)))
       return NoLayout::kRefused;
   }
 

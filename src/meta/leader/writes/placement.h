@@ -61,11 +61,8 @@ class Placement {
   std::optional<NodeId> Choose(const Object& object, GroupId group, std::span<const NodeId> holders,
                                Filter suits);
 
-  // Of the capacity of the group's candidates, the share that is on nodes which are not full. Zero unless
-  // there are several.
-  double ShareWithRoom(GroupId group) {
-    return with_room_.empty() ? 0 : RecentRanking(group).share_with_room;
-  }
+  // Of the pool's capacity, the share that is on nodes which are not full. Zero unless there are several.
+  double ShareWithRoom();
 
   // The nodes that have been heard, in an order that depends only on the object's group. That group's own
   // nodes come last, and only if they are over a quarter of all.
@@ -93,7 +90,6 @@ class Placement {
     uint64_t fleet_version = 0;
     absl::InlinedVector<NodeId, 32> nodes;
     double capacity = 0;
-    double share_with_room = 0;
     double median_age = 0;
     double mean_age = 0;  // Of those that are full, or zero.
   };
@@ -135,6 +131,8 @@ class Placement {
   std::vector<double> due_;         // By node: when its next turn is, in bytes for each unit of weight.
   std::vector<double> owed_bytes_;  // By node: taken out of turn. It sits out as many.
   std::array<Ranking, 64> recent_;  // A prompt's chunks come together.
+  double share_with_room_ = 0;
+  uint64_t share_fleet_version_ = 0;  // When that was reckoned.
 };
 
 }  // namespace kvtarn::meta

@@ -13,21 +13,29 @@ constexpr uint64_t kSlackShare = 32;
 // would be flooded, first by the Puts and then by the reads of all that is new.
 constexpr double kLeastShareToFill = 0.195;
 
-// Nodes that fill together differ a little, which is no reason to cut an object into fewer pieces. So others
-// must have this much more room than it needs. Zero if all of the layout's have room.
-uint64_t MarginOver(const SharedState& shared_state, const Placement::Layout& layout, uint64_t bytes) {
+// The capacity of the layout's largest node that has no room. Zero if all have some.
+uint64_t LargestFull(const SharedState& shared_state, const Placement::Layout& layout, uint64_t bytes) {
   uint64_t capacity = 0;
   for (const NodeId node : layout.nodes) {
     if (!HasRoomForPut(shared_state, node, bytes))
       capacity = std::max(capacity, CapacityOf(shared_state.fleet[node].stats));
   }
-  return capacity / kRoomShare;
+  return capacity;
 }
 
-// Whether the pool is full, but for enough new nodes.
-bool HasGrown(const SharedState& shared_state, GroupId group) {
-  return !shared_state.fleet.most_have_room() && !KVTARN_MUTANT("new_nodes_wait_their_turn") &&
-         shared_state.placement.ShareWithRoom(group) >= kLeastShareToFill;
+// Whether the nodes with room are enough of the pool to take all its Puts.
+bool EnoughHaveRoom(const SharedState& shared_state) {
+  return shared_state.fleet.most_have_room() ||
+         (shared_state.placement.ShareWithRoom() >= kLeastShareToFill &&
+          !KVTARN_MUTANT("new_nodes_wait_their_turn"));
+}
+
+// A node that only counts as full does not evict yet.
+bool MayEvict(const SharedState& shared_state, const Placement::Layout& layout, uint64_t bytes) {
+  return !std::ranges::all_of(layout.nodes, [&](NodeId node) {
+    return HasRoomForPut(shared_state, node, bytes) ||
+           HasRoomForPut(shared_state, node, bytes, Brim::kNearlyEvicts);
+  });
 }
 
 // What all the servers have done, if this one has done so much.
@@ -65,24 +73,28 @@ bool MayHaveRoomSoon(const SharedState& shared_state, NodeId id, uint64_t bytes,
 }
 
 Placement::Layout PlaceWhereRoomIs(const SharedState& shared_state, const Placement::Layout& usual,
-                                   GroupId group, uint64_t bytes, Placer place) {
+                                   uint64_t bytes, Placer place) {
   const Fleet& fleet = shared_state.fleet;
   if (KVTARN_MUTANT("put_ignores_room")) return usual;
 
-  const uint64_t margin = MarginOver(shared_state, usual, bytes);
+  const uint64_t largest_full = LargestFull(shared_state, usual, bytes);
   const auto prompt = [&](NodeId node) { return !IsBlockedFor(fleet[node].stats, bytes); };
-  const auto roomy = [&](NodeId node) { return HasRoomForPut(shared_state, node, bytes + margin); };
+  // Nodes that fill together differ a little, which is no reason to cut an object into fewer pieces.
+  const auto far_emptier = [&](NodeId node) {
+    const uint64_t margin = std::min(largest_full, CapacityOf(fleet[node].stats)) / kRoomShare;
+    return HasRoomForPut(shared_state, node, bytes + margin);
+  };
   const bool blocked = !std::ranges::all_of(usual.nodes, prompt);
 
   std::optional<Placement::Layout> better;
-  const bool grown = margin > 0 && HasGrown(shared_state, group);
-  if (grown || ((margin > 0 || blocked) && fleet.most_have_room())) {
-    better = place([&](NodeId node) { return roomy(node) && prompt(node); });
-    if (!better) better = place(roomy);
-  }
-  if (!better && grown) {
-    better = place([&](NodeId node) { return HasRoomForPut(shared_state, node, bytes) && prompt(node); });
-    if (better && better->data_pieces < usual.data_pieces) better.reset();
+  if ((largest_full > 0 || blocked) && EnoughHaveRoom(shared_state)) {
+    better = place([&](NodeId node) { return far_emptier(node) && prompt(node); });
+    if (!better) better = place(far_emptier);
+    if (!better && largest_full > 0 && !KVTARN_MUTANT("last_room_unused")) {
+      better = place([&](NodeId node) { return HasRoomForPut(shared_state, node, bytes) && prompt(node); });
+      if (better && better->data_pieces < usual.data_pieces && !MayEvict(shared_state, usual, bytes))
+        better.reset();
+    }
   }
   if (!better && blocked) better = place(prompt);
   if (!better) return usual;
@@ -92,16 +104,10 @@ Placement::Layout PlaceWhereRoomIs(const SharedState& shared_state, const Placem
 
 // A node that only counts as full is good enough for a writer that cannot use the others, for one of them may
 // just have died.
-bool EvictsBesideRoom(const SharedState& shared_state, const Placement::Layout& layout, GroupId group,
-                      uint64_t bytes, Placer place) {
-  const auto fits = [&](NodeId node) {
-    return HasRoomForPut(shared_state, node, bytes) ||
-           HasRoomForPut(shared_state, node, bytes, Brim::kNearlyEvicts);
-  };
-  if (std::ranges::all_of(layout.nodes, fits)) return false;
-  const uint64_t margin = MarginOver(shared_state, layout, bytes);
-  return (shared_state.fleet.most_have_room() || HasGrown(shared_state, group)) &&
-         place([&](NodeId node) { return HasRoomForPut(shared_state, node, bytes + margin); });
+bool EvictsBesideRoom(const SharedState& shared_state, const Placement::Layout& layout, uint64_t bytes,
+                      Placer place) {
+  return MayEvict(shared_state, layout, bytes) && EnoughHaveRoom(shared_state) &&
+         place([&](NodeId node) { return HasRoomForPut(shared_state, node, bytes); });
 }
 
 }  // namespace kvtarn::meta

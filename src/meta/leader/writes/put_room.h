@@ -23,10 +23,10 @@ using Placer = absl::FunctionRef<std::optional<Placement::Layout>(Placement::Fil
 
 // `usual`, unless there is a better. A layout that evicts nothing comes before one with more pieces.
 Placement::Layout PlaceWhereRoomIs(const SharedState& shared_state, const Placement::Layout& usual,
-                                   GroupId group, uint64_t bytes, Placer place);
+                                   uint64_t bytes, Placer place);
 
 // Whether the layout may evict, while PlaceWhereRoomIs would find room with `place`.
-bool EvictsBesideRoom(const SharedState& shared_state, const Placement::Layout& layout, GroupId group,
-                      uint64_t bytes, Placer place);
+bool EvictsBesideRoom(const SharedState& shared_state, const Placement::Layout& layout, uint64_t bytes,
+                      Placer place);
 
 }  // namespace kvtarn::meta
