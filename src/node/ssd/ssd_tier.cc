@@ -443,6 +443,12 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool write
     for (uint64_t* part : {&near_loan_bytes_, &promotions_loan_bytes_, &copies_loan_bytes_})
       owed -= * part = std::min(*part, owed);
   }
+  // Demotions pass over a full drive, so it needs no headroom while another has more than eviction leaves.
+  const bool some_drive_has_room = std::ranges::any_of(drives_, [&](const Drive& drive) {
+    return drive.store.takes_writes() && !drive.store.full() &&
+           RoomOn(drive.id) > 2 * table_.CapacityOf(drive.id) / kFreeShare &&
+           !KVTARN_MUTANT("drive_evicts_beside_empty_one");
+  });
   Instant next = kNever;
   for (Drive& drive : drives_) {
     next = std::min(next, drive.store.Poll(now));
@@ -451,8 +457,11 @@ Instant SsdTier::Poll(Instant now, bool draining, bool routine_waits, bool write
     // Replicas that have been dropped count as room, which they will be once their entries are erased.
     const uint64_t capacity = table_.CapacityOf(drive.id);
     const uint64_t room = RoomOn(drive.id);
-    const uint64_t headroom =
-        draining || !inflow_.flowing() ? 0 : capacity / (routine_waits ? kLeastFreeShare : kFreeShare);
+    // The drives share their records, so room on another is of no use when those run short.
+    const bool passed_over = some_drive_has_room && capacity == table_.drive(drive.id).space.capacity_bytes();
+    const uint64_t headroom = draining || passed_over || !inflow_.flowing()
+                                  ? 0
+                                  : capacity / (routine_waits ? kLeastFreeShare : kFreeShare);
     const uint64_t waiting = drive.reservation_queue.waiting_bytes();
     const bool makes_room = may_evict && drive.store.in_service();
     next = std::min(next,

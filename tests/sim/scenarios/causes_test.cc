@@ -88,6 +88,42 @@ TEST_F(Causes, IdleCopiesGiveWayToPuts) {
   EXPECT_EQ(Evictions(), 0);
 }
 
+TEST_F(Causes, AFullDriveEvictsNothingBesideOneThatWasSwapped) {
+  constexpr size_t kOnADrive = 512;  // So that a replica is smaller than what a drive keeps free.
+  constexpr size_t kInMemory = 16;
+  Boot({.metas = 1,
+        .nodes = 1,
+        .racks = 0,
+        .replicas = 1,
+        .object_bytes = node::kSectorBytes,
+        .memory_bytes = kInMemory * node::kSectorBytes,
+        .ssd_bytes = kOnADrive * node::kSectorBytes,
+        .drives = 2});
+  // A prompt is larger than the memory, so its Puts wait for demotions.
+  const auto publish_until = [&](size_t replicas) {
+    while (world().nodes[0].held().size() < replicas && Evictions() == 0) {
+      std::vector<Item> prompt;
+      while (prompt.size() < 2 * kInMemory) prompt.push_back(world().NewItem());
+      std::optional<size_t> stored;
+      client().Publish(prompt, 20s, [&](const auto& results) {
+        stored = std::ranges::count(results, PutResult::kStored);
+      });
+      ASSERT_TRUE(RunUntil([&] { return stored.has_value(); }));
+      ASSERT_EQ(stored, prompt.size());
+    }
+  };
+  publish_until(kOnADrive * 3 / 2);
+  world().nodes[0].Terminate();
+  world().nodes[0].disks()[1].Wipe();
+  world().Heal();
+  ASSERT_TRUE(AwaitReady());
+
+  publish_until(kOnADrive * 15 / 8);
+  EXPECT_EQ(Evictions(), 0);
+  publish_until(3 * kOnADrive);
+  EXPECT_GT(Evictions(), 0);
+}
+
 TEST_F(Causes, AWriterThatTheNodesWithRoomHaveFailedEvictsNothing) {
   BootNodes(5);
   Processes empty;
