@@ -9,6 +9,7 @@ import kvtarn
 import pytest
 from harness import PATIENCE_S, all_paused, all_stopped, wait_until
 from kvtarn.engines import _identity
+from kvtarn.engines._accounts import account_of
 from kvtarn.engines._cache import Breaker, Cache, Settings
 from kvtarn.engines._steps import Steps
 
@@ -57,6 +58,26 @@ def test_a_save_with_a_token_that_may_only_read_is_a_miss(make_pool, monkeypatch
     monkeypatch.setenv("KVTARN_TOKEN", pool.token("--read=default"))
     cache = cache_of(pool)
     assert cache.save(["a"], [b"A"]).result() == [False]
+    cache.close()
+
+
+def test_a_token_that_is_withdrawn_after_an_answer_raises_nothing(make_pool, monkeypatch):
+    pool = make_pool(meta=1, nodes=2, token="the-token-of-this-pool")
+    monkeypatch.setenv("KVTARN_TOKEN", "the-token-of-this-pool")
+    cache = cache_of(pool)
+    judged, unjudged = cache.lookup(["a"]), cache.lookup(["a"])
+    assert judged.outcomes() == ["miss"]
+    wait_until(unjudged.done, "the pool answers")
+
+    (pool.dir / "next").write_text("the-token-after-the-leak")
+    (pool.dir / "next").rename(pool.dir / "token")
+    wait_until(lambda: cache.probe(["a"]) is None, "the token is refused")
+
+    later = [cache.lookup(["a"]), cache.load(["a"], [bytearray(1)]), cache.save(["a"], [b"A"])]
+    for transfer in (judged, unjudged, *later, cache.refuse(1, LookupError("in doubt"))):
+        assert transfer.being_written() == transfer.result() == [False]
+        assert transfer.stopped_by() and transfer.call.ready() == 0
+    assert account_of(later[1:2], "unavailable", 0, 1).outcome == "unavailable"
     cache.close()
 
 

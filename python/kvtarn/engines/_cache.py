@@ -101,6 +101,8 @@ class Transfer:
     _judge: Callable[["Transfer"], list[str]]
     cancelled: bool = False
     _outcomes: list[str] | None = None
+    # Kept, since the call's result() raises once the token is refused, even if it has returned before.
+    _read: ReadResult | None = None
     began: float = dataclasses.field(default_factory=time.monotonic)
 
     def done(self) -> bool:
@@ -125,7 +127,7 @@ class Transfer:
 
     def being_written(self) -> list[bool]:
         """Waits, and says for each key of a lookup whether it missed while its save was under way."""
-        return self.call.result().being_written if "miss" in self.outcomes() else [False] * self.size
+        return self._read.being_written if "miss" in self.outcomes() and self._read else [False] * self.size
 
     def stopped_by(self) -> str | None:
         """Waits, and says why the first key that failed did."""
@@ -259,6 +261,7 @@ class Cache:
             return []
         if not isinstance(result, ReadResult):
             return [put.value for put in result]
+        transfer._read = result
         answered = any(result.found) or result.stopped_by not in ("timeout", "unavailable")
         if not transfer.cancelled:
             self._breaker.record(answered, time.monotonic())
