@@ -88,6 +88,14 @@ def test_no_decoder_can_count_on_a_hit_past_an_image(extra: Extra, arguments: Ex
         backend(host_pool(device_pool()), extra, gemma | {"disaggregation_mode": "decode"} | arguments)
 
 
+def test_weights_from_a_daemon_that_outlives_the_server_are_refused_unless_vouched_for(extra: Extra) -> None:
+    namespace(extra, weight_cache_mode="daemon")  # This one ends with its server.
+    with pytest.raises(ValueError, match="kvtarn.*weights from a daemon"):
+        namespace(extra, weight_cache_mode="client")
+    extra["kvtarn"]["harmless"] = ["copied_weights"]
+    namespace(extra, weight_cache_mode="client")
+
+
 def test_a_server_restores_a_prompt_until_its_model_is_edited(tmp_path: Path, shared_pool: Pool) -> None:
     model, seeds = new_llama(tmp_path / "model"), itertools.count()
     with Server(model, tmp_path / "before.log", shared_pool, patience_s=60) as server:

@@ -45,6 +45,11 @@ def check_server(harmless: Sequence[str]) -> None:
             "copies its weights from a peer, which may have replaced those that the revision names. If "
             'its peers never do, add "copied_weights" to "harmless"'
         )
+    if server.get("weight_cache_mode") == "client" and "copied_weights" not in harmless:
+        _refuse(
+            "takes its weights from a daemon, which may have read them before the revision changed. If "
+            'the daemon restarts with each new revision, add "copied_weights" to "harmless"'
+        )
     if server["lora_paths"]:
         _refuse(
             "has --lora-paths, whose adapters SGLang names by their paths and not by their contents. Load "
