@@ -1,6 +1,7 @@
 """What separates vLLM's servers, and an answer from the pool. `./dev test` runs this file."""
 
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -86,6 +87,11 @@ def test_a_tokenizer_counts_by_its_files_and_its_mode(tmp_path: Path) -> None:
     assert namespace(model, tokenizer=words) != before
 
 
+def test_the_role_does_not_separate_servers_of_a_model_that_sees(tmp_path: Path) -> None:
+    model = tiny_models.save_llava(tmp_path / "model")
+    assert len({namespace(model, role=role) for role in ("kv_producer", "kv_consumer", "kv_both")}) == 1
+
+
 def test_phimoe_is_refused_where_its_scale_would_follow_the_batch(tmp_path: Path) -> None:
     model = tiny_models.save(built := tiny_models.build("phimoe"), tmp_path / "model")
     if fix_rope := getattr(transformers_utils, "maybe_disable_dynamic_rope_update", None):  # After 0.32.
@@ -130,3 +136,15 @@ def test_a_server_restores_a_prompt_until_its_model_is_edited(tmp_path: Path, sh
         answer = server.ask(prompt)
         assert agree(answer, server.ask(prompt, cache_salt="computed afresh")) and not agree(answer, old)
         assert answer.cached_tokens == 0
+
+
+def test_a_token_file_that_is_emptied_before_the_first_request_fails_none(
+    tmp_path: Path, make_pool: Callable[..., Pool]
+) -> None:
+    pool, file = make_pool(meta=1, nodes=2, token="the-token-of-this-pool"), tmp_path / "token"
+    file.write_text(pool.token("--write=default/*"))
+    model, settings = new_llama(tmp_path / "model"), connector(pool.address, staging_mib=16)
+    variables = AS_ON_A_GPU | {"KVTARN_TOKEN": "", "KVTARN_TOKEN_FILE": str(file)}
+    with running(Server(model, tmp_path / "log", settings, "--dtype=float32", **variables)) as (server,):
+        file.write_text("")
+        assert server.ask(new_prompt(600, "first")).tokens

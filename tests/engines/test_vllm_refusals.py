@@ -44,8 +44,8 @@ def running_engine(llama, shared_pool):
         yield made
 
 
-def configured(model, settings: dict | None = None, **options) -> vllm.config.VllmConfig:
-    transfer = vllm.config.KVTransferConfig(**connector("127.0.0.1:1", **settings or {}))
+def configured(model, settings: dict | None = None, role="kv_both", **options) -> vllm.config.VllmConfig:
+    transfer = vllm.config.KVTransferConfig(**connector("127.0.0.1:1", **settings or {}) | {"kv_role": role})
     options = {"max_model_len": 2048, "enforce_eager": True} | options
     with mock.patch.dict(os.environ):  # vLLM sets variables as it goes.
         return vllm.EngineArgs(

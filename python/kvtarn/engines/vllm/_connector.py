@@ -93,6 +93,7 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
         recurrent = (group.block_tokens for group in self._groups if group.keeps is Keeps.STATE)
         check_recurrent_blocks(recurrent, layout.hash_tokens)
         self._cache = Cache(self._settings, namespace(self._settings, self._vllm_config, layout, shares))
+        self._remote.connect(self._cache.namespace)
         lora = self._vllm_config.lora_config
         in_tower = lora is not None and lora.enable_tower_connector_lora
         self._namer = Namer(
@@ -208,6 +209,9 @@ class KvtarnConnector(KVConnectorBase_V1, SupportsHMA):
 
     def get_handshake_metadata(self) -> Share:
         return self._worker.share
+
+    def connect(self, namespace: str) -> None:
+        self._worker.connect(namespace)
 
     def bind_connector_metadata(self, connector_metadata: Plan) -> None:
         super().bind_connector_metadata(connector_metadata)

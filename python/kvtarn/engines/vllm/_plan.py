@@ -51,7 +51,6 @@ class Prefill:
 class Plan(KVConnectorMetadata):
     """What the workers do in one step."""
 
-    namespace: str
     loads: list[PlannedLoad] = field(default_factory=list)
     saves: list[PlannedSave] = field(default_factory=list)
     # Its number among the steps that compute or save, from 1. Or 0 if it does neither.

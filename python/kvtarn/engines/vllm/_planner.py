@@ -50,6 +50,7 @@ class Planner:
 
         self._costs = Costs()
         self._next_probe = 0.0
+        self._unmarked: list[Request] = []
         self._requests: dict[str, Request] = {}
         self._visits: dict[str, Visit] = {}  # Of those that may use the pool.
         self._new_loads: list[PlannedLoad] = []
@@ -101,10 +102,15 @@ class Planner:
         return self._may_load and visit is not None and visit.chunks > 0 and not visit.admitted
 
     def tokens_to_load(self, request: Request, local_tokens: int) -> int | None:
-        """How many tokens after the engine's own hit to load, or None while the pool is being asked."""
+        """How many tokens after the engine's own hit to load, or None while the request must wait."""
         visit = self.visit(request)
         # If it has been admitted, its load failed. Another "hit" could have the scheduler retry for ever.
-        if visit is None or visit.admitted or not visit.names.are_current():
+        if visit is not None and visit.admitted:
+            if not self._must_give_way(visit):
+                return 0
+            self._unmark(request)
+            return None
+        if visit is None or not visit.names.are_current():
             return 0
         visit.local_tokens = local_tokens
         if not self._is_answered(visit):
@@ -113,6 +119,22 @@ class Planner:
         has_hit = visit.hit_tokens > local_tokens and self._may_load
         visit.declined = has_hit and not self._load_beats_recomputing(visit)
         return visit.hit_tokens - local_tokens if has_hit and not visit.declined else 0
+
+    def _must_give_way(self, visit: Visit) -> bool:
+        """Whether a request whose load has failed lets those behind it go first.
+
+        Computing it may take more blocks than its load had. vLLM stops at a request that finds no room, and
+        those behind it keep their loads' blocks until it reaches them. If nothing runs, none would come free.
+        """
+        found_no_room, visit.was_retried = visit.was_retried, True
+        is_running = (request.status == RequestStatus.RUNNING for request in self._requests.values())
+        return found_no_room and not any(is_running) and bool(self.loaded_and_waiting())
+
+    def _unmark(self, request: Request) -> None:
+        """vLLM 0.36 ignores the answer for a request with this mark, so it lacks that for one step."""
+        if getattr(request, "has_failed_kv_load", False):
+            request.has_failed_kv_load = False
+            self._unmarked.append(request)
 
     def admit(self, request: Request, blocks: tuple[list[int], ...], tokens_to_load: int) -> None:
         """The scheduler has given the request its blocks. After a load, it says so a second time."""
@@ -271,7 +293,9 @@ class Planner:
         return self._saves.hold_blocks()
 
     def plan_step(self, step: SchedulerOutput) -> Plan:
-        plan = Plan(self._cache.namespace, self._new_loads, prefill=self._prefill_in(step))
+        while self._unmarked:
+            self._unmarked.pop().has_failed_kv_load = True
+        plan = Plan(self._new_loads, prefill=self._prefill_in(step))
         self._new_loads, self._wait_until = [], None
         block_tokens = [group.block_tokens for group in self._layout.groups]
         for name, scheduled in step.num_scheduled_tokens.items():

@@ -26,6 +26,10 @@ class RemoteWorkers:
         self._most_unread = max(1, _MOST_UNREAD_CALLS - 2 * stages)
         self._unread: list[Future] = []
 
+    def connect(self, namespace: str) -> None:
+        """The namespace depends on all the workers, so none can make its client sooner."""
+        self._call("connect", namespace)
+
     def finished_step(self) -> int:
         """The last that every worker has finished, with none failed before it."""
         return min(self._call("finished_step"))

@@ -31,6 +31,7 @@ class Visit:
     declined: bool = False  # The hit is faster to recompute.
     admitted: bool = False
     loaded: bool = False  # By this connector. Under MultiConnector, another's hit may have been taken.
+    was_retried: bool = False  # Its load has failed, and the scheduler has since tried to find it room.
     # After how many chunks the prompt parts from others that the pool has seen, if windows or states are
     # missing there. Saving them lets the next prompt with that prefix hit.
     junction: int = 0

@@ -148,13 +148,13 @@ class Worker:
         self._step_began: Mark | None = None
         self._timed_steps: collections.deque[tuple[Prefill, Mark, Mark]] = collections.deque()
 
+    def connect(self, namespace: str) -> None:
+        """While vLLM starts, since this raises if the credentials cannot be read."""
+        self._cache = Cache(self._settings, namespace, **self._sharing)
+        self._loader = Loader(self._cache, self._rings[0], self._tally, self._settings.timeout, self._placer)
+        self._saver = Saver(self._cache, self._rings[1], self._tally, self._settings.timeout)
+
     def begin_step(self, plan: Plan) -> None:
-        if self._cache is None:  # The first plan brings the namespace, which depends on all the workers.
-            self._cache = Cache(self._settings, plan.namespace, **self._sharing)
-            self._loader = Loader(
-                self._cache, self._rings[0], self._tally, self._settings.timeout, self._placer
-            )
-            self._saver = Saver(self._cache, self._rings[1], self._tally, self._settings.timeout)
         self.steps.begin()
         self._step_is_dropped = False
         if plan.has_failed:
