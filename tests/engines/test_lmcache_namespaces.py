@@ -84,3 +84,19 @@ def test_an_engine_restores_a_prompt_under_a_seal_that_names_its_models_files(
         assert (old.cached_tokens, restored.cached_tokens) == (0, 1024) and agree(restored, old)
     contents = hashlib.sha256((model / "config.json").read_bytes()).hexdigest()
     assert logged_facts(server.log.read_text())["files.model.config.json"] == repr(contents)
+
+
+def test_a_reused_request_id_is_not_answered_from_another_prompts_state(
+    tmp_path: Path, shared_pool: Pool
+) -> None:
+    """The hashes of the first prompt stay in LMCache's server, as when its engine dies during a request."""
+    model, first, second = new_llama(tmp_path / "model"), new_prompt(600, "first"), new_prompt(600, "second")
+    with LMCacheServer(tmp_path / "cache.log", kvtarn_adapter(shared_pool, timeout=60)) as cache:
+        wait_until(lambda: cache.metrics() is not None, "LMCache is up", timeout=600)
+        settings = cache.connector() | {"kv_connector_module_path": "sessions_never_end"}
+        settings["kv_connector_extra_config"]["lmcache.mp.heartbeat_interval"] = 120
+        variables = AS_ON_A_GPU | {"VLLM_DISABLE_REQUEST_ID_RANDOMIZATION": "1"}
+        with running(Server(model, tmp_path / "log", settings, "--dtype=float32", **variables)) as (server,):
+            computed = server.ask(first, request_id="the same", cache_salt="another user")
+            server.ask(second, request_id="the same")
+            assert agree(server.ask(first), computed)

@@ -39,6 +39,7 @@ from kvtarn.engines import _identity, _weights
 from kvtarn.engines._cache import log
 from kvtarn.engines._callers import held_by_callers
 from kvtarn.engines._ledger import Ledger
+from kvtarn.engines._lmcache_media import can_name_media, name_media
 from kvtarn.engines.vllm import _combined
 from kvtarn.engines.vllm._adapters import confine_adapters
 from kvtarn.engines.vllm._checksums import copied_weights
@@ -113,7 +114,7 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
             # vLLM makes its scheduler once the workers have registered their caches.
             self._workers = _Workers(engine.model_executor)
             self.scheduler_adapter.model_name = self._workers.sealed_name()
-            self._goes_without_lmcache = self._would_store_missing_states()
+            self._goes_without_lmcache = self._would_store_missing_states() or _may_repeat_ids()
             self._ledger = Ledger()
             # Once, at the first request. The engine has yet to make its scheduler.
             self._watch_first_steps = functools.cache(
@@ -146,6 +147,7 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
             self._ledger.replace_model()
 
     def _get_or_create_request_tracker(self, request: Request) -> LMCacheMPRequestTracker:
+        earlier = self.request_trackers.get(request.request_id)
         tracker = super()._get_or_create_request_tracker(request)
         if not self._may_share(request):
             tracker.max_offload_tokens = 0
@@ -153,11 +155,17 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
                 # Its lookup may have been answered before the weights changed.
                 tracker.num_stored_tokens = tracker.num_lmcache_hit_tokens = 0
                 tracker.state = LMCacheMPRequestState.BYPASS_LMCACHE
+        elif tracker is not earlier:
+            chunk_tokens = self.scheduler_adapter.lmcache_tokens_per_chunk
+            name_media(request.mm_features, tracker.mm_adjusted_prompt_ids, chunk_tokens)
         return tracker
 
     def _may_share(self, request: Request) -> bool:
         # LMCache's keys do not cover an adapter's weights.
         if self._goes_without_lmcache or request.lora_request is not None:
+            return False
+        chunk_tokens = self.scheduler_adapter.lmcache_tokens_per_chunk
+        if not can_name_media(request.mm_features, request.num_prompt_tokens, chunk_tokens):
             return False
         return not self._workers.have_new_weights() and may_share(request, self._harmless)
 
@@ -280,6 +288,8 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         }
         if self._recurrent_groups:  # The pool may still hold wrong states under the seal that lacked this.
             settings["recurrent_states"] = "only at the ends of steps"
+        if config.model_config.is_multimodal_model:  # Likewise: some keys there have 31 bits of a medium.
+            settings["media"] = "named in full"
         harmless = _identity.harmless("kvtarn.engines.vllm", [*_HARMLESS, *self._harmless])
         settings |= self._adapter_facts | copied_weights(config)
         return _identity.facts_of(settings, harmless, since=configured_at(config))
@@ -293,6 +303,13 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
         self._steps.end(self._get_connector_metadata().kvtarn_step)
         if not self._steps.has_failed and not _weights.have_changed():
             super().wait_for_save()
+
+
+def _may_repeat_ids() -> bool:
+    """LMCache's server keeps a request's hashes under its id, and would give them to another with that id."""
+    if envs.VLLM_DISABLE_REQUEST_ID_RANDOMIZATION:
+        log.error("kvtarn: this server goes without LMCache. Unset VLLM_DISABLE_REQUEST_ID_RANDOMIZATION")
+    return bool(envs.VLLM_DISABLE_REQUEST_ID_RANDOMIZATION)
 
 
 def _check_behind_lmcache(config: Any) -> None:
