@@ -118,8 +118,8 @@ struct Tombstone {
   // All but the first condemn it: its nodes are to free it.
   enum class Until : uint8_t {
     kLeaseEnds,
-    // It made way for another replica of its object, which its node may never have heard was published. So an
-    // inventory may still offer it.
+    // It made way for another replica of its object, which its node may never have heard was published, or
+    // for itself on another node, which may lose it. So an inventory may still offer it.
     kFreedOrOffered,
     kFreedOrNodeGone,
     kFreed,  // It was found damaged, which a node that returns must not undo.

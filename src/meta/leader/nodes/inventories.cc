@@ -11,6 +11,21 @@ constexpr size_t kPagesAwaited = 2;
 constexpr int kReplicasAtOnce = 32;
 constexpr int kMaxReplicasPerPage = 1'024;
 
+bool SessionListsOtherPiece(const Record& record, const Replica& replica) {
+  return std::ranges::any_of(record.replicas, [&](const Replica& other) {
+    return other.slot == replica.slot && record.object.PieceOf(other.id) != record.object.PieceOf(replica.id);
+  });
+}
+
+bool FillsGap(const Record& record, const Replica& replica) {
+  const auto same_piece = [&](const Replica& other) {
+    return record.object.PieceOf(other.id) == record.object.PieceOf(replica.id);
+  };
+  return record.replicas.size() < kMaxReplicasPerRecord &&
+         std::ranges::none_of(record.replicas, same_piece) && !SessionListsOtherPiece(record, replica) &&
+         !KVTARN_MUTANT("departed_drive_keeps_its_place");
+}
+
 }  // namespace
 
 Inventories::Inventories(Leadership& leadership, Sessions& sessions, Removals& removals, Bars& bars,
@@ -116,13 +131,15 @@ bool Inventories::Withholds(const wire::Inventory::Replica& offered) {
 //   1. The index lists the replica already. It moves to the new session, and so survives the end of the old
 //      one. But if a drive has changed nodes, this inventory may have offered another piece of the object
 //      too. Then it is dropped, and repaired elsewhere. The node that it was listed on is told to free it,
-//      since the drive may have been copied.
+//      since the drive may have been copied. But it may as well have been moved, and come back once the
+//      replica is lost here. So that node may offer it again, unless it has been dropped on purpose since.
 //   2. It is damaged, or condemned on this node, or its object has been removed or cleared. It is refused: a
 //   FREE may be on its way,
 //      or a client may have been told that the key is gone.
 //   3. The key holds another object. The younger stays, since its writer is the last that can have been told
 //      "stored".
-//   4. The record has no room for it, or its node holds another piece of the object. It is refused.
+//   4. The record has no room for it, or its node holds another piece of the object. It is refused. What an
+//      earlier session lists does not count against a piece that the record lacks: that drive may have left.
 //   5. It is adopted, with any lease that its tombstone kept. A claim on the key goes on, since its publish
 //      decides (writes/occupancy.h).
 // Of a run, 2 and 3 apply to each member, and it is adopted with those that are left.
@@ -141,13 +158,10 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
       // It may be moving back. No FREE from an earlier session counts at its node.
       removals_.Excuse(replica.id, node);
       removals_.Condemn(object.key, replica.id, sessions_.NodeOf(listed->slot).name, Cause::kSuperseded,
-                        record->leased_until);
+                        record->leased_until, /*made_way=*/!KVTARN_MUTANT("moved_replica_cannot_return"));
     }
     record->replicas[listed - record->replicas.data()] = replica;
-    const auto clashes = [&](const Replica& other) {
-      return other.slot == slot && record->object.PieceOf(other.id) != record->object.PieceOf(replica.id);
-    };
-    if (std::ranges::none_of(record->replicas, clashes)) return leadership_.Commit(SetRecord{*record});
+    if (!SessionListsOtherPiece(*record, replica)) return leadership_.Commit(SetRecord{*record});
     return removals_.DropOne(*record, Cause::kSuperseded, replica.id);
   }
 
@@ -174,8 +188,8 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   }
   const bool foreign = record && leadership_.index().WithList(record->object) != object &&
                        !(object.has_parity() && KVTARN_MUTANT("pieces_of_two_puts"));
-  const bool fits =
-      record ? !foreign && sessions_.MayAdd(*record, replica) : (record = MakeWayFor(object)).has_value();
+  const bool fits = record ? !foreign && (sessions_.MayAdd(*record, replica) || FillsGap(*record, replica))
+                           : (record = MakeWayFor(object)).has_value();
   if (!fits) {
     KVTARN_REACHED("offered_replica_displaced");
     return refuse(Cause::kSuperseded);

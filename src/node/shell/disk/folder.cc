@@ -17,6 +17,7 @@
 #include <thread>
 
 #include "base/files.h"
+#include "base/log.h"
 #include "base/probe.h"
 #include "base/status.h"
 #include "base/time.h"
@@ -216,6 +217,10 @@ absl::Status Folder::RecordFormat() {
 
 absl::Status Folder::RecordUse() {
   KVTARN_TRY(RecordFormat());
+  if (!owner_.empty() && owner_ != node_) {
+    KVTARN_LOG(kWarn, "SSD folder had another node's name, and is now this node's",
+               {"folder", path_.string()}, {"earlier", owner_});
+  }
   if (owner_ != node_) KVTARN_TRY(WriteDurably(path_ / kOwnerFile, Twice(node_)));
   owner_ = node_;
   return absl::OkStatus();
