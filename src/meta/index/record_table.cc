@@ -86,13 +86,26 @@ uint32_t RecordTable::UnpackedBytesOf(const Row& row) const {
   return row.member_count == 0 ? row.first_member : members_.NoteAt(row.first_member + row.member_count);
 }
 
-Record RecordTable::OutlineOf(const Row& row) const {
-  return {.object = {.size_bytes = row.size_less_one + 1U,
-                     .wanted_replicas = row.wanted_replicas,
-                     .data_pieces = row.data_pieces_less_one + 1U,
-                     .member_count = row.member_count},
-          .dropped = DroppedOf(row)};
+inline void RecordTable::ReadReplicas(const Row& row, Replicas& replicas) const {
+  for (size_t i = 0; i < kInlineReplicas && row.places[i].bits != kNoPlace; ++i) {
+    replicas.push_back(ReplicaAt(row.replicas[i], row.places[i].bits));
+  }
+  for (uint32_t extra = row.first_extra; extra != kNoExtra; extra = extras_[extra].next) {
+    replicas.push_back(ReplicaAt(extras_[extra].replica, extras_[extra].place));
+  }
 }
+
+Record RecordTable::OutlineOf(const Row& row) const {
+  Record record{.object = {.size_bytes = row.size_less_one + 1U,
+                           .wanted_replicas = row.wanted_replicas,
+                           .data_pieces = row.data_pieces_less_one + 1U,
+                           .member_count = row.member_count},
+                .dropped = DroppedOf(row)};
+  if (record.object.has_parity()) ReadReplicas(row, record.replicas);
+  return record;
+}
+
+Holdings RecordTable::HoldingsAt(Position position) const { return Holdings::Of(OutlineOf(rows_[position])); }
 
 Record RecordTable::At(Position position) const {
   const Row& row = rows_[position];
@@ -114,12 +127,7 @@ Record RecordTable::At(Position position) const {
                 .uses = static_cast<uint8_t>(row.uses),
                 .dropped = DroppedOf(row)};
   for (size_t i = 0; i < kInlineReplicas; ++i) record.depth |= row.places[i].of_depth << 2 * i;
-  for (size_t i = 0; i < kInlineReplicas && row.places[i].bits != kNoPlace; ++i) {
-    record.replicas.push_back(ReplicaAt(row.replicas[i], row.places[i].bits));
-  }
-  for (uint32_t extra = row.first_extra; extra != kNoExtra; extra = extras_[extra].next) {
-    record.replicas.push_back(ReplicaAt(extras_[extra].replica, extras_[extra].place));
-  }
+  ReadReplicas(row, record.replicas);
   return record;
 }
 
@@ -207,7 +215,6 @@ void RecordTable::Fill(Position position, const Record& record) {
   row.data_pieces_less_one = object.data_pieces - 1;
   row.group = object.group;
   waits_[position] = object.waited_ms;
-  row.space = spaces_.Join(object, Holdings::Of(OutlineOf(row)));
   row.uses = std::min(record.uses, kMostUses);
   SetTimes(position, record.used_at, record.leased_until);
 
@@ -223,13 +230,14 @@ void RecordTable::Fill(Position position, const Record& record) {
     extras_[extra] = {replicas[i - 1].id, PlaceOf(replicas[i - 1]), row.first_extra};
     row.first_extra = extra;
   }
+  row.space = spaces_.Join(object, Holdings::Of(OutlineOf(row)));
 }
 
 void RecordTable::Vacate(Row& row) {
+  spaces_.Leave(row.space, Holdings::Of(OutlineOf(row)));
   for (uint32_t extra = row.first_extra; extra != kNoExtra;) {
     extra = std::exchange(extras_[extra].next, std::exchange(vacant_extra_, extra));
   }
-  spaces_.Leave(row.space, Holdings::Of(OutlineOf(row)));
   row.wanted_replicas = 0;
 }
 

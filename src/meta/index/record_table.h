@@ -48,6 +48,7 @@ class RecordTable {
   Position end() const { return rows_.size(); }
   bool Holds(Position position) const { return rows_[position].wanted_replicas != 0; }
   Record At(Position position) const;
+  Holdings HoldingsAt(Position position) const;
   Instant LeasedUntil(Position position) const;
 
   // The key must not be in the table, and a run must have its list.
@@ -111,6 +112,7 @@ class RecordTable {
   uint64_t HashOf(const Row& row) const { return SecretHash({NamespaceOf(row), row.high, row.low}); }
   MemberSet DroppedOf(const Row& row) const;
   uint32_t UnpackedBytesOf(const Row& row) const;
+  void ReadReplicas(const Row& row, Replicas& replicas) const;
   // As much of the record as its Holdings depend on.
   Record OutlineOf(const Row& row) const;
   void FillMembers(Position position, const Record& record);

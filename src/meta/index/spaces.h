@@ -7,6 +7,7 @@
 #include <compare>
 #include <vector>
 
+#include "base/probe.h"
 #include "meta/index/record.h"
 
 namespace kvtarn::meta {
@@ -18,9 +19,14 @@ struct Holdings {
   uint64_t stored_bytes = 0;  // With all the replicas that they want, and the dropped members of runs.
   uint64_t records = 0;
 
+  // Repair gives any other record the replicas that it lacks, but a fragment takes only the pieces it lists.
   static Holdings Of(const Record& record) {
     Holdings holdings = OfKeys(record.object, record.live());
-    holdings += {.stored_bytes = record.object.stored_bytes(), .records = 1};
+    const Object& object = record.object;
+    const bool in_part = IsFragment(record) && !KVTARN_MUTANT("fragment_charged_in_full");
+    holdings += {.stored_bytes = in_part ? ReplicaSpace(object.piece_bytes()) * CountPieces(record)
+                                         : object.stored_bytes(),
+                 .records = 1};
     return holdings;
   }
   // What is lost when those keys are dropped, and their object stays.

@@ -18,6 +18,14 @@ namespace {
   return !record.replicas.empty() && vacant;
 }
 
+// The record whose replicas the entry changes, if the index has it and it can be a fragment.
+std::optional<RecordTable::Position> RelistedBy(const Index& index, const Entry& entry) {
+  if (const auto* listing = std::get_if<ListReplica>(&entry)) return index.records().Locate(listing->key);
+  const auto* set = std::get_if<SetRecord>(&entry);
+  if (set == nullptr || !set->record.object.has_parity()) return std::nullopt;
+  return index.records().Locate(set->record.object.key);
+}
+
 }  // namespace
 
 Leadership::Leadership(SharedState& shared_state, Index& index, ShardId shard, Epoch epoch,
@@ -49,14 +57,15 @@ void Leadership::Commit(const Entry& entry) {
   encoded_.clear();
   Encode(now(), entry, encoded_);
   // A key's record is erased before it is given another object, so the counts change only with the number of
-  // records, or of their members.
+  // records, of their members, or of a fragment's pieces.
   if (const auto* erase = std::get_if<EraseRecord>(&entry)) {
     ReleaseWish(erase->key);
     const Record record = index_.Find(erase->key).value();
     const Object& object = record.object;
+    const Holdings holdings = Holdings::Of(record);
     if (record.leased_until > now() && !KVTARN_MUTANT("leased_space_not_charged"))
-      ChargeUntil(record.leased_until, object.key, Charge::kLeaving, Raw(object.id), object.stored_bytes());
-    namespaces().Subtract(object.key.name_space, object.generation, Holdings::Of(record));
+      ChargeUntil(record.leased_until, object.key, Charge::kLeaving, Raw(object.id), holdings.stored_bytes);
+    namespaces().Subtract(object.key.name_space, object.generation, holdings);
     if (Quota* quota = namespaces().QuotaOf(object.key.name_space)) {
       const RecordTable::Position position = index_.records().Locate(object.key).value();
       if (quotas().IsFiled(*quota, shard_, position)) CountInSpread(*quota, record, -1);
@@ -71,9 +80,12 @@ void Leadership::Commit(const Entry& entry) {
     namespaces().Subtract(object.key.name_space, object.generation, Holdings::OfKeys(object, drop->members));
   }
   const uint64_t records = index_.records().size();
+  const std::optional<RecordTable::Position> relisted = RelistedBy(index_, entry);
+  const uint64_t charged = relisted ? index_.records().HoldingsAt(*relisted).stored_bytes : 0;
   racks_.Before(entry);
   index_.Apply(now(), entry);
   racks_.After(entry);
+  if (relisted) Recharge(*relisted, charged);
   if (index_.records().size() > records) {
     const Record& record = std::get<SetRecord>(entry).record;
     namespaces().Add(record.object.key.name_space, record.object.generation, Holdings::Of(record));
@@ -81,6 +93,17 @@ void Leadership::Commit(const Entry& entry) {
   }
   shared_state_.log.Append(shard_, encoded_);
   if (const auto* set = std::get_if<SetRecord>(&entry)) LogName(set->record.object.key.name_space);
+}
+
+void Leadership::Recharge(RecordTable::Position position, uint64_t before) const {
+  const uint64_t after = index_.records().HoldingsAt(position).stored_bytes;
+  if (after == before) return;
+  const Object object = index_.records().At(position).object;
+  if (after > before) {
+    namespaces().Add(object.key.name_space, object.generation, {.stored_bytes = after - before});
+  } else {
+    namespaces().Subtract(object.key.name_space, object.generation, {.stored_bytes = before - after});
+  }
 }
 
 void Leadership::CommitLastReplica(const Record& record) {
@@ -115,11 +138,14 @@ Instant Leadership::EvictableAt(const Record& record) const {
 }
 
 // One hole wastes all that follows it. The step outweighs how far apart the lookups of one call arrive.
-// Leases do not count, since a restore's tail has the latest.
+// Leases do not count, since a restore's tail has the latest. A fragment is worth less than any tail, so it
+// goes first among the objects of a rebuild, which all seem to be equally cold.
 Instant Leadership::RankUnderQuota(const Record& record, Instant not_before) const {
   constexpr Duration kAgePerDepth = 2ms;
+  const bool last = IsFragment(record) && !KVTARN_MUTANT("fragment_ranks_as_whole");
+  const uint32_t depth = last ? kDeepest + 1 : record.depth;
   return std::max({record.used_at + timing().resend, not_before, RebuiltAt()}) -
-         kAgePerDepth * (KVTARN_MUTANT("quota_ignores_depth") ? 0 : record.depth);
+         kAgePerDepth * (KVTARN_MUTANT("quota_ignores_depth") ? 0 : depth);
 }
 
 bool Leadership::FileUnderQuota(RecordTable::Position position, const Record& record) {

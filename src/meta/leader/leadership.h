@@ -96,7 +96,7 @@ class Leadership {
 
   // From when a quota may evict it, if it is not used again.
   Instant EvictableAt(const Record& record) const;
-  // Its place among the tenant's objects: a little earlier, the deeper it lies in its prompt.
+  // Its place among the tenant's objects: a little earlier if it lies deep in its prompt, or is a fragment.
   Instant RankUnderQuota(const Record& record, Instant not_before = kLongAgo) const;
   // Enters the record at that position in the eviction order of its quota, if it has one and is not there
   // yet. Returns whether it did.
@@ -157,6 +157,8 @@ class Leadership {
   void ReleaseWish(const Key& key) const;
   // Before a record is replaced.
   void MoveInSpread(const Record& record) const;
+  // After its replicas have changed, given the space that it was charged for.
+  void Recharge(RecordTable::Position position, uint64_t before) const;
 
   SharedState& shared_state_;
   Index& index_;

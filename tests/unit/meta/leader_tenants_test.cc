@@ -35,6 +35,8 @@ TEST(Shares, OneHolderCannotFeelAnotherAndTogetherTheyAreBounded) {
 
 class TenantsTest : public LeaderTest {
  protected:
+  explicit TenantsTest(uint32_t default_replicas = 2) : LeaderTest(default_replicas) {}
+
   NamespaceId Connect(const std::string& name) {
     leader_->namespaces().Connected("client of " + name, HashNamespace(name), name);
     return HashNamespace(name);
@@ -66,6 +68,72 @@ class TenantsTest : public LeaderTest {
 
   uint64_t last_key_ = 0;
 };
+
+// Each object has a piece of 1 MiB on each of five nodes.
+class FragmentQuotaTest : public TenantsTest {
+ protected:
+  static constexpr uint64_t kMiB = 1 << 20;
+
+  FragmentQuotaTest() : TenantsTest(/*default_replicas=*/0) {
+    object_bytes_ = 4 * kMiB;
+    name_space_ = Connect("chat/model");
+    AddNodes({"a", "b", "c", "d", "e", "f"});
+    for (uint64_t key = 0; key < 8; ++key) pieces_.push_back(Put(key));
+  }
+
+  // One piece is left of each odd key, as if its node had been away when the object was evicted.
+  void RebuildWithLeftovers(uint64_t limit_bytes) {
+    for (uint64_t key = 1; key < 8; key += 2) {
+      for (const wire::Target& piece : std::span(pieces_[key]).subspan(1))
+        nodes_[piece.node()].published.erase(piece.replica());
+    }
+    Rebuild();
+    Connect("chat/model");
+    SetQuota("chat/*", limit_bytes);
+    Pass(2 * timing_.grace);
+  }
+
+  uint64_t Charged() { return leader_->namespaces().QuotaOf(name_space_)->account.taken_bytes(); }
+
+  int Hits() {
+    int hits = 0;
+    for (uint64_t key = 0; key < 8; ++key) hits += Lookup(key).outcome() == wire::LookupAnswer::HIT;
+    return hits;
+  }
+
+  std::vector<std::vector<wire::Target>> pieces_;
+};
+
+TEST_F(FragmentQuotaTest, LeftoverPiecesAreChargedAsPieces) {
+  RebuildWithLeftovers(24 * kMiB);
+  EXPECT_EQ(Charged(), 24 * kMiB);
+  for (const auto& pieces : pieces_) EXPECT_TRUE(Holds(pieces[0]));
+  EXPECT_EQ(Hits(), 4);
+}
+
+TEST_F(FragmentQuotaTest, LeftoverPiecesGoBeforeObjects) {
+  RebuildWithLeftovers(20 * kMiB);
+  EXPECT_EQ(Charged(), 20 * kMiB);
+  EXPECT_EQ(Hits(), 4);
+}
+
+TEST_F(FragmentQuotaTest, TheChargeFollowsNodesThatGoAndReturn) {
+  for (uint64_t key = 1; key < 8; ++key) Remove(key);
+  SetQuota("chat/*", 5 * kMiB);
+  nodes_[pieces_[0][0].node()].silent = nodes_[pieces_[0][1].node()].silent = true;
+  Pass(timing_.node_absent + timing_.grace + 3s);
+  EXPECT_EQ(Charged(), 3 * kMiB);
+  FailOver();
+  Connect("chat/model");
+  SetQuota("chat/*", 5 * kMiB);
+  EXPECT_EQ(Charged(), 3 * kMiB);
+  Restart(pieces_[0][0].node(), /*keeps_replicas=*/true);
+  EXPECT_EQ(Charged(), 5 * kMiB);  // Repair will take the rest.
+  EXPECT_EQ(Hits(), 1);
+  Remove(0);
+  Pass(timing_.grace);
+  EXPECT_EQ(Charged(), 0);
+}
 
 TEST_F(TenantsTest, HowOftenAChunkWasContinuedIsRememberedWhateverOthersDo) {
   AddNodes({"a", "b"});
