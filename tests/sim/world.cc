@@ -173,16 +173,22 @@ uint64_t World::QuotaLimit() const {
   return etcd.record().quotas.empty() ? 0 : etcd.record().quotas.at(kLimitedPattern);
 }
 
+// An object that can be read counts with the replicas that repair will give it, and any other with its
+// pieces.
 uint64_t World::BytesHeld(NamespaceId name_space) const {
-  absl::flat_hash_set<const ObjectFacts*> counted;
-  uint64_t bytes = 0;
+  absl::flat_hash_map<const ObjectFacts*, uint64_t> piece_bytes;
+  absl::flat_hash_map<const ObjectFacts*, absl::flat_hash_set<uint32_t>> pieces;
   for (const NodeHost& node : nodes) {
     for (const ReplicaFacts* replica : node.held()) {
-      const ObjectFacts* object = replica->object;
-      if (object->key.name_space == name_space && replica->confirmed_at != kNotYet &&
-          counted.insert(object).second)
-        bytes += replica->RightBytes().size() * object->wanted_replicas;
+      if (replica->object->key.name_space != name_space) continue;
+      pieces[replica->object].insert(replica->piece());
+      if (replica->confirmed_at != kNotYet) piece_bytes[replica->object] = replica->RightBytes().size();
     }
+  }
+  uint64_t bytes = 0;
+  for (const auto& [object, each] : piece_bytes) {
+    const size_t held = pieces[object].size();
+    bytes += each * (held < object->data_pieces ? held : object->wanted_replicas);
   }
   return bytes;
 }
