@@ -34,6 +34,7 @@ void PoolChoice::Resolved(Instant now, Aliases aliases) {
 
 void PoolChoice::Begin(Instant now) {
   canvass_.answers().clear();
+  taken_ = false;
   ask_at_ = now;
 }
 
@@ -53,7 +54,7 @@ bool PoolChoice::Takes(Instant now, const std::string& from, wire::ShardMap map)
   const bool waited = now >= chance_began_at_ + kChance;
   const bool holds_anothers =
       node_ && !node_->pools.empty() && std::ranges::count(node_->pools, PoolId{pool}) == 0;
-  if (holds_anothers ? canvass_.MeansOnly(pool, waited) : canvass_.Means(pool, waited)) return true;
+  if (holds_anothers ? canvass_.MeansOnly(pool, waited) : canvass_.Means(pool, waited)) return taken_ = true;
   if ((waited || canvass_.complete()) && now >= resolve_at_) {
     resolve_at_ = kNever;
     to_resolve_ = canvass_.ToResolve();
@@ -66,7 +67,7 @@ std::vector<std::string> PoolChoice::Poll(Instant now) {
   // Until a pool answers, the caller's own search for a map goes on, at its pace.
   ask_at_ =
       canvass_.HasOffer() ? now + std::clamp((now - offered_at_) / 8, kShortestPause, kLongestPause) : kNever;
-  if (canvass_.HasOffer() && !CannotTell(now))
+  if (canvass_.HasOffer() && now < offered_at_ + kPatience)
     ask_at_ = std::min(ask_at_, offered_at_ + kPatience);  // To log.
   Log(now);
   return canvass_.Addresses();

@@ -44,7 +44,9 @@ class PoolChoice {
   std::vector<std::string> Poll(Instant now);
   Instant due() const { return ask_at_; }
 
-  bool CannotTell(Instant now) const { return canvass_.HasOffer() && now >= offered_at_ + kPatience; }
+  bool CannotTell(Instant now) const {
+    return !taken_ && canvass_.HasOffer() && now >= offered_at_ + kPatience;
+  }
 
  private:
   void Log(Instant now);
@@ -56,6 +58,7 @@ class PoolChoice {
   Instant ask_at_ = kNever;
   Instant resolve_at_ = kNever;
   std::set<std::string> to_resolve_;
+  bool taken_ = false;  // A node goes on asking while it prepares its memory.
   std::string logged_;
 };
 

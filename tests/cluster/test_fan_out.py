@@ -167,3 +167,20 @@ def test_readers_of_swamped_replicas_do_not_flit_between_them(make_pool):
     pool = make_pool(meta=1, nodes=2, node_flag=["--max-rate=4MiB"], meta_flag=["--no-fan-out"])
     crowd = ["--readers=24", "--chunk-bytes=5MiB", "--other-reads=0", "--timeout=120", "--json"]
     assert json.loads(pool.run("bench", "fanout", *crowd).stdout)["failed_readers"] == 0
+
+
+def test_a_full_node_without_ssds_relays_a_large_piece(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=1, nodes=6, memory="128MiB", meta_flag=["--shards=4"])
+    writer, filler, data = pool.client(near_copies=False), bytes(2 * MIB), payload("hot", 12 * MIB)
+    assert all(put.cached for i in range(400) for put in [writer.put(f"filler-{i}", filler)])
+    assert writer.put("hot", data).value == "stored"
+    [relay] = set(pool.names("node")) - pool.holders_of("hot")
+    reader = pool.client(local_node=relay, near_copies=False)
+
+    def is_relayed() -> bool:
+        with Line(pool.address) as meta:
+            meta.join_crowd(key_of("hot", "default"), relay)
+        assert reader.get("hot") == data
+        return bool(pool.node_status(relay)["payload_bytes_sent"] >= len(data) // 4)
+
+    wait_until(is_relayed, "the full node to relay a piece", 20)

@@ -31,6 +31,7 @@ TEST(PoolChoice, AsksEveryAddressAndTakesAPoolAsSoonAsMostHaveAnsweredForIt) {
   const wire::ShardMap map = MapOf(1, {"a:1", "b:1", "c:1"});
   EXPECT_FALSE(choice.Takes(kStart, "x:1", map));
   EXPECT_TRUE(choice.Takes(kStart, "y:1", map));
+  EXPECT_FALSE(choice.CannotTell(kAfterPatience)) << "though a node may still be loading its memory";
 }
 
 TEST(PoolChoice, CountsItsDeadServersOnceTheyHaveFailedOrHadTheirChance) {

@@ -6,27 +6,52 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "net/ask.h"
 #include "net/clock.h"
+#include "net/refusal.h"
 #include "node/shell/memory/host_memory.h"
 #include "node/shell/memory/image_folder.h"
 
 namespace kvtarn::node {
 
 namespace fs = std::filesystem;
+namespace {
+
+// By the first metadata server that answers. In an upgrade by the manual, none runs.
+bool PoolHasOtherProtocol(const NodeOptions& options) {
+  wire::Message ping;
+  ping.set_ping(true);
+  for (const Address& server : options.meta_servers) {
+    const absl::Status answer = net::AskMeta(server, options.identity, ping, 1s).status();
+    if (answer.ok() || net::IsRefusal(answer)) return net::IsOtherProtocol(answer);
+  }
+  return false;
+}
+
+}  // namespace
 
 absl::Status MemoryKeeper::Start(KeptMemory& kept) {
   KVTARN_TRY(FindInOwnFolders());
+  const bool one_usable = waiting_.size() == 1 && waiting_.front().verdict.kind == ImageVerdict::kUsable;
   FindUnderOtherAddresses();
+  const auto pool_of = [](const Found& found) { return found.verdict.pool; };
+  std::optional<Found> lone;
+  if (one_usable && std::ranges::count(waiting_, pool_of(waiting_.front()), pool_of) == 1 &&
+      !PoolHasOtherProtocol(options_)) {
+    lone = waiting_.front();
+    waiting_.erase(waiting_.begin());
+  }
   SortWaiting();
 
   uint64_t largest = 0;
   for (const Found& found : waiting_) largest = std::max(largest, found.bytes);
-  KVTARN_TRY(CheckMemoryFits(options_.memory_bytes, largest));
+  KVTARN_TRY(CheckMemoryFits(options_.memory_bytes, lone ? lone->bytes : largest));
   absl::StatusOr<std::unique_ptr<Arena>> arena = Arena::Map(options_.memory_bytes);
   KVTARN_TRY(arena.status());
   arena_ = *std::move(arena);
+  if (lone) KVTARN_TRY(Take(*lone, kept));
   // Otherwise an image may be about to move in, and the machine would need the memory twice.
-  if (waiting_.empty()) Touch(kept);
+  if (lone || waiting_.empty()) Touch(kept);
   if (touched_) return absl::OkStatus();
   if (auto image = MemoryImage::Pin(waiting_.front().folder, Owner()); image.ok())
     pinned_ = *std::move(image);

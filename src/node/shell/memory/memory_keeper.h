@@ -3,10 +3,12 @@
 // To refuse an image is not to delete it, since one mistake in a fleet's settings reaches every node. An
 // image is deleted only if no start could use it, or as its node joins its pool, which makes it stale.
 //
-// A node learns its pool only from a metadata server, which may start later, or turn it away. So an image
-// waits until the pool is known, or until it is about to expire, when no other start can want it any more. It
-// is pinned meanwhile, in case the node is paused just then, and is put back if the pool then turns out to be
-// another. Of several images of that pool, the one that was used last is loaded.
+// A node learns its pool only from a metadata server, and that may start later. So a lone image is loaded at
+// once if the node could write it again, and is put back if the pool turns out to be another. Not so if the
+// pool is seen to speak another protocol, whose release may yet need the image as it is. Any other image
+// waits until the pool is known, or until it is about to expire, when no namesake can want it any more. It
+// is pinned meanwhile, in case the node is paused just then. Of several images of that pool, the one that
+// was used last is loaded.
 #pragma once
 
 #include <mutex>

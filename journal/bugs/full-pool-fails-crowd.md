@@ -1,0 +1,13 @@
+# In a full pool without SSDs, half of a crowd's restores timed out
+
+**Found by** a tester of [the rule that reading evicts nothing](../reading-evicts-nothing.md), which caused it.
+
+**How it showed.** Sixteen full nodes of 192 MiB had links of 20 MB/s. Sixteen readers restored two chunks of 20 MB at once, and 24 of 48 restores timed out.
+
+**Cause.** A relay's copy may no longer evict, so a full node relays only through what it keeps free. That was at most 4 MiB up to the default memory, which is less than a piece of such a chunk.
+
+**Fix.** From 128 MiB, a node keeps a 32nd of its memory free, up to 40 MiB. To let a relay evict two pieces' worth lost, since it would have brought back an exception that the simulator can no longer tell from the bug.
+
+**Cost.** A node of 1 GiB without SSDs holds 2.7% less. From 10 GiB nothing changes. A full node still relays no piece that is larger than that room.
+
+**Test.** `test_a_full_node_without_ssds_relays_a_large_piece` in `tests/cluster/test_fan_out.py`.
