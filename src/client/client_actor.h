@@ -37,6 +37,7 @@ class ClientActor final : public Actor {
   bool HasMovedOnFrom(const Whereabouts& earlier) const {
     return context_.pending_requests.HasMovedOnFrom(earlier);
   }
+  std::vector<Address> Servers() const { return context_.pending_requests.Servers(); }
   void SeekMap() { context_.pending_requests.SeekMap(); }
   Rank& rank() { return context_.rank; }
   PoolId pool() const { return context_.pending_requests.pool(); }

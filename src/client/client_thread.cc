@@ -90,7 +90,7 @@ void ClientThread::Disconnected(Instant now, const Address& peer) {
   logic_.Disconnected(now, peer);
   // One server's refusal may be that server's fault, so every address gets its chance.
   failed_.insert(peer);
-  NoteRejection(loop_.RefusalByMostOf(logic_.whereabouts().servers));
+  NoteRejection(loop_.RefusalByMostOf(logic_.Servers()));
   if (rejected_ && std::ranges::all_of(seeds_, [&](const Address& seed) { return failed_.contains(seed); })) {
     failed_.clear();
     logic_.CancelAll(StopReason::kUnavailable);

@@ -64,6 +64,10 @@ class PendingRequests {
   Whereabouts whereabouts() const { return {pool(), leaders_.servers(), used_}; }
   // Whether it has come to use the pool since it had those whereabouts.
   bool HasMovedOnFrom(const Whereabouts& earlier) const { return used_ != earlier.used; }
+  // Its pool's servers, or all that its addresses stand for while it has no pool.
+  std::vector<Address> Servers() const {
+    return pool() == PoolId{} ? pool_choice_.Addresses() : leaders_.servers();
+  }
   PoolChoice& pool_choice() { return pool_choice_; }
   // Before it has heard of any.
   void BelongTo(const Whereabouts& known);

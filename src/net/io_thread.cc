@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "net/clock.h"
 #include "net/handshake.h"
+#include "net/refusal.h"
 #include "net/seats.h"
 #include "wire/frame.h"
 #include "wire/pinned.h"
@@ -73,7 +74,7 @@ Task<void> IoThread::RunOutbound(LinkPtr link, std::function<void(const absl::St
     link->line->rights = Rights(Scope(), "", tokens.front());
   }
   const absl::Status dialled = co_await net::Dial(*link->stream, server, identity_);
-  if (dialled.ok()) link->line->pinned = PinnedAddresses(*link->stream, server);
+  if (dialled.ok() || IsRefusal(dialled)) link->line->pinned = PinnedAddresses(*link->stream, server);
   if (!link->line->pinned.empty()) link->resolved_at = Now();
   if (!absl::IsUnavailable(dialled)) answered(dialled);
   if (dialled.ok() && tune_ != nullptr) tune_(link->stream->socket());

@@ -42,6 +42,7 @@ class PoolChoice {
   bool Takes(Instant now, const std::string& from, wire::ShardMap map);
   // Whom to ask for the map now.
   std::vector<std::string> Poll(Instant now);
+  std::vector<std::string> Addresses() const { return canvass_.Addresses(); }
   Instant due() const { return ask_at_; }
 
   bool CannotTell(Instant now) const {

@@ -91,12 +91,11 @@ else:
     start_meta(2, own_etcd)
     node.send_signal(signal.SIGCONT)
 end = time.monotonic() + 45
-joined: list[str] = []
-while not joined and time.monotonic() < end:
+while not (joined := [each for each in (OWN, OTHER) if is_attached("n0", each)]) and time.monotonic() < end:
+    assert "long" in sys.argv or "restart this node" not in (folder / "log0").read_text(), (
+        "it was paused too late"
+    )
     time.sleep(0.5)
-    joined = [each for each in (OWN, OTHER) if is_attached("n0", each)]
-    if "restart this node" in (folder / "log0").read_text():  # It had joined the other pool before the pause.
-        joined = joined or [OTHER]
 print((folder / "log0").read_text(), *(status(each)["problems"] for each in (OWN, OTHER)), sep="\n")
 lost = missing(kvtarn.Client(OWN), objects) if OWN in joined else []
 strayed = "long" in sys.argv and joined != [OWN]
