@@ -12,4 +12,4 @@ A tester of that fix found the same with a name, one of whose four addresses was
 
 **Cost.** To a new client, a wrong token is "unavailable" while half of its addresses are dead or retired. That looks just like a neighbour beside a dead pool. The log has the refusal.
 
-**Test.** `test_a_neighbours_refusal_does_not_make_an_outage_a_rejection` in `tests/cluster/test_meant_pool.py`.
+**Test.** `test_a_neighbours_refusal_does_not_make_an_outage_a_rejection` in `tests/cluster/test_meant_pool.py`, and `tests/bugs/name_with_neighbour_rejects.py`.

@@ -9,6 +9,7 @@ pool is meant, or for 30 s. It must then join its own.
 """
 
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -82,10 +83,14 @@ elif "long" in sys.argv:
     for meta in metas:
         meta.send_signal(signal.SIGCONT)
 else:
+    os.sched_setscheduler(
+        0, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, os.sched_param(1)
+    )  # So as to be in time.
     node = start_node(0, OTHER, "2GiB")
     while peak_memory(node.pid) < 128 * MIB:  # It is taking up its memory for that pool.
         time.sleep(0.001)
     pause(node.pid)
+    os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
     stranger.kill()
     stranger.wait()
     start_meta(2, own_etcd)
