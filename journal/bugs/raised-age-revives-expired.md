@@ -6,7 +6,7 @@
 
 **Fix.** The swap that raises or removes an age notes the date before which all had expired. It never falls, and notebooks give it back after a restore.
 
-**Cost.** A removed age keeps its room in the record until a Clear of its prefix covers it, and lookups go on taking the lock for ages until it is forgotten.
+**Cost.** A removed age keeps its room in the record until a Clear covers its pattern, and lookups go on taking the lock for ages until it is forgotten.
 An age cannot be raised by a server that has just started and heard no other process.
 
 **Test.** `MaxAge.RaisingItBringsBackNothingThatHadExpired`.

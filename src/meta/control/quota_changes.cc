@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "base/key.h"
 #include "base/namespaces.h"
 #include "base/probe.h"
 #include "kvtarn/limits.h"
@@ -37,16 +38,6 @@ void ForgetOldRemovals(PoolRecord& record) {
     record.quota_changed_in.erase(std::ranges::min(removed).second);
 }
 
-// Whether a node may still have an object that only this entry keeps from being read.
-bool Binds(const std::string& pattern, const MaxAge& max_age, const PoolRecord& record) {
-  const auto clears_it = [&](const auto& prefix) {
-    return Covers(prefix.first, pattern) &&
-           record.eras.Before(max_age.changed_in, Raw(prefix.second.cleared_before));
-  };
-  return !max_age.removed() ||
-         (max_age.expired_before != Date{} && std::ranges::none_of(record.prefixes, clears_it));
-}
-
 void SetMaxAge(const std::string& pattern, Duration age, Date today, PoolRecord& next) {
   MaxAge& entry = next.max_ages[pattern];
   if (age > entry.age && !KVTARN_MUTANT("raised_age_revives"))
@@ -74,11 +65,26 @@ std::string ObjectionToAnother(const std::string& pattern, const PoolRecord& rec
     if (!is_taken_up && Binds(other, max_age, record)) bytes += SizeOf(other);
   }
   return bytes > kMaxQuotaBytes ? "the pool has no room for more quotas or greatest ages; remove some first, "
-                                  "and clear the prefixes whose greatest ages you have removed"
+                                  "and clear the patterns whose greatest ages you have removed"
                                 : "";
 }
 
 }  // namespace
+
+bool Binds(const std::string& pattern, const MaxAge& max_age, const PoolRecord& record) {
+  if (!max_age.removed()) return true;
+  if (max_age.expired_before == Date{}) return false;
+  const auto cleared_since = [&](const Generations& entry) {
+    return record.eras.Before(max_age.changed_in, Raw(entry.cleared_before));
+  };
+  if (!IsPrefixPattern(pattern)) {
+    const auto own = record.namespaces.find(HashNamespace(pattern));
+    if (own != record.namespaces.end() && cleared_since(own->second)) return false;
+  }
+  return std::ranges::none_of(record.prefixes, [&](const auto& prefix) {
+    return Covers(prefix.first, pattern) && cleared_since(prefix.second);
+  });
+}
 
 void QuotaChanges::Receive(const Address& from, const wire::SetQuota& request) {
   const auto max_age =

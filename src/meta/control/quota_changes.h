@@ -44,4 +44,8 @@ class QuotaChanges {
   Outbox& outbox_;
 };
 
+// Whether a node may still have an object that only this entry of `record` keeps from being read. If not, the
+// entry takes no room.
+bool Binds(const std::string& pattern, const MaxAge& max_age, const PoolRecord& record);
+
 }  // namespace kvtarn::meta
