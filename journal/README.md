@@ -193,3 +193,12 @@ If you read only three, read the first of each of the first three tables.
 - [A check of erasure in memory, and of routers](check-of-erasure-and-routers.md)
 - [An outside check of tails, KV events and SGLang's bursts](check-of-tails-and-bursts.md)
 - [Two parities and detours, checked from outside](two-parities-checked.md)
+
+## After 0.6.0
+
+- [The calendar goes by a vote, and holds what it doubts](calendar-by-vote.md)
+- [One rule says which pool a caller means](one-rule-for-the-pool.md)
+- [Reading evicts nothing](reading-evicts-nothing.md)
+- [One standing for a node](standing.md)
+- [The tests run what ships](tests-run-the-defaults.md)
+- [A rebuild that too few nodes have witnessed](unwitnessed-rebuilds.md)

@@ -483,3 +483,61 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A starting node joined no pool](starting-node-joins-nothing.md)
 - [A group's keeper greeted new ranks late](keeper-greets-late.md)
 - [An edit while a server started gave old state the new files' name](edit-while-starting.md)
+
+## After 0.6.0
+
+- [A Put's wait was added to its greatest age](age-counts-from-claim.md)
+- [A writer that avoided the empty nodes evicted from the full ones](avoiding-writer-evicts-beside-room.md)
+- [A bad drive dropped a copy whose twin was stuck](bad-drive-drops-needed-piece.md)
+- [A client remembered only 32 nodes that it could not reach](client-forgets-unreachable-nodes.md)
+- [Wrong state from vLLM's build for CPUs could reach the pool](cpu-state-only-warned-of.md)
+- [A crowd's relays evicted saved objects](crowds-evict.md)
+- [`kvtarn depart --within 9m` gave up after a second](depart-gave-up-at-once.md)
+- [A drain waited for a stuck node to take its replicas](drain-counts-stuck-node.md)
+- [Failed loads could deadlock vLLM for a model with local attention](failed-loads-deadlock.md)
+- [A healthy vLLM server died at its first request if its token's file was empty just then](first-request-needs-token-file.md)
+- [A node's old drive evicted beside its new ones](full-drive-evicts-beside-new-one.md)
+- [Full nodes evicted beside new ones that were over half of the pool](full-nodes-evict-beside-small-ones.md)
+- [In a full pool without SSDs, half of a crowd's restores timed out](full-pool-fails-crowd.md)
+- [A drain made the gate's yes false while it was reserved](gate-ignored-drain.md)
+- [Objects that were read every second were evicted while a holder was unheard](given-up-rack-loses-hot-objects.md)
+- [A glimpse of a link's rate made a sound network look congested](glimpse-taken-for-links-rate.md)
+- [Puts replaced objects whose holder another server heard](heard-holder-replaced.md)
+- [In a pool of over 32 nodes, a fifth with room did not stop evictions](large-pool-ignores-new-fifth.md)
+- [Witnesses that took over 12 s did not stop a Remove from being undone](late-witnesses-undo-remove.md)
+- [Behind LMCache, a request for one image was answered from the state of another](lmcache-31-bits-of-image.md)
+- [Behind LMCache, a reused request id got another prompt's keys](lmcache-reused-request-id.md)
+- [Beside vLLM 0.32's offloading, one prompt's state was saved under another's keys](load-overwrites-offloading.md)
+- [A node that was loading its memory blamed its address](loading-node-blames-address.md)
+- [Lookups named a stuck node's piece, and hid its repaired copy](lookup-hides-repaired-piece.md)
+- [An overloaded metadata server shed heartbeats, and called sound nodes absent](lookups-make-nodes-absent.md)
+- [A greatest age was confirmed past servers that still answered](max-age-skips-fence.md)
+- [A node that was turned away rewrote its kept memory](mismatch-rewrites-memory.md)
+- [Near copies were charged to the engine's container](near-copies-charged-to-engine.md)
+- [Restores evicted saved objects for their near copies](near-reads-evict.md)
+- [A running node never learned of a quota](nodes-never-hear-of-quota.md)
+- [One wrong clock set the pool's time](one-clock-sets-calendar.md)
+- [An outage raised `Rejected`](outage-raises-rejected.md)
+- [A client's repeated pauses added up to congestion](pauses-add-up-to-congestion.md)
+- [With a multimodal model, no server could load what a `kv_producer` saved](producer-shares-nothing.md)
+- [A quota charged one left-over piece as a whole object](quota-charges-fragments.md)
+- [Raising a greatest age brought back what had expired](raised-age-revives-expired.md)
+- [A read-only token could read and forge others' near copies](read-only-token-sees-near-copies.md)
+- [Removed ages of single namespaces filled the record](removed-ages-fill-record.md)
+- [Repair read from a slow node that it could do without](repair-stays-with-slow-source.md)
+- [An address that was written three times chose another pool](repeated-address-picks-pool.md)
+- [The chart's drain never began under two of the autoscalers that it named](scale-down-never-drained.md)
+- [One small request with no token took gigabytes in `kvtarn.serve`](serve-took-all-memory.md)
+- [SGLang could take old weights from its daemon under a new revision](sglang-weight-daemon.md)
+- [After one stall, the pool kept a slow etcd from answering](slow-etcd-never-recovers.md)
+- [A client went back to nodes that passed only its small packets](small-packets-fool-prober.md)
+- [Under systemd, no stop hook could read the token](stop-hooks-had-no-token.md)
+- [A key on stuck nodes existed for every writer, and no reader could get it](stuck-key-exists.md)
+- [Two stuck nodes passed each other's trials](stuck-pair-vouches-for-itself.md)
+- [A trial waited behind its examiner's hung write](trial-waits-behind-hung-write.md)
+- [With `trust_engine`, a restart of LMCache gave old state the edited files' name](trusted-engine-outlives-edit.md)
+- [Two reports of loss that had no cause](unexplained-losses.md)
+- [Packed bytes that did not unpack kept their key](unpackable-object-stays.md)
+- [A member whose bar was never saved gave its earlier bytes](unsaved-bar-revives-member.md)
+- [vLLM died when the pool began to refuse its token](withdrawn-token-kills-vllm.md)
+- [A start under a wrong name, or with another node's folder, had the SSD erased](wrong-name-erases-ssd.md)
