@@ -94,6 +94,9 @@ class SocketCarrier::Visit final : private FrameReader::Listener {
     }
     if (channel_.narrow()) {
       header_bytes_ += kEmptyHeaderBytes + bytes;
+      // A probe's filler is as cheap as payload. Or a crowd's probes would keep their token in debt, and
+      // fail.
+      for (const wire::Read& read : frame.reads()) header_bytes_ -= read.probe().size();
       // Flows keep their requests, and in memory an unknown field takes thirty times its size in the frame.
       frame.DiscardUnknownFields();
       channel_.rights->VoidFalsePasses(frame, tokens);
