@@ -15,10 +15,11 @@ The gate runs in another process. It gets `away` from the leaders, and takes fai
 | Once the node is stuck | No. A node that only cannot receive serves every read, so its key would have two winners. |
 | On clients' reports | No. One client that is cut off would destroy what all others read. |
 | Hide it from lookups too | No. A reader behind the same switch can still get it, and a wrong verdict would become a miss. |
-| **Once it is stuck, and its failed trials did not get as far as the write** | Built. The write's request is a small packet, so the node learns this by itself. |
+| Once it is stuck, and its failed trials did not get as far as the write | Built first, and wrong: [trials say nothing of clients](bugs/readable-object-replaced.md). |
+| **That, for a grace period, and if it has failed the very writer too** | Built. The write's request is a small packet, so the node learns how far a trial got by itself. |
 
-If half of the nodes fail, the examiners may be at fault, as when two racks lose each other. Reports from all clients would then condemn both sides.
-So the second witness is the very writer that claims the key. Nothing is repaired in that state: under heavy loss the whole pool would be copied onto the few that happen to pass.
+If half of the nodes fail, the examiners may be at fault, as when two racks lose each other. Each side's writers would then destroy what the other side reads,
+so no key is freed. Nothing is repaired in that state: under heavy loss the whole pool would be copied onto the few that happen to pass.
 
 ## Whom a node must satisfy
 
@@ -37,5 +38,6 @@ since a neighbour that is busy with hopeless trials is late, and lateness slows 
 ## What is left
 
 - Until a node has failed a trial, one pass satisfies the gate. So for the first seconds of a fault, a pair can get a yes if each happens to examine the other.
+- After 12 s of a split, a writer on the larger side can replace an object that the smaller side's clients read. A node would have to know that its payload arrives, and readers acknowledge only what was lent.
 - If most nodes lie behind the bad switch, the others are the ones that are called stuck.
 - At 20% loss, sound nodes are called stuck. An examiner now waits as long as bytes come, but that did not help: `tests/bugs/lossy_links_called_stuck.py` still names three of seven. At 10%, on one link or on all, it names none.

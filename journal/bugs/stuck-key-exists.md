@@ -6,7 +6,7 @@
 
 **Cause.** A Put asked only whether the holders sent heartbeats.
 
-**Fix.** By [one standing](../standing.md), a stuck node holds no key, unless its trials show that it still sends. If half of the nodes fail their trials, it takes the writer's word as well. That word alone frees nothing, so a key still exists for a client that alone is cut off from its holders.
+**Fix.** By [one standing](../standing.md), a node that has been stuck for a grace period holds no key against a writer that it has failed too, unless its trials show that it still sends. The writer's word alone frees nothing, so a key still exists for a client that alone is cut off from its holders.
 
 **Cost.** A client behind the same switch as the holders could have read the object that is replaced. Heartbeats have a new field.
 

@@ -50,16 +50,18 @@ class StuckNodes {
     CheckReads();
     world_.RunFor(dice_.Between(0s, 2 * world_.settings.timing.grace));
     CheckReads();
+    world_.RunFor(world_.settings.timing.grace);
     for (const Item& item : items_) {
-      if (!Reads(item) && world_.Put(writer(), item) == PutResult::kExists && !Reads(item))
+      if (!Reads(item) && world_.Put(reader(), item) == PutResult::kExists && !Reads(item))
         dice_.Fail("exists", "key ", item.key.key.high, " can be neither read nor put");
     }
   }
 
  private:
   ClientHost& writer() { return world_.clients.front(); }
+  ClientHost& reader() { return world_.clients.back(); }
   bool IsBad(const Process* process) const { return std::ranges::count(bad_, process) > 0; }
-  bool Reads(const Item& item) { return world_.Get(world_.clients.back(), item) == StopReason::kNone; }
+  bool Reads(const Item& item) { return world_.Get(reader(), item) == StopReason::kNone; }
 
   NodeHost& SoundNode() {
     for (;;) {

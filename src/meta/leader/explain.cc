@@ -24,7 +24,7 @@ std::string SummariseRecord(const Leader& leader, const Record& record) {
   }
   const uint32_t holders = CountPieces(record, [&](const Replica& replica) {
     const Standing standing = leader.sessions.StandingOf(replica);
-    return standing.visible() && standing.key != Standing::Key::kFree;
+    return standing.visible() && standing.key != Standing::Key::kInDoubt;
   });
   if (object.has_parity()) {
     const std::string pieces = absl::StrFormat("It takes any %d of its %d pieces to read it",

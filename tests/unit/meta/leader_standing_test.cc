@@ -39,30 +39,53 @@ TEST_F(LeaderStandingTest, AStuckNodeIsReadLast) {
 
 TEST_F(LeaderStandingTest, AKeyIsFreeOnlyIfNoHolderCanSend) {
   PutOnTwoOf({"c", "d", "e"});
-  Stick("a");
+  unreachable_ = {"a", "b"};
+  Stick("a", timing_.grace + 1s);
   EXPECT_EQ(Claim(1, 1).outcome(), ClaimAnswer::EXISTS);
   nodes_["b"].still_sends = true;
-  Stick("b");
+  Stick("b", timing_.grace + 1s);
   EXPECT_EQ(Claim(1, 1).outcome(), ClaimAnswer::EXISTS);
   nodes_["b"].still_sends = false;
   Pass(timing_.node_heartbeat);
   EXPECT_EQ(Publish(Write(Claim(1, 1))).value().outcome(), wire::PublishAnswer::STORED);
 }
 
-TEST_F(LeaderStandingTest, WhenHalfFailTheirTrialsPutsGoToTheRestAndAWritersWordDecidesAKey) {
-  PutOnTwoOf({"c", "d"});
+TEST_F(LeaderStandingTest, AKeyIsFreeOnlyAfterAGracePeriodAndOnItsWritersWord) {
+  PutOnTwoOf({"c", "d", "e"});
   unreachable_ = {"a", "b"};
   EXPECT_EQ(Claim(1, 1).outcome(), ClaimAnswer::EXISTS) << "a writer's word alone frees nothing";
+  Stick("a", 0s);
+  Stick("b", timing_.grace - 1s);
+  EXPECT_EQ(Claim(1, 1).outcome(), ClaimAnswer::EXISTS) << "the fault may be over";
+  Pass(2s);
   unreachable_.clear();
+  EXPECT_EQ(Claim(1, 1).outcome(), ClaimAnswer::EXISTS) << "clients may still read it";
+  unreachable_ = {"a", "b"};
+  EXPECT_EQ(Publish(Write(Claim(1, 1))).value().outcome(), wire::PublishAnswer::STORED);
+}
+
+TEST_F(LeaderStandingTest, StuckNodesTakeThePutsOfAWriterThatHasLostTheOthers) {
+  AddNodes({"a", "b", "c", "d", "e"});
+  Stick("a", 0s);
+  Stick("b", timing_.grace + 1s);
+  unreachable_ = {"c"};
+  Put(1);
+  EXPECT_THAT(Readable(1), testing::ElementsAre("d", "e"));
+  unreachable_ = {"c", "d", "e"};
+  Put(2);
+  EXPECT_THAT(Readable(2), testing::ElementsAre("a", "b"));
+}
+
+TEST_F(LeaderStandingTest, WhenHalfFailTheirTrialsPutsGoToTheRestAndNoKeyIsFree) {
+  PutOnTwoOf({"c", "d"});
   Stick("a", 0s);
   Stick("b", 2 * timing_.grace);
   for (uint64_t key = 2; key < 12; ++key) {
     Put(key);
     EXPECT_THAT(Readable(key), testing::ElementsAre("c", "d"));
   }
-  EXPECT_EQ(Claim(1, 1).outcome(), ClaimAnswer::EXISTS) << "the examiners may be at fault";
   unreachable_ = {"a", "b"};
-  EXPECT_EQ(Publish(Write(Claim(1, 1))).value().outcome(), wire::PublishAnswer::STORED);
+  EXPECT_EQ(Claim(1, 1).outcome(), ClaimAnswer::EXISTS) << "the other half has its readers";
 }
 
 TEST_F(LeaderStandingTest, ABadDriveKeepsWhatOnlyAStuckNodeHasToo) {

@@ -30,7 +30,7 @@ struct alignas(64) Node : private Health {
 
   // Without a holding, it is that of a replica which the node might be given.
   Standing standing(const Holding& holding = {}) const { return StandingOf(*this, holding); }
-  bool takes_replicas() const { return standing().write != Standing::Write::kNever; }
+  bool takes_replicas() const { return standing().write <= Standing::Write::kIfNeeded; }
 
   // These are for talking to it, and for following the operator's orders.
   using Health::draining;

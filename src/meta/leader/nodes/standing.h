@@ -76,7 +76,12 @@ struct Standing {
     kLastResort,  // Only for what cannot be had elsewhere, and not often.
     kNone,
   };
-  enum class Write : uint8_t { kGladly, kIfNeeded, kNever };
+  enum class Write : uint8_t {
+    kGladly,
+    kIfNeeded,
+    kLastResort,  // Only for a writer that has lost the others, and so may be on its side of a split.
+    kNever,
+  };
 
   bool visible() const { return read != Read::kHidden; }
 
@@ -130,8 +135,9 @@ inline Standing StandingOf(const Health& node, const Holding& replica) {
     standing.source = Standing::Source::kLastResort;
   }
 
-  if (visible && failing && !node.still_sends && !KVTARN_MUTANT("stuck_node_holds_key")) {
-    standing.key = stuck ? Standing::Key::kFree : Standing::Key::kInDoubt;
+  // Trials show only what other nodes get from it. Clients may still read it, and a short fault may be over.
+  if (visible && long_stuck && !node.still_sends && !KVTARN_MUTANT("stuck_node_holds_key")) {
+    standing.key = Standing::Key::kInDoubt;
   } else if (standing.answers) {
     standing.key = Standing::Key::kHeld;
   } else if (visible ? !KVTARN_MUTANT("broken_connection_replaces")
@@ -145,8 +151,11 @@ inline Standing StandingOf(const Health& node, const Holding& replica) {
   standing.leaving = node.draining || (replica.on_ssd && node.drive_in_doubt);
   standing.away = !in_service;
 
-  if (stays && !stuck)
-    standing.write = failing || node.slow ? Standing::Write::kIfNeeded : Standing::Write::kGladly;
+  if (stays) {
+    standing.write = stuck                  ? Standing::Write::kLastResort
+                     : failing || node.slow ? Standing::Write::kIfNeeded
+                                            : Standing::Write::kGladly;
+  }
   standing.relays = stays && !node.slow && (!failing || KVTARN_MUTANT("stuck_node_relays"));
   standing.may_take_later = (node.present() || (!node.gone() && !KVTARN_MUTANT("absent_node_is_no_node"))) &&
                             !node.draining && !node.retired &&

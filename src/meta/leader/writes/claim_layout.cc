@@ -162,15 +162,17 @@ std::optional<Placement::Layout> Claims::Place(const Writer& writer, GroupId gro
     };
     return suits(node) && std::ranges::none_of(writer.unreachable_nodes, beside);
   };
-  const auto among = [&](Placement::Filter nodes) {
+  const auto among = [&](Placement::Filter nodes, Standing::Write worst = Standing::Write::kIfNeeded) {
     return leadership_.shared_state().placement.Place(
         group, writer.wanted.size_bytes, writer.replicas,
-        [&](NodeId node) { return nodes(node) && admits(node); }, writer.parities, writer.own_node);
+        [&](NodeId node) { return nodes(node) && admits(node); }, writer.parities, writer.own_node, worst);
   };
   std::optional<Placement::Layout> layout;
   if (!writer.unreachable_nodes.empty() && !KVTARN_MUTANT("unreachable_rack_used"))
     layout = among(in_sound_rack);
-  return layout ? layout : among(suits);
+  if (!layout) layout = among(suits);
+  if (!layout && !writer.unreachable_nodes.empty()) layout = among(suits, Standing::Write::kLastResort);
+  return layout;
 }
 
 }  // namespace kvtarn::meta

@@ -16,7 +16,7 @@ enum class Occupancy {
   kUnreadable,  // It is a fragment, or is held, or too many of its holders are away or stuck.
 };
 
-// The writer says that those nodes are `out_of_reach`. That counts only against one whose trials fail too.
+// The writer says that those nodes are `out_of_reach`. That counts only against one that has long been stuck.
 Occupancy OccupancyOf(const Leadership& leadership, const Sessions& sessions, const Record& record,
                       std::span<const NodeId> out_of_reach);
 

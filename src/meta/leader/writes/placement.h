@@ -53,7 +53,8 @@ class Placement {
   // not outlive the loss of any one rack, or of a node for each parity. Zero `parities` are the pool's.
   // The `writers_node` takes a piece if it is in the group, and that piece then crosses no link.
   std::optional<Layout> Place(GroupId group, uint32_t size_bytes, uint32_t copies, Filter suits,
-                              uint32_t parities = 0, std::optional<NodeId> writers_node = {});
+                              uint32_t parities = 0, std::optional<NodeId> writers_node = {},
+                              Standing::Write worst = Standing::Write::kIfNeeded);
 
   // One more node for an object, other than its `holders` and, if there is one, in a rack that none of them
   // is in, or else in one that it would still outlive. Any node with room comes before a full one of the
@@ -102,7 +103,8 @@ class Placement {
   void Rank(GroupId group, size_t candidates, Ranking& ranking) const;
   // Calls `attempt` with ever more nodes to choose from, until it succeeds.
   bool Widen(GroupId group, bool lone_copy, Filter suits,
-             absl::FunctionRef<bool(const Ranking&, Filter)> attempt);
+             absl::FunctionRef<bool(const Ranking&, Filter)> attempt,
+             Standing::Write worst = Standing::Write::kIfNeeded);
   NodeList Gather(const Ranking& ranking, size_t width, size_t places, Filter accepts,
                   size_t per_rack = 1) const;
   NodeList AnyWithRoom(GroupId group, Filter accepts) const;
