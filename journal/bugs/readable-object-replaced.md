@@ -8,7 +8,7 @@ In the fault pools, a rack that was split off for 6 to 10 s lost its objects to 
 **Cause.** Trials alone freed a key after 3 s, though they show only what other nodes get. With the writer's word they freed it at once. Both outlast the fault.
 
 **Fix.** It takes both, and the node must have been stuck for the grace period, which is when its replicas stop counting.
-A client now remembers a node on which a read has died, as it did for a write, so that the Put which follows can say so.
+A client now remembers a node that has been silent to a read for 1.5 s, as it did for a write, so that the Put which follows can say so.
 
 **Cost.** An unreadable key "exists" for 12 s, and after that for a writer that has not yet tried those nodes. It exists for as long as half of the nodes are stuck.
 
