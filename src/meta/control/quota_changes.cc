@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "base/key.h"
 #include "base/namespaces.h"
 #include "base/probe.h"
 #include "kvtarn/limits.h"
@@ -39,12 +40,16 @@ void ForgetOldRemovals(PoolRecord& record) {
 
 // Whether a node may still have an object that only this entry keeps from being read.
 bool Binds(const std::string& pattern, const MaxAge& max_age, const PoolRecord& record) {
-  const auto clears_it = [&](const auto& prefix) {
-    return Covers(prefix.first, pattern) &&
-           record.eras.Before(max_age.changed_in, Raw(prefix.second.cleared_before));
+  if (!max_age.removed()) return true;
+  const auto is_later = [&](const Generations& clear) {
+    return record.eras.Before(max_age.changed_in, Raw(clear.cleared_before));
   };
-  return !max_age.removed() ||
-         (max_age.expired_before != Date{} && std::ranges::none_of(record.prefixes, clears_it));
+  const auto clears_it = [&](const auto& prefix) {
+    return Covers(prefix.first, pattern) && is_later(prefix.second);
+  };
+  const auto single = record.namespaces.find(HashNamespace(pattern));
+  if (!pattern.ends_with('*') && single != record.namespaces.end() && is_later(single->second)) return false;
+  return max_age.expired_before != Date{} && std::ranges::none_of(record.prefixes, clears_it);
 }
 
 void SetMaxAge(const std::string& pattern, Duration age, Date today, PoolRecord& next) {
@@ -74,7 +79,7 @@ std::string ObjectionToAnother(const std::string& pattern, const PoolRecord& rec
     if (!is_taken_up && Binds(other, max_age, record)) bytes += SizeOf(other);
   }
   return bytes > kMaxQuotaBytes ? "the pool has no room for more quotas or greatest ages; remove some first, "
-                                  "and clear the prefixes whose greatest ages you have removed"
+                                  "and clear the patterns whose greatest ages you have removed"
                                 : "";
 }
 
