@@ -39,3 +39,5 @@ So after a jump, what may be too old waits until other clocks agree, or for 1.75
 - A hypervisor pauses every server, and none of their clocks counts it. One that is paused alone is replaced within a second, and hears of the time from any peer.
 
 The doubt is not stored. If all servers restart twice while most clocks are behind the floor, the second start forgets it.
+
+Testers then found three ways in which a minority of clocks still decided: [wrong-lead-is-stored](bugs/wrong-lead-is-stored.md) and [first-machine-sets-calendar](bugs/first-machine-sets-calendar.md).

@@ -172,6 +172,11 @@ std::vector<std::string> Problems(const Survey& survey) {
        "run `etcdctl alarm disarm`.");
   name(Naming(survey.meta, NeedsDetours),
        "out of reach of some machines, which go through another metadata server. Check the network.");
+  if (std::ranges::any_of(survey.meta, [](const auto& m) { return Reports(m, "awaits_witnesses"); })) {
+    problems.emplace_back(
+        "All metadata servers have restarted, so older objects are unavailable until half of the nodes have "
+        "reported. Start the absent nodes, or run `kvtarn retire NODE --dead` for those that are gone.");
+  }
   if (survey.hold != 0) {
     problems.push_back(
         absl::StrCat("etcd may have lost writes, so what was stored before then is held, and misses: ",

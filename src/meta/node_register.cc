@@ -10,10 +10,10 @@ constexpr size_t kMostCalls = 64;
 
 }  // namespace
 
-void NodeRegister::Tick(Instant now) {
+void NodeRegister::Tick(Instant now, bool may_add) {
   Recall();
   if (calls_ > 0) return;
-  now >= next_read_ ? Read(now) : WriteChanges();
+  now >= next_read_ ? Read(now) : WriteChanges(may_add);
 }
 
 void NodeRegister::Read(Instant now) {
@@ -45,12 +45,12 @@ void NodeRegister::Recall() {
   for (const auto& [name, rack] : std::exchange(news_, {})) fleet_.Recall(name, rack);
 }
 
-void NodeRegister::WriteChanges() {
+void NodeRegister::WriteChanges(bool may_add) {
   for (uint32_t i = 0; i < fleet_.size() && calls_ < kMostCalls; ++i) {
     const Node& node = fleet_[NodeId{i}];
     if (!node.present() || node.retired) continue;
     const auto archived = archived_->find(node.name);
-    if (archived == archived_->end() || archived->second != node.rack) Write(node.name, node.rack);
+    if (archived == archived_->end() ? may_add : archived->second != node.rack) Write(node.name, node.rack);
   }
   for (const auto& [name, rack] : *archived_) {
     const std::optional<NodeId> id = fleet_.Find(name);

@@ -15,24 +15,25 @@ namespace kvtarn::meta {
 
 class NodeRegister {
  public:
+  using Entries = absl::btree_map<std::string, std::string>;  // Each node's rack, by its name.
+
   // No call to `archive` may end after this object has been destroyed.
   NodeRegister(Archive& archive, std::string prefix, Fleet& fleet)
       : archive_(archive), prefix_(std::move(prefix)), fleet_(fleet) {}
 
-  // Call it at each of the fleet's ticks.
-  void Tick(Instant now);
-  // How many nodes the archive lists, once that has been read.
-  std::optional<size_t> listed() const { return archived_ ? std::optional(archived_->size()) : std::nullopt; }
+  // Call it at each of the fleet's ticks. While the listed nodes are awaited as witnesses
+  // (control/witnesses.h), no other may be added.
+  void Tick(Instant now, bool may_add);
+  // Null until the archive has been read.
+  const Entries* listed() const { return archived_ ? &*archived_ : nullptr; }
   // The nodes that a version without orders had noted as draining, if they have just been read.
   std::vector<std::string> TakeEarlierDrains() { return std::exchange(earlier_drains_, {}); }
 
  private:
-  using Entries = absl::btree_map<std::string, std::string>;  // Each node's rack, by its name.
-
   void Read(Instant now);
   void Take(const std::vector<std::string>& values);
   void Recall();
-  void WriteChanges();
+  void WriteChanges(bool may_add);
   void Write(const std::string& name, std::optional<std::string> rack);
 
   Archive& archive_;

@@ -174,12 +174,13 @@ void Replicator::PlanMark(Instant now, PoolRecord& next) {
 
 // It goes with any other swap. Only one server makes a swap for it alone.
 void Replicator::PlanCalendar(Instant now, PoolRecord& next) const {
-  const std::optional<StoredCalendar> latest = calendar_.ToStore(now);
+  Duration longest{};
+  for (const auto& [pattern, each] : next.max_ages)
+    longest = std::max(longest, each.removed() ? 0s : each.age);
+  const std::optional<StoredCalendar> latest = calendar_.ToStore(now, next.calendar, longest);
   if (!copies_ || !latest || latest->floor < next.calendar.floor) return;
-  const bool has_ages =
-      std::ranges::any_of(next.max_ages, [](const auto& entry) { return !entry.second.removed(); });
   const bool is_due =
-      next.shards.front().leader == self() && Calendar::IsOutdated(next.calendar, *latest, has_ages);
+      next.shards.front().leader == self() && Calendar::IsOutdated(next.calendar, *latest, longest > 0s);
   if (is_due || next != record()) next.calendar = *latest;
 }
 

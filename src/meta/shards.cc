@@ -167,7 +167,7 @@ void Shards::Tick(Instant now) {
     server_->placement.Forget(node);
     for (Lane& lane : *lanes_) lane.NoteLoss(node);
   }
-  if (node_register_) node_register_->Tick(now);
+  if (node_register_) node_register_->Tick(now, !server_->fleet.awaits_notebooks() && !AwaitsWitnesses());
   server_->stragglers.Tick(now);
   for (Lane& lane : *lanes_) lane.WakeAll();
 }
@@ -197,7 +197,14 @@ std::vector<std::string> Shards::TakeEarlierDrains() {
   return node_register_ ? node_register_->TakeEarlierDrains() : std::vector<std::string>();
 }
 
-std::optional<size_t> Shards::ListedNodes() const { return node_register_ ? node_register_->listed() : 0; }
+const NodeRegister::Entries* Shards::ListedNodes() const {
+  static const NodeRegister::Entries kNone;
+  return node_register_ ? node_register_->listed() : &kNone;
+}
+
+void Shards::NoteWitnessed() { server_->unwitnessed_before = {}; }
+
+bool Shards::AwaitsWitnesses() const { return server_->unwitnessed_before != Epoch{}; }
 
 bool Shards::Rebuilds(ShardId shard) const {
   const Leader* leader = Raw(shard) < indexes_.size() ? lanes_->Of(shard).Find(shard) : nullptr;

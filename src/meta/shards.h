@@ -79,8 +79,11 @@ class Shards : public Replicated {
   Fleet& fleet();
   // Whether this server leads the shard, if there is one, and is rebuilding it.
   bool Rebuilds(ShardId shard) const;
-  std::vector<std::string> TakeEarlierDrains();  // As in NodeRegister.
-  std::optional<size_t> ListedNodes() const;     // Likewise.
+  std::vector<std::string> TakeEarlierDrains();                          // As in NodeRegister.
+  const absl::btree_map<std::string, std::string>* ListedNodes() const;  // Likewise.
+  // This server has checked enough nodes, so it holds no object for want of them, whatever the record says.
+  void NoteWitnessed();
+  bool AwaitsWitnesses() const;
   // The restart gate is about to let these servers go, at any time up to `until`.
   void NoteLeave(const wire::Leave& leave, Instant until);
   // Adds the nodes and the counters, and completes those entries of `leads` that the caller has made.

@@ -142,10 +142,34 @@ bool Witnesses::Admits(Instant now, const std::string& node, const wire::Invento
 void Witnesses::CountTowardsHalf(Instant now) {
   if (counted_at_ == kNever) return;
   awaited_half_for_ += std::min<Duration>(now - std::exchange(counted_at_, now), timing_.node_heartbeat);
-  if (has_half_) return;
-  has_half_ = (listed_nodes_ && 2 * checked_nodes_.size() >= *listed_nodes_) ||
-              KVTARN_MUTANT("rebuild_awaits_no_half");
+  if (has_half_ || listed_nodes_ == nullptr) return;
+  if (std::exchange(checked_at_tally_, checked_nodes_.size()) == checked_nodes_.size() && now < next_tally_)
+    return;
+  next_tally_ = now + timing_.node_heartbeat;
+  has_half_ = AreEnoughChecked() || KVTARN_MUTANT("rebuild_awaits_no_half");
   if (has_half_) checked_nodes_ = {};
+}
+
+// A node that etcd does not list may be new, and so know nothing.
+bool Witnesses::AreEnoughChecked() const {
+  size_t checked = 0;
+  size_t silent = 0;
+  absl::flat_hash_set<std::string_view> silent_racks;
+  for (const auto& [name, rack] : *listed_nodes_) {
+    if (record_.orders.contains(name)) continue;
+    if (checked_nodes_.contains(std::hash<std::string>()(name))) {
+      ++checked;
+    } else {
+      ++silent;
+      silent_racks.insert(rack);
+    }
+  }
+  if (checked >= silent) return true;
+  const auto is_elsewhere = [&](const auto& node) {
+    return !silent_racks.contains(node.second) && !record_.orders.contains(node.first);
+  };
+  return awaited_half_for_ >= timing_.grace && silent_racks.size() == 1 && !silent_racks.contains("") &&
+         std::ranges::any_of(*listed_nodes_, is_elsewhere);
 }
 
 // A node that is slow to send its facts has shown their version all the same. That alone cannot say which
@@ -198,7 +222,7 @@ void Witnesses::PlanUnwitnessed(PoolRecord& next) const {
   const Epoch emptied = AllEmptiedBy(next);
   if (emptied > std::max(AllEmptiedBy(record_), kNeverEmptied) && !KVTARN_MUTANT("unwitnessed_object_shown"))
     next.unwitnessed_before = emptied;
-  if (has_half_ && AllAccountedFor()) next.unwitnessed_before = {};
+  if (HasHalf()) next.unwitnessed_before = {};
 }
 
 void Witnesses::Plan(PoolRecord& next) const {

@@ -35,9 +35,13 @@ class Witnesses {
   bool Admits(Instant now, const std::string& node, const wire::Inventory& page, bool rebuilding);
   // After this server's start, a rebuild also waits for the notebooks of half of the nodes that etcd lists,
   // for a grace period at most. Only a notebook shows that all of etcd's disks are older copies. So
-  // if it goes on without them, older objects miss until they have been checked.
+  // if it goes on without them, older objects are unavailable until they have been checked. Nodes that have
+  // been told to leave do not count, and after that period the nodes of all racks but one will do.
   bool AwaitsHalf() const { return awaits_half_; }
-  void NoteListedNodes(size_t count) { listed_nodes_ = count; }
+  // They have been checked, and have shown no loss.
+  bool HasHalf() const { return has_half_ && AllAccountedFor(); }
+  // Each one's rack, by its name. It must last until the next Poll.
+  void NoteListedNodes(const absl::btree_map<std::string, std::string>* racks) { listed_nodes_ = racks; }
 
   // etcd answers, and has had no lapse lately. So a node that is silent by now was not cut off by one.
   void ForgetSilentNodes(Instant now);
@@ -73,6 +77,7 @@ class Witnesses {
   bool AwaitsFacts() const;
   bool AllAccountedFor() const { return newest_missing() == 0 && !AwaitsFacts() && !past_eras_.asking(); }
   void CountTowardsHalf(Instant now);
+  bool AreEnoughChecked() const;
   void AskForFacts(Instant now, const Address& from, const wire::Notebook& notebook);
   void BringUpToDate(Instant now, const Address& from, const wire::Notebook& notebook);
   wire::NotebookAnswer& Answer(const Address& to, const wire::Notebook& notebook);
@@ -92,9 +97,11 @@ class Witnesses {
   Instant listened_by_ = kNever;
   bool has_half_ = false;
   bool awaits_half_ = true;
-  std::optional<size_t> listed_nodes_;
+  const absl::btree_map<std::string, std::string>* listed_nodes_ = nullptr;
   // By the hash of a node's name. It offers no page, and so has no session, before its notebooks are checked.
   absl::flat_hash_set<size_t> checked_nodes_;
+  size_t checked_at_tally_ = 0;
+  Instant next_tally_ = Instant::min();
   Duration awaited_half_for_{};
   Instant counted_at_ = kNever;
   Instant facts_paced_until_{};  // Until when sending them would last, at their allowed rate.

@@ -126,9 +126,10 @@ void Leadership::LogName(NamespaceId id) {
   if (!name.empty() && index_.records().spaces().Has(id)) Commit(SetName{id, std::string(name)});
 }
 
+// While it is unwitnessed, too few clocks have voted for it to be freed by them.
 bool Leadership::IsExpired(const Object& object) const {
   return namespaces().AgeLimitOf(object.key.name_space).HasExpired(object, today()) &&
-         !KVTARN_MUTANT("max_age_ignored");
+         !IsUnwitnessed(object.epoch) && !KVTARN_MUTANT("max_age_ignored");
 }
 
 // A writer, or whoever waited for it, gets a moment in which to look the object up. A rebuilt index does not

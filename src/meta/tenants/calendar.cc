@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kBoundlessDoubt = 8 * 365 * 24h;
 // A lead of less than this is not stored, and shows no clock to be wrong.
 constexpr Duration kLeastLead = 1s;
-// Nor is a greater lead than this. Such clocks were never set, and soon will be.
-constexpr Duration kMostLead = 30 * 24h;
 constexpr Duration kLeastJump = 2ms;
 // About a hundred times what it takes to count one.
 constexpr Duration kPausePerClock = 10us;
@@ -55,7 +53,7 @@ void Calendar::Hear(const wire::Heartbeat& heartbeat) {
                 Date{heartbeat.wall_clock()}});
 }
 
-void Calendar::Advance(Instant now, const StoredCalendar& stored, bool leads, bool has_been_dated) {
+void Calendar::Advance(Instant now, const StoredCalendar& stored, bool may_set, bool has_been_dated) {
   const size_t known = clocks_.size();
   clocks_.Stamp(now);
   is_set_ |= has_been_dated;
@@ -66,7 +64,7 @@ void Calendar::Advance(Instant now, const StoredCalendar& stored, bool leads, bo
     const Duration pause = kPausePerClock * static_cast<int64_t>(clocks_.size());
     next_count_ = now + (is_set_ && !settling_ ? std::max<Duration>(pause, timing_.copy_heartbeat) : pause);
   }
-  if (leads && clocks_.has_node() && !listening_since_) listening_since_ = now;
+  if (may_set && clocks_.has_node() && !listening_since_) listening_since_ = now;
   is_set_ |= listening_since_ && now - *listening_since_ >= kListens;
   if (KVTARN_MUTANT("one_clock_moves_calendar")) lead_ = std::max(lead_, wall_lead_);
 }
@@ -86,7 +84,6 @@ void Calendar::Guess(Instant now, const StoredCalendar& given) {
     upper_ = floor + kBoundlessDoubt;
   }
   settling_ = false;
-  ahead_of_clocks_ = stored.lead;
   upper_at_start_ = upper_;
   noted_doubt_ = upper_ - lead_;
   // The objects from before may have later dates than the floor, and than this calendar.
@@ -109,15 +106,21 @@ void Calendar::TakeFromPeer(Instant now, const wire::Dates& dates) {
 void Calendar::FollowVote(Instant now) {
   const WallClocks::Vote vote = clocks_.Count(now, wall_lead_).value();
   if (vote.machines > 1) lead_ = std::max(lead_, std::min(vote.lower, vote.servers));
-  ahead_of_clocks_ = lead_ - std::max(wall_lead_, vote.upper);
+  // The machines that are left may be the wrong ones. But while most are, one of them is right.
+  most_machines_ = std::max(most_machines_, vote.machines);
+  ahead_of_clocks_ =
+      lead_ - std::max(wall_lead_, vote.machines == most_machines_ ? vote.upper : vote.furthest);
+  if (2 * vote.machines <= most_machines_) ahead_of_clocks_.reset();
   settling_ = settling_ && now < settled_by_ && wall_lead_ > lead_ + kLeastJump;
-  const bool boundless = upper_at_start_ - lead_ > kBoundlessDoubt / 2;
+  const bool boundless = HasBoundlessDoubt();
   if (boundless && vote.upper < lead_ - kLeastLead) return;
   if (boundless) upper_at_start_ = lead_;
   // While the servers run, the nodes' clocks alone raise no new doubt.
   const Duration upper = std::min(vote.upper, std::max(vote.servers, upper_at_start_));
   SetDoubt(now, settling_ ? std::max(upper, wall_lead_) : upper);
 }
+
+bool Calendar::HasBoundlessDoubt() const { return upper_at_start_ - lead_ > kBoundlessDoubt / 2; }
 
 // An object that is dated after a doubt has arisen is aged by the same calendar, whichever date is right.
 void Calendar::SetDoubt(Instant now, Duration upper) {
@@ -135,10 +138,18 @@ Today Calendar::At(Instant now) const {
           .settling = settling_};
 }
 
-std::optional<StoredCalendar> Calendar::ToStore(Instant now) const {
+// While objects are held until the clocks are set right, their error is no lead: the next start would add it
+// to the right time.
+std::optional<StoredCalendar> Calendar::ToStore(Instant now, const StoredCalendar& stored,
+                                                Duration longest) const {
   if (!is_set_ || settling_) return std::nullopt;
-  const Duration lead = std::chrono::floor<std::chrono::microseconds>(ahead_of_clocks_);
-  return StoredCalendar{DateOf(lead_, now), lead < kLeastLead || lead > kMostLead ? 0s : lead};
+  const bool holds =
+      HasBoundlessDoubt() && longest > 0s && DateOf(lead_, now) < Later(doubted_before_, longest);
+  if (holds || !ahead_of_clocks_) return StoredCalendar{DateOf(lead_, now), stored.lead};
+  const Duration lead = std::chrono::floor<std::chrono::microseconds>(*ahead_of_clocks_);
+  // Clocks that are nearer to 1970 than to the calendar were never set, and soon will be.
+  const bool never_set = lead > FromMicros(Raw(DateOf(lead_, now))) / 2;
+  return StoredCalendar{DateOf(lead_, now), lead < kLeastLead || never_set ? 0s : lead};
 }
 
 bool Calendar::IsOutdated(const StoredCalendar& stored, const StoredCalendar& latest, bool has_ages) {

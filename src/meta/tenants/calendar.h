@@ -32,15 +32,15 @@ class Calendar {
   void Hear(const std::string& server, const wire::Dates& dates);
   void Hear(const wire::Heartbeat& heartbeat);
   // Call it in each turn, with a `now` from after all that it has heard. Once an object `has_been_dated`, the
-  // calendar may not go back.
-  void Advance(Instant now, const StoredCalendar& stored, bool leads, bool has_been_dated);
+  // calendar may not go back. Otherwise only a leader that has heard half of the nodes `may_set` it.
+  void Advance(Instant now, const StoredCalendar& stored, bool may_set, bool has_been_dated);
 
   // By the vote so far, until the calendar is set.
   Today At(Instant now) const;
   // Whether that date rests on more than this server's word, and so may be stored.
   bool IsSure() const { return (is_set_ || clocks_.size() > 0) && !settling_; }
-  // Nothing unless it is set and sure.
-  std::optional<StoredCalendar> ToStore(Instant now) const;
+  // Nothing unless it is set and sure. The last is the pool's longest greatest age, or zero.
+  std::optional<StoredCalendar> ToStore(Instant now, const StoredCalendar& stored, Duration longest) const;
   // Whether the difference is worth a swap of its own.
   static bool IsOutdated(const StoredCalendar& stored, const StoredCalendar& latest, bool has_ages);
   void Tell(Instant now, wire::Dates& dates) const;
@@ -49,6 +49,7 @@ class Calendar {
   void Guess(Instant now, const StoredCalendar& stored);
   void TakeFromPeer(Instant now, const wire::Dates& dates);
   void FollowVote(Instant now);
+  bool HasBoundlessDoubt() const;
   void SetDoubt(Instant now, Duration upper);
 
   uint64_t machine_;
@@ -66,8 +67,9 @@ class Calendar {
   bool is_set_ = false;
   Duration lead_{};
   std::optional<Instant> listening_since_;
-  std::optional<wire::Dates> from_peer_;  // The furthest calendar that it has heard in this turn.
-  Duration ahead_of_clocks_{};
+  std::optional<wire::Dates> from_peer_;     // The furthest calendar that it has heard in this turn.
+  std::optional<Duration> ahead_of_clocks_;  // Nothing while too few of them vote.
+  size_t most_machines_ = 0;                 // In any vote.
 
   Duration upper_{};  // The lead of the later date.
   Date doubted_before_{};

@@ -55,6 +55,7 @@ std::optional<WallClocks::Vote> WallClocks::Count(Instant now, Duration own, Dur
   vote.servers_machines = servers.size();
   vote.lower = all[(all.size() - 1) / 2];
   vote.upper = all[all.size() / 2];
+  vote.furthest = all.back();
   if (!servers.empty()) vote.servers = servers.front();
   if (servers.size() > 1) vote.upper = std::max(vote.upper, servers[1]);
   return vote;

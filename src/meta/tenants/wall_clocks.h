@@ -33,6 +33,7 @@ class WallClocks {
     Duration lower{};    // Over half of the machines have reached it.
     Duration upper{};    // Half of them have, or two of the servers'.
     Duration servers{};  // The furthest of the servers' own clocks.
+    Duration furthest{};
   };
 
   WallClocks(uint64_t machine, const Timing& timing) : machine_(machine), timing_(timing) {}

@@ -211,6 +211,49 @@ TEST_F(MaxAge, ClocksBehindTheFloorHoldOlderObjectsUntilTheyAreSet) {
   ExpectItToExpireOnTime();
 }
 
+TEST_F(MaxAge, TheyMayBeSetWhileTheServersAreStopped) {
+  Boot({});
+  StoreUnderIt();
+  SetAllClocksOffBy(-1h);
+  Restart(Metas());
+  RunFor(15s);
+  for (MetaHost& server : world().metas) server.Kill();
+  SetAllClocksOffBy(0s);
+  Restart(Metas());
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, ASlowClockThatIsLeftAloneStoresNoLead) {
+  Boot({});
+  StoreUnderIt();
+  MetaHost& last = leader();
+  last.wall_clock_error = -1h;
+  for (NodeHost& node : world().nodes) node.Pause();
+  for (Process* server : MetasBut({&last})) server->Kill();
+  RunFor(6s);
+  last.Kill();
+  last.wall_clock_error = 0s;
+  Restart(Metas());
+  for (NodeHost& node : world().nodes) node.Resume();
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, TheFirstMachineToStartDoesNotSetTheCalendar) {
+  Boot({.metas = 1, .nodes = 5, .racks = 0});
+  StoreUnderIt();
+  auto& first = static_cast<NodeHost&>(*HoldersOf(item_).front());
+  for (NodeHost& node : world().nodes) {
+    if (&node != &first) node.Pause();
+  }
+  leader().wall_clock_error = first.wall_clock_error = 1h;
+  Restart(Metas());
+  RunFor(kTiming.grace + 8s);
+  for (NodeHost& node : world().nodes) {
+    if (&node != &first) node.Resume();
+  }
+  ExpectItToExpireOnTime();
+}
+
 TEST_F(MaxAge, ACalendarThatHasRunAheadDoesNotGoBackWhenAllRestart) {
   Boot({});
   SetAllClocksOffBy(10s);

@@ -370,6 +370,73 @@ TEST_F(Restore, APowerCutThatMostNodesDoNotSurviveNeedsNoOperator) {
   EXPECT_FALSE(record().holding);
 }
 
+TEST_F(Restore, ANodeThatTheBackupLacksIsNoWitness) {
+  BootForHolds({.nodes = 4, .racks = 0, .replicas = 1, .ssd_bytes = 1 << 20});
+  const Item item = Saved();
+  auto& holder = static_cast<NodeHost&>(*HoldersOf(item).front());
+  NodeHost& newcomer = world().nodes[&holder == &world().nodes.front() ? 1 : 0];
+  newcomer.Terminate();
+  RunFor(3s);
+  newcomer.Order(wire::NodeOrder::RETIRE, leader().name());
+  RunFor(3s);
+  holder.Terminate();
+  RunFor(1s);
+  const EtcdCluster::Backup before = world().etcd.BackUp();
+  EXPECT_TRUE(world().ConfirmsRemove(client(), item));
+  RunFor(2s);
+  for (NodeHost& node : world().nodes) {
+    if (node.running()) node.CutPower();
+  }
+  PutBack(before, /*recover=*/false);
+  holder.Start();
+  newcomer.Start();
+  EXPECT_FALSE(IsEverRead(item, 2 * kTiming.grace));
+  Restart(Metas());
+  EXPECT_FALSE(IsEverRead(item, 2 * kTiming.grace));
+  RepeatAndRelease(item);
+}
+
+TEST_F(Restore, NodesThatWereDrainedAreNotAwaited) {
+  Boot({.nodes = 5, .racks = 0});
+  const Item item = Saved();
+  for (size_t i = 0; i < 3; ++i) world().nodes[i].SetDraining(true);
+  RunFor(10s);
+  for (size_t i = 0; i < 3; ++i) world().nodes[i].Kill();
+  Restart(Metas());
+  EXPECT_TRUE(IsEverRead(item, kTiming.grace + 5s));
+  for (size_t i = 0; i < 3; ++i) world().nodes[i].SetDraining(false);
+}
+
+TEST_F(Restore, NorIsOneRackForLongThoughItHasMostNodes) {
+  Boot({.nodes = 3, .racks = 2});
+  const Item item = Saved();
+  RunFor(3s);
+  world().nodes[0].Kill();
+  world().nodes[2].Kill();
+  Restart(Metas());
+  EXPECT_FALSE(IsEverRead(item, kTiming.grace - 2s));
+  EXPECT_TRUE(IsEverRead(item, 7s));
+}
+
+TEST_F(Restore, WitnessesThatReportWhileEtcdIsDownEndTheWait) {
+  Boot({.nodes = 4, .racks = 0});
+  const Item item = Saved();
+  RunFor(3s);
+  const Process* const holder = HoldersOf(item).front();
+  for (NodeHost& node : world().nodes) {
+    if (&node != holder) node.Pause();
+  }
+  Restart(Metas());
+  RunFor(kTiming.grace + 3s);
+  EXPECT_EQ(Get(item), StopReason::kUnavailable);
+  EXPECT_EQ(leader().Status().counters().at("awaits_witnesses"), 1);
+  for (MetaHost& server : world().metas) world().etcd.Cut(server);
+  for (NodeHost& node : world().nodes) {
+    if (&node != holder) node.Resume();
+  }
+  EXPECT_TRUE(IsEverRead(item, 5s));
+}
+
 // The lost history drops a backup, which takes the shard from a set that no longer counts on it.
 TEST_F(Restore, NoRemoveOrClearIsConfirmedWhileServersOfTheLostHistoryMayAnswer) {
   BootForHolds({});

@@ -1,0 +1,11 @@
+# The first machine to start set the calendar alone
+
+**Found by** a tester of the greatest age. One machine of five, with a server and a node, started 8 s before the rest. An hour fast, it freed 20 of 20 young objects. An hour slow, it served old ones.
+
+**Cause.** A leader set the calendar a second after it had heard any node, even one on its own machine.
+
+**Fix.** It goes on counting until [half of the nodes](../unwitnessed-rebuilds.md) have reported. Older objects are unavailable until then anyway, and now are not freed for their age either.
+
+**Open.** A Put that is granted before then, which takes 12 s, needs a date and so still sets the calendar. Dating it by the floor would expire it early by the whole outage, and refusing it would stop a pool that has lost half of its nodes.
+
+**Tests.** `MaxAge.TheFirstMachineToStartDoesNotSetTheCalendar`, and `wrong_clocks_at_restarts first` for what is open.
