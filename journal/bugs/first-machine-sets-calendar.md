@@ -6,6 +6,8 @@
 
 **Fix.** It goes on counting until [half of the nodes](../unwitnessed-rebuilds.md) have reported. Older objects are unavailable until then anyway, and now are not freed for their age either.
 
+The simulator (seed 777462) found the same after a pause, in which the other clocks' readings lapse. So a vote of half of the machines seen, or fewer, does not replace a fuller one.
+
 **Open.** A Put that is granted before then, which takes 12 s, needs a date and so still sets the calendar. Dating it by the floor would expire it early by the whole outage, and refusing it would stop a pool that has lost half of its nodes.
 
-**Tests.** `MaxAge.TheFirstMachineToStartDoesNotSetTheCalendar`, and `wrong_clocks_at_restarts first` for what is open.
+**Tests.** `MaxAge.TheFirstMachineToStartDoesNotSetTheCalendar`, `MaxAge.NorDoesAServerThatIsPausedWhileItListens`, and `wrong_clocks_at_restarts first` for what is open.

@@ -72,6 +72,10 @@ void Calendar::Advance(Instant now, const StoredCalendar& stored, bool may_set, 
 // A clock that is behind the floor is known to be wrong. Several servers' clocks are not overruled by the
 // nodes' alone, where that would free objects.
 void Calendar::Guess(Instant now, const StoredCalendar& given) {
+  // After a pause, or while most are silent, the last vote is the better one.
+  const size_t machines = clocks_.Count(now, wall_lead_).value().machines;
+  most_machines_ = std::max(most_machines_, machines);
+  if (2 * machines <= most_machines_ && !settling_) return;
   const StoredCalendar stored = KVTARN_MUTANT("stored_calendar_ignored") ? StoredCalendar{} : given;
   const Duration floor = LeadOf(stored.floor, now);
   if (const auto vote = clocks_.Count(now, wall_lead_, floor - stored.lead - kLeastLead)) {
@@ -114,7 +118,7 @@ void Calendar::FollowVote(Instant now) {
   settling_ = settling_ && now < settled_by_ && wall_lead_ > lead_ + kLeastJump;
   const bool boundless = HasBoundlessDoubt();
   if (boundless && vote.upper < lead_ - kLeastLead) return;
-  if (boundless) upper_at_start_ = lead_;
+  if (boundless) upper_at_start_ = std::max(lead_, vote.upper);
   // While the servers run, the nodes' clocks alone raise no new doubt.
   const Duration upper = std::min(vote.upper, std::max(vote.servers, upper_at_start_));
   SetDoubt(now, settling_ ? std::max(upper, wall_lead_) : upper);

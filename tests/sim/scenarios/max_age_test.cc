@@ -254,6 +254,22 @@ TEST_F(MaxAge, TheFirstMachineToStartDoesNotSetTheCalendar) {
   ExpectItToExpireOnTime();
 }
 
+TEST_F(MaxAge, NorDoesAServerThatIsPausedWhileItListens) {
+  Boot({.metas = 1});
+  StoreUnderIt();
+  MetaHost& server = leader();
+  server.wall_clock_error = 1h;
+  Restart(Metas());
+  RunFor(900ms);
+  server.Pause();
+  Hold([](const Packet& packet) { return packet.message->has_heartbeat(); });
+  RunFor(2s);
+  server.Resume();
+  RunFor(2s);
+  StopHolding();
+  ExpectItToExpireOnTime();
+}
+
 TEST_F(MaxAge, ACalendarThatHasRunAheadDoesNotGoBackWhenAllRestart) {
   Boot({});
   SetAllClocksOffBy(10s);
