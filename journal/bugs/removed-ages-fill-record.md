@@ -1,9 +1,7 @@
 # Removed ages of single namespaces filled the record
 
-**Found by** a tester of [the fix for raised ages](raised-age-revives-expired.md), which caused it. Each of a series of namespaces got an age, which was removed, and was then cleared. Round 465 was refused for want of room, and so was a new quota.
+**Found by** a tester of the greatest age. Namespaces each got an age, lost it and were cleared. After 465 with long names, no age or quota could be set.
 
-**Cause.** Only a Clear of a prefix gave a removed age's room back. A Clear of one name is kept in another table.
+**Cause.** A removed age is kept until a Clear covers it, and only Clears of prefixes were looked at.
 
-**Fix.** Both count.
-
-**Test.** `QuotaChangesTest.ARemovedAgeKeepsItsRoomUntilItsNamespaceIsCleared`.
+**Fix.** A Clear of the one namespace counts too, at no cost. **Test.** `tests/bugs/removed_ages_fill_record.py`.
