@@ -7,6 +7,9 @@ one writer evicted 22 to 40 of about 94 objects from a pool that was half empty.
 
 **Fix.** It is refused whenever it may evict, and would have been sent to nodes with room had it avoided none. The writer then tries those again, as it already did. The same run evicts nothing, and stores every Put.
 
-**Cost.** A writer that really is cut off from all the nodes with room is refused, where it used to evict. A node that merely counts as full still takes its Put.
+That first fix also refused a writer that stayed cut off, for as long as the cut lasted. `tests/faults/test_partitions.py` caught it: 9 Puts failed behind a lost rack.
+So nodes that have failed the writer's probes too, and which it has therefore reported, no longer count as room for it.
 
-**Test.** `Causes.AWriterThatTheNodesWithRoomHaveFailedEvictsNothing`.
+**Cost.** A writer that is cut off from all the nodes with room tries them again until a probe has failed, which takes up to 2 s more. From then on it evicts, as it used to. A node that merely counts as full still takes its Put.
+
+**Tests.** The two scenarios of `TwoOfFiveFull`.

@@ -124,25 +124,42 @@ TEST_F(Causes, AFullDriveEvictsNothingBesideOneThatWasSwapped) {
   EXPECT_GT(Evictions(), 0);
 }
 
-TEST_F(Causes, AWriterThatTheNodesWithRoomHaveFailedEvictsNothing) {
-  BootNodes(5);
-  Processes empty;
-  for (size_t i = 2; i < 5; ++i) {
-    world().nodes[i].SetDraining(true);
-    empty.push_back(&world().nodes[i]);
+class TwoOfFiveFull : public Causes {
+ protected:
+  void Fill() {
+    BootNodes(5);
+    for (size_t i = 2; i < 5; ++i) {
+      world().nodes[i].SetDraining(true);
+      empty_.push_back(&world().nodes[i]);
+    }
+    RunFor(1s);
+    Save(3 * kReplicasOfANode);
+    for (size_t i = 2; i < 5; ++i) world().nodes[i].SetDraining(false);
+    RunFor(2s);
+    ASSERT_GT(Evictions(), 0);
   }
-  RunFor(1s);
-  Save(3 * kReplicasOfANode);
-  for (size_t i = 2; i < 5; ++i) world().nodes[i].SetDraining(false);
-  RunFor(2s);
-  const uint64_t before = Evictions();
-  ASSERT_GT(before, 0);
 
-  Separate({&client()}, empty);
-  for (int i = 0; i < 10; ++i) Put(world().NewItem());
+  Processes empty_;
+};
+
+TEST_F(TwoOfFiveFull, AWriterThatTheNodesWithRoomHaveJustFailedEvictsNothing) {
+  Fill();
+  const uint64_t before = Evictions();
+  Separate({&client()}, empty_);
+  for (int i = 0; i < 10; ++i) BeginPut(world().NewItem());
+  RunFor(2500ms);  // Its transfers have failed, and no probe has yet.
   world().Heal();
+  RunFor(5s);
   Save(20);
   EXPECT_EQ(Evictions(), before);
+}
+
+TEST_F(TwoOfFiveFull, AWriterThatStaysCutOffFromTheNodesWithRoomUsesTheOthers) {
+  Fill();
+  Separate({&client()}, empty_);
+  for (int i = 0; i < 10; ++i) BeginPut(world().NewItem());
+  RunFor(6s);
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(Put(world().NewItem()), PutResult::kStored);
 }
 
 }  // namespace

@@ -69,6 +69,12 @@ wire::NodeStatus::Cut Reachability::CutOf(const ClientReport& report, NodeId nod
   return report.read_only ? wire::NodeStatus::UNFOUNDED : wire::NodeStatus::CLAIMED;
 }
 
+std::vector<NodeId> Reachability::CutOffFrom(Instant now, const Address& client) const {
+  const auto report = reports_.find(client);
+  if (report == reports_.end() || !IsCurrent(now, report->second.heard_at)) return {};
+  return report->second.nodes;
+}
+
 void Reachability::Report(Instant now, wire::MetaStatus& status) const {
   if (reports_.empty()) return;
   std::vector<uint32_t> clients(fleet_.size());

@@ -1,6 +1,7 @@
 // Which nodes the clients say that they cannot reach, though this server hears them (client/prober.h).
 //
 // It is for the status and the restart gate. Each Put avoids what its own client cannot reach, and no more.
+// The room on those nodes is none for that client, whose Puts may therefore evict from others.
 // Every connection has room for one report, so that no client's can crowd out another's.
 //
 // A report may be a lie. So it picks the examiner of a trial (node/trials/trials.h): the node on the client's
@@ -31,6 +32,8 @@ class Reachability {
   void Hear(NodeId examiner, const wire::TrialResult& result);
   void Disconnected(const Address& client) { reports_.erase(client); }
 
+  // Those that the client has lately reported.
+  std::vector<NodeId> CutOffFrom(Instant now, const Address& client) const;
   // Adds to the nodes that the status lists.
   void Report(Instant now, wire::MetaStatus& status) const;
 

@@ -56,13 +56,15 @@ std::variant<Placement::Layout, Claims::NoLayout> Claims::FindLayout(const Write
     layout =
         PlaceWhereRoomIs(leadership_.shared_state(), *usual, writer.wanted.size_bytes, place_for(writer));
   // A writer rules out the nodes that have failed it or kept it waiting. That is no cause to evict from
-  // others. Once refused, the writer tries them again.
+  // others, unless they have failed its probes too. Once refused, the writer tries them again.
   const bool rules_out = !writer.avoid_nodes.empty() || !writer.unreachable_nodes.empty();
   if (layout && rules_out && !KVTARN_MUTANT("impatient_put_evicts")) {
     Writer patient = writer;
-    patient.avoid_nodes.clear();
+    const SharedState& state = leadership_.shared_state();
+    patient.avoid_nodes = state.server.reachability.CutOffFrom(state.now, writer.caller.peer);
+    if (KVTARN_MUTANT("cut_off_writer_refused")) patient.avoid_nodes.clear();
     patient.unreachable_nodes.clear();
-    if (EvictsBesideRoom(leadership_.shared_state(), *layout, writer.wanted.size_bytes, place_for(patient)))
+    if (EvictsBesideRoom(state, *layout, writer.wanted.size_bytes, place_for(patient)))
       return NoLayout::kRefused;
   }
 
