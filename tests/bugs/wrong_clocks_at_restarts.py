@@ -116,7 +116,7 @@ if case == "first":
         processes[name].wait()
     set_clocks(3600, range(1))
     start("m0", "n0")
-    wait_until(lambda: client.put("new", b"x").value == "stored", "a Put", 90)
+    wait_until(lambda: client.put(f"new-{time.monotonic()}", b"x").value == "stored", "a Put", 90)
     start(*list(METAS)[1:], *list(NODES)[1:])
 else:
     time.sleep(25 if case == "jumped" else 0)
