@@ -495,6 +495,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [`kvtarn depart --within 9m` gave up after a second](depart-gave-up-at-once.md)
 - [A drain waited for a stuck node to take its replicas](drain-counts-stuck-node.md)
 - [Failed loads could deadlock vLLM for a model with local attention](failed-loads-deadlock.md)
+- [The first machine to start set the calendar alone](first-machine-sets-calendar.md)
 - [A healthy vLLM server died at its first request if its token's file was empty just then](first-request-needs-token-file.md)
 - [A node's old drive evicted beside its new ones](full-drive-evicts-beside-new-one.md)
 - [Full nodes evicted beside new ones that were over half of the pool](full-nodes-evict-beside-small-ones.md)
@@ -519,10 +520,12 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [One wrong clock set the pool's time](one-clock-sets-calendar.md)
 - [An outage raised `Rejected`](outage-raises-rejected.md)
 - [A client's repeated pauses added up to congestion](pauses-add-up-to-congestion.md)
+- [Idle clients' probes used up their token's budget on a node](probes-spend-tokens-budget.md)
 - [With a multimodal model, no server could load what a `kv_producer` saved](producer-shares-nothing.md)
 - [A quota charged one left-over piece as a whole object](quota-charges-fragments.md)
 - [Raising a greatest age brought back what had expired](raised-age-revives-expired.md)
 - [A read-only token could read and forge others' near copies](read-only-token-sees-near-copies.md)
+- [A Put replaced an object that clients could read](readable-object-replaced.md)
 - [Removed ages of single namespaces filled the record](removed-ages-fill-record.md)
 - [Repair read from a slow node that it could do without](repair-stays-with-slow-source.md)
 - [An address that was written three times chose another pool](repeated-address-picks-pool.md)
@@ -531,6 +534,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [SGLang could take old weights from its daemon under a new revision](sglang-weight-daemon.md)
 - [After one stall, the pool kept a slow etcd from answering](slow-etcd-never-recovers.md)
 - [A client went back to nodes that passed only its small packets](small-packets-fool-prober.md)
+- [After a split of the nodes, the smaller side could store nothing](smaller-side-cannot-put.md)
 - [Under systemd, no stop hook could read the token](stop-hooks-had-no-token.md)
 - [A key on stuck nodes existed for every writer, and no reader could get it](stuck-key-exists.md)
 - [Two stuck nodes passed each other's trials](stuck-pair-vouches-for-itself.md)
@@ -540,4 +544,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Packed bytes that did not unpack kept their key](unpackable-object-stays.md)
 - [A member whose bar was never saved gave its earlier bytes](unsaved-bar-revives-member.md)
 - [vLLM died when the pool began to refuse its token](withdrawn-token-kills-vllm.md)
+- [A wrong lead was stored, and freed every aged object](wrong-lead-is-stored.md)
 - [A start under a wrong name, or with another node's folder, had the SSD erased](wrong-name-erases-ssd.md)
+- [The wrong nodes counted towards half of the witnesses](wrong-nodes-count-as-witnesses.md)
