@@ -20,7 +20,7 @@ install(TARGETS client EXPORT kvtarn INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUD
 install(DIRECTORY include/kvtarn TYPE INCLUDE)
 install(EXPORT kvtarn NAMESPACE kvtarn:: FILE kvtarn-config.cmake DESTINATION ${package_folder})
 install(FILES ${PROJECT_BINARY_DIR}/kvtarn-config-version.cmake DESTINATION ${package_folder})
-install(FILES deploy/systemd/kvtarn-meta.service deploy/systemd/kvtarn-node.service
+install(FILES deploy/systemd/kvtarn-meta.service deploy/systemd/kvtarn-node.service deploy/systemd/kvtarn-after@.target
         DESTINATION lib/systemd/system)
 install(FILES deploy/systemd/kvtarn.sysusers DESTINATION lib/sysusers.d RENAME kvtarn.conf)
 install(DIRECTORY deploy/monitoring TYPE DOC)

@@ -154,12 +154,28 @@ def test_a_server_that_has_ended_by_itself_asks_nobody(make_pool: MakePool) -> N
     wait_until(lambda: first("systemctl is-active kvtarn-meta || true") == "inactive\n", "it to be stopped")
 
 
+@pytest.mark.parametrize("unit", ["kvtarn-node", "kvtarn-meta"])
+def test_a_hook_that_waits_holds_up_no_other_servers_restart(make_pool: MakePool, unit: str) -> None:
+    first, second, _ = make_pool(3)
+    first("/var/lib/dpkg/info/kvtarn.postinst configure")  # As an upgrade does.
+    second(f"systemctl stop {unit}")  # From here on, the gate says no.
+    first(f"systemctl restart --no-block {unit}")
+    wait_until(lambda: first.succeeds("pgrep --older 3 --full '^/usr/bin/kvtarn status'"), "its hook to wait")
+    for other in sorted({"etcd", "kvtarn-meta", "kvtarn-node"} - {unit}):
+        first(f"systemctl kill --kill-whom=main --signal=KILL {other}")
+        show = f"systemctl show --value --property=NRestarts,SubState {other}"
+        wait_until(lambda show=show: sorted(first(show).split()) == ["1", "running"], f"{other} to restart")
+    assert first(f"systemctl show --value --property=SubState {unit}") == "stop\n"
+
+
 def test_a_machine_that_powers_off_is_drained_first(make_pool: MakePool) -> None:
     """Even if it has a third of the metadata."""
     first, second, _ = make_pool(3, "replicas = 1")
     assert "m0" in second("for key in $(seq 20); do kvtarn explain $key; done | grep 'memory of'")
     power_off(first)
-    assert "m0 is empty" in first.journal()
+    assert "m0 is empty" in (journal := first.journal())
+    steps = ["Stopped kvtarn-node", "Stopping kvtarn-meta", "Stopped kvtarn-meta", "Stopping etcd"]
+    assert sorted(steps, key=journal.index) == steps
     read_all(second)
 
 
