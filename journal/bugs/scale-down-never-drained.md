@@ -14,6 +14,6 @@ The hook also took a machine that `kubectl delete node` had removed for one that
 
 **What is left.** No pod can make those two tools wait or taint, so the guide names a setting for each. The tools themselves were not run.
 
-**Tests.** The last two of `tests/deploy/test_chart_pool.py`, and `Drains.ADepartureAndItsCancellationLeaveAnOperatorsDrainAlone`.
+**Tests.** Those of taints in `tests/deploy/test_chart_pool.py`, and `Drains.ADepartureAndItsCancellationLeaveAnOperatorsDrainAlone`.
 
 **Cost.** The nodes' role may list and watch machines, and each pod runs a shell, curl and jq.

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import kvtarn
 import pytest
-from harness import MIB, Valve, missing, run, save, wait_until
+from harness import BINARY, MIB, Valve, missing, run, save, wait_until
 from harness.chart import render
 from harness.chart_pool import (
     NODE,
@@ -124,6 +124,33 @@ def test_a_node_is_drained_for_as_long_as_its_machine_is_tainted_though_its_pod_
 
             cluster.taints = {}
             wait_until(lambda: not draining_nodes(cluster), "the machine that stays to take replicas", 60)
+
+
+def test_a_taint_is_followed_while_the_pool_is_closed_and_while_its_drain_lasts(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # Once a drain has been ordered, the pods' command does not return, as for a node with much to move.
+    (slow := tmp_path / "bin/kvtarn").parent.mkdir()
+    slow.write_text(f"""#!/bin/sh
+        case "$*" in depart*--within*) ;; *) exec {BINARY} "$@" ;; esac
+        said=$({BINARY} "$@"); echo "$said"
+        case $said in *"is empty"*) exec sleep 600 ;; esac
+    """)
+    slow.chmod(0o755)
+    monkeypatch.setattr("harness.kubernetes.BINARY", slow)
+    with new_cluster(tmp_path, Processes()) as cluster:
+        cluster.apply(render({"node": NODE}, cluster.namespace))
+        wait_until(lambda: healthy_status(cluster), "a healthy pool", 120)
+        owner = {"KVTARN_TOKEN": cluster.secret["token"], "KVTARN_ADDRESS": address_of(cluster)}
+        run("close", env=owner)
+        cluster.taints = {"gpu-b1": ["ToBeDeletedByClusterAutoscaler"]}
+        wait_until(lambda: "gpu-b1 keeps its replicas" in cluster.log("pool-node-gpu-b1"), "a first try", 120)
+        run("close", "--cancel", env=owner)
+        wait_until(lambda: "gpu-b1 is empty" in cluster.log("pool-node-gpu-b1"), "the drain", 120)
+        assert draining_nodes(cluster) == {"gpu-b1"}
+
+        cluster.taints = {}
+        wait_until(lambda: not draining_nodes(cluster), "the machine that stays to take replicas", 60)
 
 
 def test_a_pod_that_ends_waits_for_a_drain_only_if_its_machine_is_leaving(tmp_path: Path) -> None:

@@ -53,6 +53,19 @@ own_machine() {
 # shellcheck disable=SC2016
 is_leaving='.metadata.deletionTimestamp != null or any(.spec.taints[]?.key; IN($taints[]))'
 
+# keep_departing
+# Until it gets SIGTERM, orders the drain again whenever the command has ended: it may have failed, or have found the
+# pool closed. It leaves no command behind that could still give the order.
+keep_departing() {
+  trap 'kill -KILL $! 2>/dev/null || true; wait; exit' TERM
+  while true; do
+    kvtarn depart "$KVTARN_NAME" --within "$DEPARTURE_TIME" &
+    wait $! || true
+    sleep 10 &
+    wait $!
+  done
+}
+
 # follow_machine
 # Runs beside a node, and has it drain for as long as its machine is leaving. Most tools that remove a machine do not
 # end a DaemonSet's pod first, so no stop hook would run.
@@ -64,12 +77,19 @@ follow_machine() {
         "select(.object.kind == \"Node\") | .type == \"DELETED\" or (.object | $is_leaving)" || true
     sleep 2
   done | {
-    obeyed=false # A departure ends with the node, so none is left from an earlier container.
+    # A departure ends with the node, so none is left from an earlier container.
+    departer='' may_drain=false
     while read -r leaving; do
-      [ "$leaving" != "$obeyed" ] || continue
-      if [ "$leaving" = true ]; then how=--within=$DEPARTURE_TIME; else how=--cancel; fi
-      # After a failure the pool may or may not have the order, so the next line is obeyed whatever it says.
-      if kvtarn depart "$KVTARN_NAME" "$how" </dev/null; then obeyed=$leaving; else obeyed=; fi
+      if [ "$leaving" = true ]; then
+        [ -z "$departer" ] || continue
+        keep_departing &
+        departer=$! may_drain=true
+      elif $may_drain; then
+        [ -z "$departer" ] || { kill "$departer" && wait "$departer"; } || true
+        departer=
+        # If this fails, the next line has it tried again.
+        if kvtarn depart "$KVTARN_NAME" --cancel </dev/null; then may_drain=false; fi
+      fi
     done
   }
 }
