@@ -25,6 +25,8 @@ from kvtarn.engines.keys import VllmKeys
 # The most keys of one call fit, in hex and at their longest.
 _MOST_BODY_BYTES = 20 << 20
 _MOST_BYTES_OF_ALL_BODIES = 2 * _MOST_BODY_BYTES
+_OWN_BODY_BYTES = 64 << 10  # So much of each body needs none of that room.
+_LARGE_BODY_S = 10  # The rest must arrive so soon, since others may need its room.
 _MOST_HEADER_BYTES = 64 << 10
 _MOST_BRACKETS = 4096  # A request needs four. Each takes thirty times its size once it is parsed.
 _MOST_HASHES = 16 * MAX_KEYS_PER_CALL
@@ -80,7 +82,7 @@ def _about_prompt(keys: VllmKeys, tokens: object, cache_salt: Any) -> _Question:
     return _Question(keys.namespace, [chunk for (chunk,) in chunks], list(map(bytes.fromhex, keys.suffixes)))
 
 
-def _parse(body: bytes) -> _Question:
+def _parse(body: bytearray) -> _Question:
     try:
         if body.count(b"[") + body.count(b"{") > _MOST_BRACKETS:
             raise ValueError("it has too many brackets")
@@ -126,16 +128,20 @@ class _Latest:
 class _Clients:
     """The latest that the pool has accepted. One that is dropped closes when its last call has ended.
 
-    A new one may need longer to find the pool than a probe waits, so a few of those are kept too.
+    A new one may need longer to find the pool than a probe waits. So a few of those are kept too, and are
+    tried in the background: the next request for one may come only after others have taken its place.
     """
 
     def __init__(self) -> None:
         self._accepted, self._untried = _Latest(_MOST_CLIENTS), _Latest(_MOST_UNTRIED_CLIENTS)
+        self._trials = threading.Semaphore(_MOST_UNTRIED_CLIENTS)
 
     def probe(
         self, name: Hashable, make: Callable[[], Client], keys: list[bytes], timeout: float
     ) -> tuple[Client, ReadResult]:
-        client = self._accepted.get(name) or self._untried.keep(name, self._untried.get(name) or make())
+        untried = self._untried.get(name)  # First, since a trial may be moving it to the others.
+        accepted = self._accepted.get(name)
+        client = accepted or self._untried.keep(name, untried or make())
         try:
             result = client.probe(keys, timeout=timeout)
         except Rejected:
@@ -143,9 +149,60 @@ class _Clients:
             self._untried.drop(name)
             raise
         if _is_answer(result):
-            client = self._accepted.keep(name, client)
-            self._untried.drop(name)
+            client = self._accept(name, client)
+        elif not (accepted or untried) and self._trials.acquire(blocking=False):
+            threading.Thread(target=self._try, args=(name, client, keys[:1]), daemon=True).start()
         return client, result
+
+    def _accept(self, name: Hashable, client: Client) -> Client:
+        client = self._accepted.keep(name, client)
+        self._untried.drop(name)
+        return client
+
+    def _try(self, name: Hashable, client: Client, keys: list[bytes]) -> None:
+        try:
+            deadline = time.monotonic() + _IDLE_S
+            while (left := deadline - time.monotonic()) > 0:
+                if _is_answer(client.probe(keys, timeout=left)):
+                    self._accept(name, client)
+                    return
+                time.sleep(0.1)
+        except Rejected as error:
+            if _OUT_OF_SCOPE in str(error):  # Its token is the pool's, as its next request must learn.
+                self._accept(name, client)
+        finally:
+            self._trials.release()
+
+
+class _Room:
+    """The memory that large bodies share. Each takes it as its bytes arrive, so a mere promise holds none."""
+
+    def __init__(self) -> None:
+        self._free, self._changed = _MOST_BYTES_OF_ALL_BODIES, threading.Condition()
+
+    @contextlib.contextmanager
+    def share(self) -> Iterator[Callable[[int, float], None]]:
+        """Gives a function that takes so many more bytes, and waits at most so many seconds for them."""
+        held = 0
+
+        def give_back() -> None:
+            nonlocal held
+            with self._changed:
+                self._free, held = self._free + held, 0
+                self._changed.notify_all()
+
+        def take(size: int, patience_s: float) -> None:
+            nonlocal held
+            with self._changed:
+                if not self._changed.wait_for(lambda: self._free >= size, patience_s):
+                    give_back()  # At once, or bodies that wait for each other would all be refused.
+                    raise _Refusal(HTTPStatus.SERVICE_UNAVAILABLE, "too many large requests are under way")
+                self._free, held = self._free - size, held + size
+
+        try:
+            yield take
+        finally:
+            give_back()
 
 
 def _is_answer(result: ReadResult) -> bool:
@@ -167,7 +224,7 @@ class _Server(ThreadingHTTPServer):
         self._flags = flags
         self._callers, self._own = _Clients(), _Clients()
         self._tokens = _Latest(_MOST_CLIENTS)  # Those that have proved to be the pool's.
-        self._room, self._room_lock = _MOST_BYTES_OF_ALL_BODIES, threading.Condition()
+        self.room, self.patience_s = _Room(), flags.timeout
         self._places = threading.Semaphore(_MOST_CONNECTIONS)
         self.own_client("default").close()  # A bad setting shows at once.
         host, _, port = flags.listen.rpartition(":")
@@ -212,19 +269,6 @@ class _Server(ThreadingHTTPServer):
                     raise _refusal_of(token, error) from None
         self._tokens.keep(token, True)
         return None
-
-    @contextlib.contextmanager
-    def room_for(self, body_bytes: int) -> Iterator[None]:
-        with self._room_lock:
-            if not self._room_lock.wait_for(lambda: self._room >= body_bytes, self._flags.timeout):
-                raise _Refusal(HTTPStatus.SERVICE_UNAVAILABLE, "too many large requests are under way")
-            self._room -= body_bytes
-        try:
-            yield
-        finally:
-            with self._room_lock:
-                self._room += body_bytes
-                self._room_lock.notify_all()
 
     def answer(self, path: str, token: str | None, question: _Question, spent_s: float) -> dict[str, Any]:
         namespace, timeout = question.namespace, max(self._flags.timeout - spent_s, 0.001)
@@ -293,7 +337,8 @@ class _Handler(BaseHTTPRequestHandler):
         length = self.headers.get("Content-Length", "")
         if not length.isdecimal():
             raise _Refusal(HTTPStatus.LENGTH_REQUIRED, "give a Content-Length")
-        if (unread := int(length)) > _MOST_BODY_BYTES:
+        self._unread = int(length)
+        if self._unread > _MOST_BODY_BYTES:
             raise _Refusal(
                 HTTPStatus.REQUEST_ENTITY_TOO_LARGE, f"a body has at most {_MOST_BODY_BYTES} bytes"
             )
@@ -306,13 +351,41 @@ class _Handler(BaseHTTPRequestHandler):
             token, began = given.strip() or None, time.monotonic()
             if (silence := self.server.check_token(token)) is not None:
                 return _report(silence)
-            with self.server.room_for(unread):
-                spent_s, size, unread = time.monotonic() - began, unread, 0
-                return self.server.answer(self.path, token, _parse(self.rfile.read(size)), spent_s)
+            spent_s = time.monotonic() - began
+            with self.server.room.share() as take:
+                body, spent_s = self._read_body(take, spent_s)
+                return self.server.answer(self.path, token, _parse(body), spent_s)
         finally:
             # A caller that is still sending would get a reset in place of its answer.
-            while unread > 0 and (dropped := self.rfile.read(min(unread, 64 << 10))):
-                unread -= len(dropped)
+            while self._read_some():
+                pass
+
+    def _read_some(self) -> bytes:
+        piece = self.rfile.read1(min(self._unread, 64 << 10)) if self._unread else b""
+        self._unread -= len(piece)
+        return piece
+
+    def _read_body(self, take: Callable[[int, float], None], spent_s: float) -> tuple[bytearray, float]:
+        """Adds to `spent_s` the time that it has waited for room."""
+        body, deadline = bytearray(), None
+        try:
+            while piece := self._read_some():
+                if len(body) + len(piece) > _OWN_BODY_BYTES:
+                    began = time.monotonic()
+                    take(len(piece), self.server.patience_s - spent_s)
+                    waited_s = time.monotonic() - began
+                    spent_s += waited_s
+                    deadline = (deadline or began + _LARGE_BODY_S) + waited_s
+                    if (left := deadline - time.monotonic()) <= 0:
+                        raise TimeoutError
+                    self.connection.settimeout(left)
+                body += piece
+        except TimeoutError:
+            self._unread = 0
+            raise _Refusal(HTTPStatus.REQUEST_TIMEOUT, "the body took too long to arrive") from None
+        finally:
+            self.connection.settimeout(self.timeout)
+        return body, spent_s
 
     def parse_request(self) -> bool:
         """The library by itself takes 6 MiB of headers."""

@@ -1,13 +1,16 @@
 """What a router can ask (docs/routers.md): probes and prefetches of near copies, also over HTTP."""
 
+import argparse
 import contextlib
 import dataclasses
 import http.client
 import json
 import os
 import shutil
+import socket
 import subprocess
 import sys
+import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -197,3 +200,56 @@ def test_a_client_that_is_slow_to_start_is_kept(make_pool: MakePool) -> None:
     pool.resume(*pool.names("meta"))
     wait_until(lambda: probe(PATIENCE_S) == "miss", "an answer")
     assert len(made) == 1
+
+
+@pytest.mark.parametrize("scope", ["--read=*", "--read=other/*"])
+def test_slow_clients_get_ready_though_more_take_turns_than_are_kept(make_pool: MakePool, scope: str) -> None:
+    pool = near_pool(make_pool, token=TOKEN)
+    clients, token, names = serve._Clients(), pool.token(scope), range(serve._MOST_UNTRIED_CLIENTS + 1)
+    before = set(threading.enumerate())
+    with pool.paused(*pool.names("meta")):
+        for name in names:
+            result = clients.probe(name, lambda: pool.client(token=token), KEYS, 0.01)[1]
+            assert result.stopped_by != "miss"
+    wait_until(lambda: set(threading.enumerate()) <= before, "their trials to end")
+    for name in names:
+        with contextlib.suppress(kvtarn.Rejected):
+            clients.probe(name, lambda: pytest.fail("a client was dropped"), KEYS, PATIENCE_S)
+
+
+def test_bodies_that_stall_hold_up_no_other_request(
+    make_pool: MakePool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    pool = make_pool(meta=1, nodes=2)
+    flags = {"address": pool.address, "listen": "127.0.0.1:0", "local_node": None, "prefetch_timeout": 30}
+    server = serve._Server(argparse.Namespace(**flags, timeout=min(60, PATIENCE_S)))
+    small = json.dumps(about(KEYS)).encode()
+
+    def begin(length: int, part: bytes) -> socket.socket:
+        caller = stack.enter_context(socket.create_connection(("127.0.0.1", server.server_port), 120))
+        caller.sendall(f"POST /probe HTTP/1.1\r\nContent-Length: {length}\r\n\r\n".encode() + part)
+        return caller
+
+    def status(caller: socket.socket) -> int:
+        with http.client.HTTPResponse(caller) as reply:
+            reply.begin()
+            reply.read()
+            return reply.status
+
+    with server, contextlib.ExitStack() as stack:
+        threading.Thread(target=server.serve_forever).start()
+        stack.callback(server.shutdown)
+        monkeypatch.setattr(serve, "_LARGE_BODY_S", 600)
+        for _ in range(3):
+            begin(20 * MIB, b"")
+        assert status(begin(20 * MIB, small.ljust(20 * MIB))) == 200
+
+        stalled = [begin(20 * MIB, b" " * (20 * MIB - 1)) for _ in range(2)]
+        wait_until(lambda: server.room._free <= 2 * serve._OWN_BODY_BYTES + 2, "the room to fill")
+        assert status(begin(serve._OWN_BODY_BYTES, small.ljust(serve._OWN_BODY_BYTES))) == 200
+        for caller in stalled:
+            caller.close()
+
+        monkeypatch.setattr(serve, "_LARGE_BODY_S", 0.1)
+        assert status(begin(MIB, b" " * (serve._OWN_BODY_BYTES + 1))) == 408
+        wait_until(lambda: server.room._free == 40 * MIB, "all room to be given back")
