@@ -19,7 +19,7 @@ from pathlib import Path
 from typing import Any
 
 import kvtarn
-from harness import KIB, MIB, missing, pause, peak_memory, run, save, start, wait_until
+from harness import KIB, missing, pause, run, save, start, wait_until
 from verdict import verdict
 
 NULL, folder = subprocess.DEVNULL, Path(tempfile.mkdtemp())
@@ -87,8 +87,7 @@ else:
         0, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, os.sched_param(1)
     )  # So as to be in time.
     node = start_node(0, OTHER, "2GiB")
-    while peak_memory(node.pid) < 128 * MIB:  # It is taking up its memory for that pool.
-        time.sleep(0.001)
+    await_log("putting it back")
     pause(node.pid)
     os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
     stranger.kill()
