@@ -301,6 +301,13 @@ void History::Compare(const Key& of, const KeyFacts& key, const Sighting& before
   const auto was_unreadable = [&] {
     Sighting all_along = after;
     all_along.from = after.object->published_at;
+    // A repair that ended later was no help then. The ticket's replicas come first.
+    const auto& all = after.object->replicas;
+    std::erase_if(all_along.replicas, [&](const ReplicaFacts* replica) {
+      return std::cmp_greater_equal(std::ranges::find(all, replica) - all.begin(),
+                                    after.object->wanted_replicas) &&
+             (replica->confirmed_at == kNotYet || replica->confirmed_at > before.until);
+    });
     return std::ranges::any_of(after.object->replicas, was_hidden) && MayHaveLacked(all_along, before.hidden);
   };
   if (in_order && after.object != nullptr &&
