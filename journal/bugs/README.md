@@ -489,6 +489,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A Put's wait was added to its greatest age](age-counts-from-claim.md)
 - [A writer that avoided the empty nodes evicted from the full ones](avoiding-writer-evicts-beside-room.md)
 - [A bad drive dropped a copy whose twin was stuck](bad-drive-drops-needed-piece.md)
+- [The chart drained on after a taint was taken back, and never drained after one in a closed pool](chart-missed-changes-of-taint.md)
 - [A client remembered only 32 nodes that it could not reach](client-forgets-unreachable-nodes.md)
 - [Wrong state from vLLM's build for CPUs could reach the pool](cpu-state-only-warned-of.md)
 - [A crowd's relays evicted saved objects](crowds-evict.md)
@@ -530,11 +531,13 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Repair read from a slow node that it could do without](repair-stays-with-slow-source.md)
 - [An address that was written three times chose another pool](repeated-address-picks-pool.md)
 - [The chart's drain never began under two of the autoscalers that it named](scale-down-never-drained.md)
+- [`kvtarn.serve` answered "timeout" for ever to nine namespaces in turn](serve-never-warmed-nine.md)
 - [One small request with no token took gigabytes in `kvtarn.serve`](serve-took-all-memory.md)
 - [SGLang could take old weights from its daemon under a new revision](sglang-weight-daemon.md)
 - [After one stall, the pool kept a slow etcd from answering](slow-etcd-never-recovers.md)
 - [A client went back to nodes that passed only its small packets](small-packets-fool-prober.md)
 - [After a split of the nodes, the smaller side could store nothing](smaller-side-cannot-put.md)
+- [Two stalled requests made `kvtarn.serve` answer 503 to everybody](stalled-bodies-blocked-routers.md)
 - [Under systemd, no stop hook could read the token](stop-hooks-had-no-token.md)
 - [A key on stuck nodes existed for every writer, and no reader could get it](stuck-key-exists.md)
 - [Two stuck nodes passed each other's trials](stuck-pair-vouches-for-itself.md)
@@ -543,6 +546,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Two reports of loss that had no cause](unexplained-losses.md)
 - [Packed bytes that did not unpack kept their key](unpackable-object-stays.md)
 - [A member whose bar was never saved gave its earlier bytes](unsaved-bar-revives-member.md)
+- [While one unit's stop hook waited, systemd did not restart the machine's other servers](waiting-hook-blocked-restarts.md)
 - [vLLM died when the pool began to refuse its token](withdrawn-token-kills-vllm.md)
 - [A wrong lead was stored, and freed every aged object](wrong-lead-is-stored.md)
 - [A start under a wrong name, or with another node's folder, had the SSD erased](wrong-name-erases-ssd.md)
