@@ -36,12 +36,12 @@ absl::Status MemoryKeeper::Start(KeptMemory& kept) {
   FindUnderOtherAddresses();
   const auto pool_of = [](const Found& found) { return found.verdict.pool; };
   std::optional<Found> lone;
-  if (one_usable && std::ranges::count(waiting_, pool_of(waiting_.front()), pool_of) == 1 &&
-      !PoolHasOtherProtocol(options_)) {
-    lone = waiting_.front();
-    waiting_.erase(waiting_.begin());
+  if (one_usable && std::ranges::count(waiting_, pool_of(waiting_.front()), pool_of) == 1) {
+    PinFirst();  // The greeting may outlast it.
+    waits_for_protocol_ = PoolHasOtherProtocol(options_);
+    if (!waits_for_protocol_) lone = waiting_.front();
   }
-  SortWaiting();
+  SortWaiting(/*from=*/lone || waits_for_protocol_ ? 1 : 0);  // That one stays first, with its pin.
 
   uint64_t largest = 0;
   for (const Found& found : waiting_) largest = std::max(largest, found.bytes);
@@ -49,13 +49,19 @@ absl::Status MemoryKeeper::Start(KeptMemory& kept) {
   absl::StatusOr<std::unique_ptr<Arena>> arena = Arena::Map(options_.memory_bytes);
   KVTARN_TRY(arena.status());
   arena_ = *std::move(arena);
-  if (lone) KVTARN_TRY(Take(*lone, kept));
+  if (lone && !(pinned_ && TakePinned(kept))) {
+    waiting_.erase(waiting_.begin());
+    KVTARN_TRY(Take(*lone, kept));
+  }
   // Otherwise an image may be about to move in, and the machine would need the memory twice.
   if (lone || waiting_.empty()) Touch(kept);
-  if (touched_) return absl::OkStatus();
+  if (!touched_ && !pinned_) PinFirst();
+  return absl::OkStatus();
+}
+
+void MemoryKeeper::PinFirst() {
   if (auto image = MemoryImage::Pin(waiting_.front().folder, Owner()); image.ok())
     pinned_ = *std::move(image);
-  return absl::OkStatus();
 }
 
 absl::Status MemoryKeeper::FindInOwnFolders() {
@@ -97,8 +103,8 @@ void MemoryKeeper::FindUnderOtherAddresses() {
 }
 
 // Of a pool's images, the first that loads is kept. One that may be forged must not displace a signed one.
-void MemoryKeeper::SortWaiting() {
-  std::ranges::sort(waiting_, std::greater(), [](const Found& found) {
+void MemoryKeeper::SortWaiting(size_t from) {
+  std::ranges::sort(std::span(waiting_).subspan(from), std::greater(), [](const Found& found) {
     return std::tuple(!found.verdict.unproven, found.verdict.last_used, found.written);
   });
 }
@@ -215,10 +221,18 @@ void MemoryKeeper::Touch(const KeptMemory& kept) {
   }
 }
 
+// Early in its term, an image is worth more as it is, since the earlier release may come back for it.
+bool MemoryKeeper::MustRenewPinned() const {
+  if (!waits_for_protocol_ || !pinned_ || has_prepared_) return false;
+  const Found& found = waiting_.front();
+  return std::chrono::system_clock::now().time_since_epoch() - found.written > found.verdict.expires - Now();
+}
+
 bool MemoryKeeper::BeginKeeping() {
   const std::lock_guard lock(mutex_);
   stopping_ = true;
-  if (!touched_) return true;  // Its image still waits.
+  if (KeptMemory kept; MustRenewPinned() && TakePinned(kept)) renewed_ = std::move(kept);
+  if (!touched_ && !renewed_) return true;  // Its image still waits.
   absl::StatusOr<MemoryImage> created = MemoryImage::Create(options_.memory_folder);
   if (!created.ok()) {
     KVTARN_LOG(kWarn, "memory cannot be kept", {"error", std::string(created.status().message())});
@@ -230,6 +244,7 @@ bool MemoryKeeper::BeginKeeping() {
 
 void MemoryKeeper::Keep(KeptMemory kept) {
   if (!next_) return;
+  if (renewed_) kept = *std::move(renewed_);
   if (!kept.replicas.empty()) on_keeping_();
   if (kept.replicas.empty() && drives_ > 0) kept.notebook.clear();  // They have it, so no image is needed.
   std::move(*next_).Save({options_.name, signers_.Note(), options_.born}, std::move(kept), arena_->bytes(),

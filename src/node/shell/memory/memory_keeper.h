@@ -5,10 +5,10 @@
 //
 // A node learns its pool only from a metadata server, and that may start later. So a lone image is loaded at
 // once if the node could write it again, and is put back if the pool turns out to be another. Not so if the
-// pool is seen to speak another protocol, whose release may yet need the image as it is. Any other image
-// waits until the pool is known, or until it is about to expire, when no namesake can want it any more. It
-// is pinned meanwhile, in case the node is paused just then. Of several images of that pool, the one that
-// was used last is loaded.
+// pool is seen to speak another protocol, whose release may yet need the image as it is; a node that stops
+// then renews it only in the second half of its term. Any other image waits until the pool is known, or
+// until it is about to expire, when no namesake can want it any more. It is pinned meanwhile, in case the
+// node is paused just then. Of several images of that pool, the one that was used last is loaded.
 #pragma once
 
 #include <mutex>
@@ -61,7 +61,9 @@ class MemoryKeeper {
   ImageOwner Owner() const { return {options_.name, options_.identity.Tokens(), options_.born}; }
   absl::Status FindInOwnFolders();
   void FindUnderOtherAddresses();
-  void SortWaiting();
+  void SortWaiting(size_t from = 0);
+  void PinFirst();
+  bool MustRenewPinned() const;
   absl::Status Take(const Found& found, KeptMemory& kept);
   // Returns whether the image was still there.
   bool TakePinned(KeptMemory& kept);
@@ -76,6 +78,7 @@ class MemoryKeeper {
   std::unique_ptr<Arena> arena_;
   bool touched_ = false;
   bool has_prepared_ = false;
+  bool waits_for_protocol_ = false;  // But for that, Start would have loaded the first image.
   std::vector<Found> waiting_;
   std::optional<MemoryImage> pinned_;  // The first of those.
   std::optional<ImageVerdict> loaded_;
@@ -83,6 +86,7 @@ class MemoryKeeper {
 
   std::mutex mutex_;
   bool stopping_ = false;
+  std::optional<KeptMemory> renewed_;  // Loaded only to be saved again. The node never sees it.
   std::optional<MemoryImage> next_;
 };
 

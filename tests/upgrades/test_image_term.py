@@ -1,0 +1,81 @@
+"""docs/restarts.md: a node that starts within --keep-memory keeps its memory, whatever servers it meets."""
+
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from harness import BINARY, MIB, Pool, missing, save, wait_until
+
+NEXT = BINARY.parent / "tests/upgrades/kvtarn_next_protocol"
+NODE = "store-a"
+
+
+def stopped_pool(make_pool: Callable[..., Pool], term_s: int) -> tuple[Pool, dict, Path]:
+    """Also returns what its node held, and the table of that node's image."""
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="32MiB", node_flag=[f"--keep-memory={term_s}s"])
+    objects = save(pool.client(), "key", 5, MIB)
+    table = Path(f"/dev/shm/kvtarn-memory-{NODE}-{pool[NODE].listen}/table")
+    pool.kill(NODE, number=signal.SIGTERM)
+    return pool, objects, table
+
+
+@contextmanager
+def node_by_hand(program: Path, pool: Pool, address: str, log: Path) -> Iterator[subprocess.Popen]:
+    flags = [f"--name={NODE}", f"--listen={pool[NODE].listen}", f"--address={address}", "--memory=32MiB"]
+    with log.open("w") as errors, subprocess.Popen([program, "node", *flags], stderr=errors) as node:
+        try:
+            yield node
+        finally:
+            node.send_signal(signal.SIGCONT)
+            node.terminate()
+
+
+def assert_keeps(pool: Pool, objects: dict) -> None:
+    pool.restart(NODE)
+    pool.wait_healthy()
+    assert not missing(pool.client(), objects)
+
+
+def test_an_image_outlasts_a_slow_greeting(make_pool: Callable[..., Pool], tmp_path: Path) -> None:
+    pool, objects, table = stopped_pool(make_pool, term_s=10)
+    log = tmp_path / "slow"
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        silent.settimeout(30)
+        with node_by_hand(BINARY, pool, f"127.0.0.1:{silent.getsockname()[1]}", log) as node:
+            with silent.accept()[0]:
+                node.send_signal(signal.SIGSTOP)
+                wait_until(lambda: not table.exists(), "the image to expire")
+            node.send_signal(signal.SIGCONT)
+            wait_until(lambda: "node is serving" in log.read_text(), "the node to start")
+    assert_keeps(pool, objects)
+
+
+def test_a_node_that_is_turned_away_renews_an_image_late_in_its_term(
+    make_pool: Callable[..., Pool], tmp_path: Path
+) -> None:
+    term_s = 12
+    pool, objects, _ = stopped_pool(make_pool, term_s)
+    stopped, log = time.monotonic(), tmp_path / "turned-away"
+    with node_by_hand(NEXT, pool, pool.address, log):
+        wait_until(lambda: "node is serving" in log.read_text(), "the node to start")
+        time.sleep(max(0, stopped + term_s / 2 + 0.2 - time.monotonic()))
+    time.sleep(max(0, stopped + term_s + 1 - time.monotonic()))
+    assert_keeps(pool, objects)
+
+
+@pytest.mark.xfail(strict=True, reason="early in its term, an image is left for the earlier release as it is")
+def test_a_node_that_is_turned_away_early_in_the_term_gets_a_whole_term(
+    make_pool: Callable[..., Pool], tmp_path: Path
+) -> None:
+    term_s = 24
+    pool, objects, _ = stopped_pool(make_pool, term_s)
+    stopped, log = time.monotonic(), tmp_path / "turned-away"
+    with node_by_hand(NEXT, pool, pool.address, log):
+        wait_until(lambda: "node is serving" in log.read_text(), "the node to start")
+    time.sleep(max(0, stopped + term_s + 1 - time.monotonic()))
+    assert_keeps(pool, objects)
