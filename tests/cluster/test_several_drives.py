@@ -58,6 +58,25 @@ def test_the_drives_share_the_objects_and_may_come_back_in_any_order(drives):
     assert drives.pool.total("ssd_bytes_scrubbed") == 0
 
 
+def test_a_node_whose_drive_was_lent_by_a_slip_starts_as_its_error_advises(drives: Drives) -> None:
+    drives.stop()
+    borrower = drives.pool.add_node("store-b", "--ssd=64MiB", "--keep-memory=0", folder=drives.folders[0])
+    borrower.terminate()
+    borrower.wait()
+    flags = [
+        f"--name={NODE}",
+        f"--listen={free_address()}",
+        f"--address={drives.pool.address}",
+        "--memory=8MiB",
+    ]
+    refused = run("node", *flags, "--ssd=192MiB", *(f"--dir={each}" for each in drives.folders), code=3)
+    assert "lent by a slip" in refused.stderr and "delete the file `node` in each" in refused.stderr
+    for folder in drives.folders:
+        (folder / "node").unlink()
+    drives.start(drives.folders)
+    wait_until(lambda: not missing(drives.client, drives.objects), "the drives to be served")
+
+
 def test_every_drive_fills(drives):
     save(drives.client, "more", 800, SIZE)
     assert drives.pool.total("ssd_used_bytes") > 0.95 * 192 * MIB

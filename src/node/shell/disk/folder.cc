@@ -198,8 +198,8 @@ absl::Status CheckOneOwner(const std::vector<Folder>& folders) {
       if (one.owner().empty() || one.owner() >= other.owner() || one.pool() != other.pool()) continue;
       return absl::FailedPreconditionError(absl::StrFormat(
           "the folder %s was last used by the node %s, and %s by %s; have two mounts changed places? "
-          "Give each node its own folders. If that is one node under two names, delete the file `node` in "
-          "each",
+          "Give each node its own folders. If it has them, since one was lent by a slip or the node was "
+          "renamed, delete the file `node` in each",
           one.path().string(), one.owner(), other.path().string(), other.owner()));
     }
   }
