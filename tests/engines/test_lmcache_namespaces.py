@@ -31,6 +31,7 @@ def test_without_a_guard_an_edit_separates_servers_and_ends_the_sharing_of_one_t
     _server, given = MPServerConfig(), kvtarn_adapter(shared_pool, engine=engine)
     vouch_for(given, model)
     old, new = ([ObjectKey(chunk_hash=bytes([n]) * 32, model_name=str(model), kv_rank=0)] for n in range(2))
+    digests = given["adapter_params"]["trust_engine"]
     first, second, still_starting = adapters = [Adapter(given) for _ in range(3)]
     with contextlib.ExitStack() as stack:
         for adapter in adapters:
@@ -38,6 +39,7 @@ def test_without_a_guard_an_edit_separates_servers_and_ends_the_sharing_of_one_t
         assert first.store(old, objects(1)) and second.lookup(old) == [True]
         edit_later(tmp_path / file, rms_norm_eps=1e-3)
         vouch_for(given, model)
+        digests += given["adapter_params"]["trust_engine"]  # So that their lists are no reason to refuse.
         stack.callback((third := Adapter(given)).l2.close)
         assert not still_starting.store(new, objects(1))
         assert first.lookup(old) == third.lookup(old) == [False]
