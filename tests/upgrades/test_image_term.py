@@ -15,18 +15,19 @@ NEXT = BINARY.parent / "tests/upgrades/kvtarn_next_protocol"
 NODE = "store-a"
 
 
-def stopped_pool(make_pool: Callable[..., Pool], term_s: int) -> tuple[Pool, dict, Path]:
-    """Also returns what its node held, and the table of that node's image."""
-    pool = make_pool(meta=1, nodes=1, replicas=1, memory="32MiB", node_flag=[f"--keep-memory={term_s}s"])
+def stopped_pool(make_pool: Callable[..., Pool], tmp_path: Path, term_s: int) -> tuple[Pool, dict]:
+    """In the default folder, other tests' namesakes would load an image that is about to expire."""
+    flags = [f"--keep-memory={term_s}s", f"--memory-dir={tmp_path / 'image'}"]
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="32MiB", node_flag=flags)
     objects = save(pool.client(), "key", 5, MIB)
-    table = Path(f"/dev/shm/kvtarn-memory-{NODE}-{pool[NODE].listen}/table")
     pool.kill(NODE, number=signal.SIGTERM)
-    return pool, objects, table
+    return pool, objects
 
 
 @contextmanager
 def node_by_hand(program: Path, pool: Pool, address: str, log: Path) -> Iterator[subprocess.Popen]:
     flags = [f"--name={NODE}", f"--listen={pool[NODE].listen}", f"--address={address}", "--memory=32MiB"]
+    flags.append(f"--memory-dir={log.parent / 'image'}")
     with log.open("w") as errors, subprocess.Popen([program, "node", *flags], stderr=errors) as node:
         try:
             yield node
@@ -42,8 +43,9 @@ def assert_keeps(pool: Pool, objects: dict) -> None:
 
 
 def test_an_image_outlasts_a_slow_greeting(make_pool: Callable[..., Pool], tmp_path: Path) -> None:
-    pool, objects, table = stopped_pool(make_pool, term_s=10)
-    log = tmp_path / "slow"
+    pool, objects = stopped_pool(make_pool, tmp_path, term_s=10)
+    log, table = tmp_path / "slow", tmp_path / "image/table"
+    assert table.exists()
     with socket.create_server(("127.0.0.1", 0)) as silent:
         silent.settimeout(30)
         with node_by_hand(BINARY, pool, f"127.0.0.1:{silent.getsockname()[1]}", log) as node:
@@ -59,7 +61,7 @@ def test_a_node_that_is_turned_away_renews_an_image_late_in_its_term(
     make_pool: Callable[..., Pool], tmp_path: Path
 ) -> None:
     term_s = 12
-    pool, objects, _ = stopped_pool(make_pool, term_s)
+    pool, objects = stopped_pool(make_pool, tmp_path, term_s)
     stopped, log = time.monotonic(), tmp_path / "turned-away"
     with node_by_hand(NEXT, pool, pool.address, log):
         wait_until(lambda: "node is serving" in log.read_text(), "the node to start")
@@ -73,7 +75,7 @@ def test_a_node_that_is_turned_away_early_in_the_term_gets_a_whole_term(
     make_pool: Callable[..., Pool], tmp_path: Path
 ) -> None:
     term_s = 24
-    pool, objects, _ = stopped_pool(make_pool, term_s)
+    pool, objects = stopped_pool(make_pool, tmp_path, term_s)
     stopped, log = time.monotonic(), tmp_path / "turned-away"
     with node_by_hand(NEXT, pool, pool.address, log):
         wait_until(lambda: "node is serving" in log.read_text(), "the node to start")
