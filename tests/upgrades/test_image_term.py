@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from harness import BINARY, MIB, Pool, missing, save, wait_until
+from harness import BINARY, MIB, Pool, missing, run, save, wait_until
 
 NEXT = BINARY.parent / "tests/upgrades/kvtarn_next_protocol"
 NODE = "store-a"
@@ -81,3 +81,18 @@ def test_a_node_that_is_turned_away_early_in_the_term_gets_a_whole_term(
         wait_until(lambda: "node is serving" in log.read_text(), "the node to start")
     time.sleep(max(0, stopped + term_s + 1 - time.monotonic()))
     assert_keeps(pool, objects)
+
+
+@pytest.mark.xfail(strict=True, reason="it loads only once a pool accepts it, and the rebuild does not wait")
+def test_a_node_loads_its_image_once_the_last_server_of_another_protocol_has_stopped(
+    make_pool: Callable[..., Pool], tmp_path: Path
+) -> None:
+    pool, _ = stopped_pool(make_pool, tmp_path, term_s=3600)
+    log = tmp_path / "turned-away"
+    with node_by_hand(NEXT, pool, pool.address, log):
+        wait_until(lambda: "node is serving" in log.read_text(), "the node to start")
+        pool.kill(*pool.names("meta"))
+        time.sleep(5)
+        loaded = "memory is back" in log.read_text()
+    run("release-memory", tmp_path / "image")
+    assert loaded
