@@ -11,6 +11,6 @@ and the term cannot be changed in place, since the earlier release's process del
 
 **Cost.** A rollback after half of the term finds the image in the later release's format, which matters once the formats differ.
 
-**What is left.** A node that stops in the first half keeps the first stop's deadline, and so may have only half of `--keep-memory` to return.
+**What is left.** An image of the present format does not wait at all. With an earlier one, a node that stops in the first half keeps the first stop's deadline, and so may have only half of `--keep-memory` to return.
 
 **Test.** `test_a_node_that_is_turned_away_renews_an_image_late_in_its_term` in `tests/upgrades/test_image_term.py`. The test after it shows what is left, and is expected to fail.

@@ -1,4 +1,4 @@
-"""docs/upgrades.md: a node that meets another protocol waits, with its memory untouched."""
+"""docs/upgrades.md: a node that meets another protocol waits, and leaves memory of an earlier format untouched."""
 
 import signal
 import subprocess
@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from harness import BINARY, MIB, Pool, missing, save, wait_until
 
-NEXT = BINARY.parent / "tests/upgrades/kvtarn_next_protocol"
+NEXT = BINARY.parent / "tests/upgrades/kvtarn_next_format"
 NODE = "store-a"
 
 

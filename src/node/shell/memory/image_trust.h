@@ -44,6 +44,7 @@ struct ImageVerdict {
   std::optional<ImageKey> key = {};  // If one of the node's tokens has signed it.
   int signature = 0;                 // Which has that key.
   bool unproven = false;             // As in KeptMemory.
+  bool of_earlier_format = false;    // Its release could not read it once this one has written it again.
 };
 
 // For ImageTable::origin, once the parts have been written.

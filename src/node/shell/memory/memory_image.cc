@@ -375,8 +375,10 @@ ImageVerdict MemoryImage::Read(const ImageOwner& owner, Table& table) const {
   table.standings = head->standings;
   mode_t modes = StatOf(table_).st_mode;
   for (const net::Fd& part : OpenParts()) modes |= StatOf(part).st_mode;
-  return JudgeImage(table.head, table.text, folder_, (modes & (S_IWGRP | S_IWOTH)) == 0, owner,
-                    !pinned_parts_.empty());
+  ImageVerdict verdict = JudgeImage(table.head, table.text, folder_, (modes & (S_IWGRP | S_IWOTH)) == 0,
+                                    owner, !pinned_parts_.empty());
+  verdict.of_earlier_format = table.head.format() < kFormat;
+  return verdict;
 }
 
 void MemoryImage::Save(const ImageOwner& owner, KeptMemory kept, std::span<std::byte> memory,

@@ -37,8 +37,10 @@ absl::Status MemoryKeeper::Start(KeptMemory& kept) {
   const auto pool_of = [](const Found& found) { return found.verdict.pool; };
   std::optional<Found> lone;
   if (one_usable && std::ranges::count(waiting_, pool_of(waiting_.front()), pool_of) == 1) {
-    PinFirst();  // The greeting may outlast it.
-    waits_for_protocol_ = PoolHasOtherProtocol(options_);
+    if (waiting_.front().verdict.of_earlier_format) {
+      PinFirst();  // The greeting may outlast it.
+      waits_for_protocol_ = PoolHasOtherProtocol(options_);
+    }
     if (!waits_for_protocol_) lone = waiting_.front();
   }
   SortWaiting(/*from=*/lone || waits_for_protocol_ ? 1 : 0);  // That one stays first, with its pin.

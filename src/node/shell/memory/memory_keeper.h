@@ -4,11 +4,12 @@
 // image is deleted only if no start could use it, or as its node joins its pool, which makes it stale.
 //
 // A node learns its pool only from a metadata server, and that may start later. So a lone image is loaded at
-// once if the node could write it again, and is put back if the pool turns out to be another. Not so if the
-// pool is seen to speak another protocol, whose release may yet need the image as it is; a node that stops
-// then renews it only in the second half of its term. Any other image waits until the pool is known, or
-// until it is about to expire, when no namesake can want it any more. It is pinned meanwhile, in case the
-// node is paused just then. Of several images of that pool, the one that was used last is loaded.
+// once if the node could write it again, and is put back if the pool turns out to be another. Not so if it
+// is of an earlier format and the pool is seen to speak another protocol, whose release may yet need the
+// image as it is; a node that stops then renews it only in the second half of its term. Any other image waits
+// until the pool is known, or until it is about to expire, when no namesake can want it any more. It is
+// pinned meanwhile, in case the node is paused just then. Of several images of that pool, the one that was
+// used last is loaded.
 #pragma once
 
 #include <mutex>
