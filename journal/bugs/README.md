@@ -504,9 +504,12 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A drain made the gate's yes false while it was reserved](gate-ignored-drain.md)
 - [Objects that were read every second were evicted while a holder was unheard](given-up-rack-loses-hot-objects.md)
 - [A glimpse of a link's rate made a sound network look congested](glimpse-taken-for-links-rate.md)
+- [Kept memory expired while its node greeted the metadata servers](greeting-outlasts-kept-memory.md)
 - [Puts replaced objects whose holder another server heard](heard-holder-replaced.md)
+- [With large chunks, full nodes evict while small new ones have room](large-chunks-evict-early.md)
 - [In a pool of over 32 nodes, a fifth with room did not stop evictions](large-pool-ignores-new-fifth.md)
 - [Witnesses that took over 12 s did not stop a Remove from being undone](late-witnesses-undo-remove.md)
+- [The manual's cure for a lent drive left its owner down](lent-drive-keeps-owner-down.md)
 - [Behind LMCache, a request for one image was answered from the state of another](lmcache-31-bits-of-image.md)
 - [Behind LMCache, a reused request id got another prompt's keys](lmcache-reused-request-id.md)
 - [Beside vLLM 0.32's offloading, one prompt's state was saved under another's keys](load-overwrites-offloading.md)
@@ -514,7 +517,9 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Lookups named a stuck node's piece, and hid its repaired copy](lookup-hides-repaired-piece.md)
 - [An overloaded metadata server shed heartbeats, and called sound nodes absent](lookups-make-nodes-absent.md)
 - [A greatest age was confirmed past servers that still answered](max-age-skips-fence.md)
+- [An old metadata server that stops late lets the pool open before memory is loaded](mismatch-opens-before-memory.md)
 - [A node that was turned away rewrote its kept memory](mismatch-rewrites-memory.md)
+- [A second restart during a mismatch lost kept memory](mismatch-second-restart.md)
 - [Near copies were charged to the engine's container](near-copies-charged-to-engine.md)
 - [Restores evicted saved objects for their near copies](near-reads-evict.md)
 - [A running node never learned of a quota](nodes-never-hear-of-quota.md)

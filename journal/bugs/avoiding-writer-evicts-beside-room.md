@@ -10,6 +10,6 @@ one writer evicted 22 to 40 of about 94 objects from a pool that was half empty.
 That first fix also refused a writer that stayed cut off, for as long as the cut lasted. `tests/faults/test_partitions.py` caught it: 9 Puts failed behind a lost rack.
 So nodes that have failed the writer's probes too, and which it has therefore reported, no longer count as room for it.
 
-**Cost.** A writer that is cut off from all the nodes with room tries them again until a probe has failed, which takes up to 2 s more. From then on it evicts, as it used to. A node that merely counts as full still takes its Put.
+**Cost.** A writer that is cut off from all the nodes with room tries them again until a probe has failed, which takes up to 2 s more. From then on it evicts, as it used to. A node that merely counts as full still takes its Put, unless others have room for all of it: without that, one seed in 10,000 evicted.
 
 **Tests.** The two scenarios of `TwoOfFiveFull`.

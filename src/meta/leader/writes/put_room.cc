@@ -103,11 +103,13 @@ Placement::Layout PlaceWhereRoomIs(const SharedState& shared_state, const Placem
 }
 
 // A node that only counts as full is good enough for a writer that cannot use the others, for one of them may
-// just have died.
+// just have died. Not so beside nodes that have room for all of it, since a small node soon evicts.
 bool EvictsBesideRoom(const SharedState& shared_state, const Placement::Layout& layout, uint64_t bytes,
                       Placer place) {
-  return MayEvict(shared_state, layout, bytes) && EnoughHaveRoom(shared_state) &&
-         place([&](NodeId node) { return HasRoomForPut(shared_state, node, bytes); });
+  const uint64_t largest_full = LargestFull(shared_state, layout, bytes);
+  if (largest_full == 0 || !EnoughHaveRoom(shared_state)) return false;
+  const uint64_t margin = MayEvict(shared_state, layout, bytes) ? 0 : largest_full;
+  return place([&](NodeId node) { return HasRoomForPut(shared_state, node, bytes + margin); }).has_value();
 }
 
 }  // namespace kvtarn::meta
