@@ -506,6 +506,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A glimpse of a link's rate made a sound network look congested](glimpse-taken-for-links-rate.md)
 - [Kept memory expired while its node greeted the metadata servers](greeting-outlasts-kept-memory.md)
 - [Puts replaced objects whose holder another server heard](heard-holder-replaced.md)
+- [A client with a short timeout cannot put a stuck key again](hurried-reader-never-replaces.md)
 - [With large chunks, full nodes evict while small new ones have room](large-chunks-evict-early.md)
 - [In a pool of over 32 nodes, a fifth with room did not stop evictions](large-pool-ignores-new-fifth.md)
 - [Witnesses that took over 12 s did not stop a Remove from being undone](late-witnesses-undo-remove.md)
@@ -522,6 +523,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A second restart during a mismatch lost kept memory](mismatch-second-restart.md)
 - [Near copies were charged to the engine's container](near-copies-charged-to-engine.md)
 - [Restores evicted saved objects for their near copies](near-reads-evict.md)
+- [Nodes that join during the wait for witnesses never count](newcomers-never-count.md)
 - [A running node never learned of a quota](nodes-never-hear-of-quota.md)
 - [One wrong clock set the pool's time](one-clock-sets-calendar.md)
 - [An outage raised `Rejected`](outage-raises-rejected.md)

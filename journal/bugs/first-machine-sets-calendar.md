@@ -10,4 +10,7 @@ The simulator (seed 777462) found the same after a pause, in which the other clo
 
 **Open.** A Put that is granted before then, which takes 12 s, needs a date and so still sets the calendar. Dating it by the floor would expire it early by the whole outage, and refusing it would stop a pool that has lost half of its nodes.
 
-**Tests.** `MaxAge.TheFirstMachineToStartDoesNotSetTheCalendar`, `MaxAge.NorDoesAServerThatIsPausedWhileItListens`, and `wrong_clocks_at_restarts first` for what is open.
+A tester of this fix found that a machine which is alone in its rack needs no Put, since after 12 s the nodes outside one rack are enough. With a slow clock it served objects of 52 s under an age of 40 s.
+A fix would have to hold only the objects that have an age until most clocks have voted, and was not tried.
+
+**Tests.** `MaxAge.TheFirstMachineToStartDoesNotSetTheCalendar`, `MaxAge.NorDoesAServerThatIsPausedWhileItListens`, and `wrong_clocks_at_restarts first` and `rack` for what is open.

@@ -6,4 +6,4 @@
 
 **Cause.** `PlaceWhereRoomIs` asks each node for room for the whole object, since the number of pieces is not yet known. The gap is 4% of a node of 1 GiB.
 
-No fix has been tried, and it has no test yet.
+No fix has been tried. **Test.** `tests/bugs/large_chunks_evict_early.py` is expected to fail.

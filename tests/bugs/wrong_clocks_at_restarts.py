@@ -6,6 +6,7 @@ ahead    The only machine once starts 40 days ahead. With its clock right, it ge
 stepped  Its clock goes back an hour while the servers run, and is set right while they are stopped.
 jumped   Five machines' clocks jump 20 s ahead, objects are put, and an outage sets the clocks right.
 first    One machine of five is an hour fast. It starts long before the rest, and is given a Put meanwhile.
+rack     The same machine is alone in its rack, and is given no Put.
 control  With any of them: no clock is ever wrong.
 """
 
@@ -44,7 +45,7 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 }
 """
 case = sys.argv[1]
-machines = range(5 if case in ("jumped", "first") else 1)
+machines = range(5 if case in ("jumped", "first", "rack") else 1)
 folder = Path(tempfile.mkdtemp())
 processes: dict[str, subprocess.Popen[Any]] = {}
 
@@ -63,6 +64,7 @@ def start(*names: str) -> None:
         else:
             words = ["node", f"--listen={NODES[name]}", f"--address={ADDRESS}", "--memory=16MiB"]
             words.append(f"--memory-dir={folder}/{name}")
+            words += [f"--rack={'b' if machine == 0 else 'a'}"] * (case == "rack")
         script = (
             f"mount --bind {folder}/boot-{machine} /proc/sys/kernel/random/boot_id && "
             f'LD_PRELOAD={folder}/clock.so CLOCK_FILE={folder}/clock-{machine} exec "$@"'
@@ -110,13 +112,16 @@ if case == "stepped":
     time.sleep(4)
 kill_metadata()
 set_clocks(0)
-if case == "first":
+if case in ("first", "rack"):
     for name in NODES:
         processes[name].terminate()
         processes[name].wait()
     set_clocks(3600, range(1))
     start("m0", "n0")
-    wait_until(lambda: client.put(f"new-{time.monotonic()}", b"x").value == "stored", "a Put", 90)
+    if case == "first":
+        wait_until(lambda: client.put(f"new-{time.monotonic()}", b"x").value == "stored", "a Put", 90)
+    else:
+        time.sleep(30)
     start(*list(METAS)[1:], *list(NODES)[1:])
 else:
     time.sleep(25 if case == "jumped" else 0)

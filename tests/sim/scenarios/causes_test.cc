@@ -160,6 +160,12 @@ TEST_F(TwoOfFiveFull, AWriterThatStaysCutOffFromTheNodesWithRoomUsesTheOthers) {
   for (int i = 0; i < 10; ++i) BeginPut(world().NewItem());
   RunFor(6s);
   for (int i = 0; i < 10; ++i) EXPECT_EQ(Put(world().NewItem()), PutResult::kStored);
+
+  world().Heal();
+  RunFor(5s);
+  const uint64_t healed = Evictions();
+  Save(20);
+  EXPECT_EQ(Evictions(), healed);
 }
 
 }  // namespace
