@@ -1,4 +1,4 @@
-"""docs/upgrades.md: a node that meets another protocol waits, and leaves memory of an earlier format untouched."""
+"""docs/upgrades.md: a node that meets another protocol leaves memory of an earlier format untouched."""
 
 import signal
 import subprocess
