@@ -175,34 +175,23 @@ class _Clients:
 
 
 class _Room:
-    """The memory that large bodies share. Each takes it as its bytes arrive, so a mere promise holds none."""
+    """The memory that large bodies share. Each takes its room at once, or they could jam each other."""
 
     def __init__(self) -> None:
         self._free, self._changed = _MOST_BYTES_OF_ALL_BODIES, threading.Condition()
 
     @contextlib.contextmanager
-    def share(self) -> Iterator[Callable[[int, float], None]]:
-        """Gives a function that takes so many more bytes, and waits at most so many seconds for them."""
-        held = 0
-
-        def give_back() -> None:
-            nonlocal held
-            with self._changed:
-                self._free, held = self._free + held, 0
-                self._changed.notify_all()
-
-        def take(size: int, patience_s: float) -> None:
-            nonlocal held
-            with self._changed:
-                if not self._changed.wait_for(lambda: self._free >= size, patience_s):
-                    give_back()  # At once, or bodies that wait for each other would all be refused.
-                    raise _Refusal(HTTPStatus.SERVICE_UNAVAILABLE, "too many large requests are under way")
-                self._free, held = self._free - size, held + size
-
+    def holding(self, size: int, patience_s: float) -> Iterator[None]:
+        with self._changed:
+            if not self._changed.wait_for(lambda: self._free >= size, patience_s):
+                raise _Refusal(HTTPStatus.SERVICE_UNAVAILABLE, "too many large requests are under way")
+            self._free -= size
         try:
-            yield take
+            yield
         finally:
-            give_back()
+            with self._changed:
+                self._free += size
+                self._changed.notify_all()
 
 
 def _is_answer(result: ReadResult) -> bool:
@@ -352,8 +341,12 @@ class _Handler(BaseHTTPRequestHandler):
             if (silence := self.server.check_token(token)) is not None:
                 return _report(silence)
             spent_s = time.monotonic() - began
-            with self.server.room.share() as take:
-                body, spent_s = self._read_body(take, spent_s)
+            body = bytearray()
+            self._read_body(body, _OWN_BODY_BYTES + 1, _IDLE_S)  # So a mere promise holds no room.
+            needed, began = int(length) if len(body) > _OWN_BODY_BYTES else 0, time.monotonic()
+            with self.server.room.holding(needed, self.server.patience_s - spent_s):
+                spent_s += time.monotonic() - began
+                self._read_body(body, needed, _LARGE_BODY_S)
                 return self.server.answer(self.path, token, _parse(body), spent_s)
         finally:
             # A caller that is still sending would get a reset in place of its answer.
@@ -365,27 +358,22 @@ class _Handler(BaseHTTPRequestHandler):
         self._unread -= len(piece)
         return piece
 
-    def _read_body(self, take: Callable[[int, float], None], spent_s: float) -> tuple[bytearray, float]:
-        """Adds to `spent_s` the time that it has waited for room."""
-        body, deadline = bytearray(), None
+    def _read_body(self, body: bytearray, size: int, within_s: float) -> None:
+        """Reads on until `body` has at least that size, or is whole."""
+        deadline = time.monotonic() + within_s
         try:
-            while piece := self._read_some():
-                if len(body) + len(piece) > _OWN_BODY_BYTES:
-                    began = time.monotonic()
-                    take(len(piece), self.server.patience_s - spent_s)
-                    waited_s = time.monotonic() - began
-                    spent_s += waited_s
-                    deadline = (deadline or began + _LARGE_BODY_S) + waited_s
-                    if (left := deadline - time.monotonic()) <= 0:
-                        raise TimeoutError
-                    self.connection.settimeout(left)
+            while len(body) < size and self._unread:
+                if (left := deadline - time.monotonic()) <= 0:
+                    raise TimeoutError
+                self.connection.settimeout(left)
+                if not (piece := self._read_some()):
+                    break
                 body += piece
         except TimeoutError:
             self._unread = 0
             raise _Refusal(HTTPStatus.REQUEST_TIMEOUT, "the body took too long to arrive") from None
         finally:
             self.connection.settimeout(self.timeout)
-        return body, spent_s
 
     def parse_request(self) -> bool:
         """The library by itself takes 6 MiB of headers."""

@@ -11,7 +11,9 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -243,6 +245,15 @@ def test_bodies_that_stall_hold_up_no_other_request(
         for _ in range(3):
             begin(20 * MIB, b"")
         assert status(begin(20 * MIB, small.ljust(20 * MIB))) == 200
+
+        def in_two_parts(_: int) -> int:
+            caller = begin(16 * MIB, small.ljust(10 * MIB))  # Four such parts are all the room.
+            time.sleep(1)
+            caller.sendall(b" " * (6 * MIB))
+            return status(caller)
+
+        with ThreadPoolExecutor(4) as routers:
+            assert set(routers.map(in_two_parts, range(4))) == {200}
 
         stalled = [begin(20 * MIB, b" " * (20 * MIB - 1)) for _ in range(2)]
         wait_until(lambda: server.room._free <= 2 * serve._OWN_BODY_BYTES + 2, "the room to fill")
