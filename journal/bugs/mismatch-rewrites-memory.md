@@ -12,6 +12,7 @@ replaced saved objects and crowded the first nodes: 17 of 180 were lost. And a s
 The second had every image wait during a mismatch, which left [the first](mismatch-opens-before-memory.md) and [the second](mismatch-second-restart.md) of those ways open.
 An image of the present format loses nothing by being written again, so it no longer waits.
 
-**Cost.** A start on an image of an earlier format waits a second for each metadata server that hangs before one answers. A node that starts while all of them are down still rewrites its image.
+**Cost.** A start on an image of an earlier format waits a second for each metadata server that hangs before one answers. With an image of the present format, a node that is killed during a mismatch loses its memory, as in 0.6.0. That case of the test is expected to fail.
+A node that starts while all of them are down still rewrites its image.
 
 **Test.** `tests/upgrades/test_mismatch.py`.

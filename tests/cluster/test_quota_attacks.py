@@ -136,7 +136,8 @@ def test_a_whole_quota_of_tickets_before_a_heartbeat_shows_what_they_evicted(
     assert all(target.into_room for ticket in tickets for target in ticket.targets)
 
 
-def test_a_writer_that_rules_out_every_node_but_one(siege):
+@pytest.mark.parametrize("reports", [False, True])
+def test_a_writer_that_rules_out_every_node_but_one(siege, reports):
     siege = siege()
     others = [node.listen for node in siege.pool.servers("node")[1:]]
     fields = {"attempt": 1, "size_bytes": MIB, "replicas": 1, "avoid_nodes": others}
@@ -145,7 +146,8 @@ def test_a_writer_that_rules_out_every_node_but_one(siege):
         siege.meta.put(Message(unreachable_nodes={"addresses": others}))
         return sum(node["unreachable_by"] for node in siege.pool.status()["nodes"]) == len(others)
 
-    wait_until(is_believed, "its report of the other nodes")
+    if reports:
+        wait_until(is_believed, "its report of the other nodes")
     siege.meta.put(Message(claims=[{"tag": 1, "key": key_of(f"k{i}", EVIL), **fields} for i in range(30)]))
     tickets = [each for each in siege.meta.until("claim_answers", 30) if each.outcome == GRANTED]
     assert tickets

@@ -8,13 +8,20 @@ from pathlib import Path
 import pytest
 from harness import BINARY, MIB, Pool, missing, save, wait_until
 
-NEXT = BINARY.parent / "tests/upgrades/kvtarn_next_format"
+LOADED = pytest.mark.xfail(strict=True, reason="an image of the node's own format is loaded at once")
 NODE = "store-a"
 
 
-@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize(
+    ("program", "ending"),
+    [
+        ("kvtarn_next_format", signal.SIGTERM),
+        ("kvtarn_next_format", signal.SIGKILL),
+        pytest.param("kvtarn_next_protocol", signal.SIGKILL, marks=LOADED),
+    ],
+)
 def test_a_node_that_is_turned_away_leaves_its_image_as_it_was(
-    make_pool: Callable[..., Pool], tmp_path: Path, ending: int
+    make_pool: Callable[..., Pool], tmp_path: Path, program: str, ending: int
 ) -> None:
     pool = make_pool(meta=1, nodes=1, replicas=1, memory="32MiB")
     objects = save(pool.client(), "key", 5, MIB)
@@ -25,7 +32,7 @@ def test_a_node_that_is_turned_away_leaves_its_image_as_it_was(
 
     log = tmp_path / "turned-away"
     command = [
-        str(NEXT),
+        str(BINARY.parent / "tests/upgrades" / program),
         "node",
         f"--name={NODE}",
         f"--listen={listen}",
