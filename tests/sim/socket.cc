@@ -92,7 +92,7 @@ uint64_t Socket::queued_bytes() const {
 
 void Socket::Pump(Instant now) {
   if (segment_ || parcels_.empty()) return;
-  segment_.emplace();
+  segment_ = Segment{};
   uint64_t room = stage_.scheduler.Chance(0.7) ? UINT64_MAX : stage_.scheduler.Between(1, queued_bytes());
   room = std::min(room, stage_.network.ports.PacketBytes(owner_, far_->owner_));
   uint64_t payload_room = node_.step_bytes;
