@@ -155,9 +155,9 @@ class _Clients:
         return client, result
 
     def _accept(self, name: Hashable, client: Client) -> Client:
-        client = self._accepted.keep(name, client)
+        kept: Client = self._accepted.keep(name, client)
         self._untried.drop(name)
-        return client
+        return kept
 
     def _try(self, name: Hashable, client: Client, keys: list[bytes]) -> None:
         try:
