@@ -86,7 +86,7 @@ class LoneNode {
   Instant now_ = Instant() + 2h;
   node::FakeDisk disk_{8192};
   Side side_{{}};
-  node::StorageNode node_{{}, memory_, side_.endpoint(), {&disk_}};
+  node::StorageNode node_{{.meta_servers = {"meta"}}, memory_, side_.endpoint(), {&disk_}};
   Plug& plug_ = side_.Accept(now_, node_.store(), {});
 };
 
