@@ -197,6 +197,7 @@ If you read only three, read the first of each of the first three tables.
 ## After 0.6.0
 
 - [The calendar goes by a vote, and holds what it doubts](calendar-by-vote.md)
+- [What the fixes after 0.6.0 cost the main job](cost-of-the-fixes.md)
 - [One rule says which pool a caller means](one-rule-for-the-pool.md)
 - [Reading evicts nothing](reading-evicts-nothing.md)
 - [One standing for a node](standing.md)
