@@ -6,11 +6,13 @@
 
 **Cause.** A relay's copy may no longer evict, so a full node relays only through what it keeps free. That was at most 4 MiB up to the default memory, which is less than a piece of such a chunk.
 
-**Still open.** A change helps only with smaller pieces: from 128 MiB, a node keeps a 32nd of its memory free, up to 40 MiB. To let a relay evict two pieces' worth lost, since it would have brought back an exception that the simulator can no longer tell from the bug.
+**Still open.** A change helps only with smaller pieces: a node keeps a 64th of its memory free, up to 40 MiB. To let a relay evict two pieces' worth lost, since it would have brought back an exception that the simulator can no longer tell from the bug.
 
-A second tester reran the case: 39 and 37 of 48 restores timed out, and 18 of 48 with nodes of 448 MiB. At 192 MiB the room is 6 MiB, which all copies share, and the prompt has eight pieces of 5 MB. Nodes of 1 GiB
+It was a 32nd at first. That is all that the leaders leave out of a node's room, so no margin was left, and `nine_tenths_still_evicts` once lost 9 objects. That is the likely cause, and not a proved one.
+
+A second tester reran the case with a 32nd: 39 and 37 of 48 restores timed out, and 18 of 48 with nodes of 448 MiB. At 192 MiB the room is 6 MiB, which all copies share, and the prompt has eight pieces of 5 MB. Nodes of 1 GiB
 or more were not run. The rule stays, since the bug that it fixed lost half of a pool's objects.
 
-**Cost.** A node of 1 GiB without SSDs holds 2.7% less. From 10 GiB nothing changes.
+**Cost.** A node of 1 GiB without SSDs holds 1.2% less. From 10 GiB nothing changes.
 
 **Test.** `tests/bugs/full_pool_fails_crowd.py` shows the bug. The smaller pieces have `test_a_full_node_without_ssds_relays_a_large_piece` in `tests/cluster/test_fan_out.py`.

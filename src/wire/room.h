@@ -13,8 +13,8 @@ inline uint64_t CapacityOf(const NodeStats& stats) {
   return stats.memory_bytes() + stats.ssd_bytes() - std::min(stats.ssd_bytes(), stats.ssd_denied_bytes());
 }
 
-// This leaves out what a node keeps free (node/eviction/headroom.cc and node/ssd/ssd_tier.cc): twice over,
-// except on a small node without drives, and more on a small drive.
+// This leaves out twice what a node keeps free (node/eviction/headroom.cc and node/ssd/ssd_tier.cc), and more
+// on a small drive.
 inline uint64_t RoomOf(const NodeStats& stats) {
   const uint64_t memory = stats.memory_bytes(), ssd = CapacityOf(stats) - memory;
   const uint64_t kept_free = stats.ssd_bytes() == 0

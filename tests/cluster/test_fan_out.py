@@ -170,9 +170,9 @@ def test_readers_of_swamped_replicas_do_not_flit_between_them(make_pool):
 
 
 def test_a_full_node_without_ssds_relays_a_large_piece(make_pool: Callable[..., Pool]) -> None:
-    pool = make_pool(meta=1, nodes=6, memory="128MiB", meta_flag=["--shards=4"])
-    writer, filler, data = pool.client(near_copies=False), bytes(2 * MIB), payload("hot", 12 * MIB)
-    assert all(put.cached for i in range(400) for put in [writer.put(f"filler-{i}", filler)])
+    pool = make_pool(meta=1, nodes=6, memory="384MiB", meta_flag=["--shards=4"])
+    writer, filler, data = pool.client(near_copies=False), bytes(2 * MIB), payload("hot", 18 * MIB)
+    assert all(put.cached for i in range(1200) for put in [writer.put(f"filler-{i}", filler)])
     assert writer.put("hot", data).value == "stored"
     [relay] = set(pool.names("node")) - pool.holders_of("hot")
     reader = pool.client(local_node=relay, near_copies=False)
