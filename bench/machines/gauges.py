@@ -1,5 +1,6 @@
 """Notes how busy a machine is, so that a report can say whether it was the limit."""
 
+import bisect
 import contextlib
 import itertools
 import json
@@ -8,6 +9,7 @@ import subprocess
 import time
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
 import clocks
 
@@ -15,6 +17,24 @@ INTERVAL_S = 0.25
 _DETAIL_S = 0.5
 _PROGRAMS = ("kvtarn", "kvtarn-bench", "etcd")
 _CORE_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
+
+Reading = dict[str, Any]
+
+
+def lines_of(path: Path) -> list[Reading]:
+    """A machine may have ended in the middle of its last."""
+    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+
+
+def covering(readings: list[Reading], begin: float, end: float) -> list[Reading]:
+    """Those in the span. If it is short or the machine busy there may be under two, and the next join."""
+    times = [reading["at"] for reading in readings]
+    first, past = bisect.bisect_left(times, begin), bisect.bisect_right(times, end)
+    return readings[first:past] if past - first >= 2 else readings[max(first - 1, 0) : past + 1]
+
+
+def ratio(part: float, whole: float) -> float:
+    return float(part / whole) if whole else 0.0
 
 
 def note_load(peer: str, folder: Path) -> None:

@@ -12,35 +12,32 @@ from pathlib import Path
 from typing import Any
 
 import checker
+from gauges import covering, lines_of, ratio
 from time_spent import TimeSpent
 
 Figures = dict[str, Any]
 
 
-def readings(path: Path, begin: float, end: float) -> list[Figures]:
-    lines = map(json.loads, path.read_text().splitlines())
-    return [line for line in lines if begin <= line["at"] <= end]
-
-
 def load_between(first: Figures, last: Figures) -> Figures:
     grown = {name: last[name] - first[name] for name in first}
     return {
-        "busy_share": 1 - grown["idle"] / grown["ticks"],
-        "packets_in_per_s": grown["rx_packets"] / grown["at"],
-        "gbit_in_per_s": grown["rx_bytes"] * 8e-9 / grown["at"],
+        "busy_share": ratio(grown["ticks"] - grown["idle"], grown["ticks"]),
+        "packets_in_per_s": ratio(grown["rx_packets"], grown["at"]),
+        "gbit_in_per_s": ratio(grown["rx_bytes"] * 8e-9, grown["at"]),
     }
 
 
 def highest(rows: list[Figures]) -> Figures:
-    return {name: round(max(row[name] for row in rows), 3) for name in rows[0]}
+    return {name: round(max(row[name] for row in rows), 3) for name in rows[0]} if rows else {}
 
 
 def load_of(machine: Path, begin: float, end: float) -> Figures:
     """The mean, and the peak of any interval. A round trip is to the first metadata machine."""
-    lines = readings(machine / "machine.load", begin, end)
-    peaks = highest(list(itertools.starmap(load_between, itertools.pairwise(lines))))
-    peaks["interval_s"] = max(last["at"] - first["at"] for first, last in itertools.pairwise(lines))
-    trips = readings(machine / "clock.offsets", begin, end)
+    lines = covering(lines_of(machine / "machine.load"), begin, end)
+    pairs = list(itertools.pairwise(lines)) or [(lines[0], lines[0])]
+    peaks = highest(list(itertools.starmap(load_between, pairs)))
+    peaks["interval_s"] = max(last["at"] - first["at"] for first, last in pairs)
+    trips = [line for line in lines_of(machine / "clock.offsets") if begin <= line["at"] <= end]
     peaks["round_trip_s"] = max((line["trip"] for line in trips), default=0)
     return load_between(lines[0], lines[-1]) | {f"peak_{name}": peak for name, peak in peaks.items()}
 

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy
+from gauges import covering, lines_of, ratio
 from numpy.typing import NDArray
 from schedule import META_OUTAGE, RACK_OUTAGE, SHRINK_AT
 from switch import NODE_PORT
@@ -29,8 +30,7 @@ class Machine:
 
     def __init__(self, folder: Path, start: float) -> None:
         self.shape = json.loads((folder / "machine.shape").read_text())
-        whole_lines = (folder / "machine.details").read_text().split("\n")[:-1]
-        self._lines = [json.loads(line) for line in whole_lines]
+        self._start, self._lines = start, lines_of(folder / "machine.details")
         self._at = numpy.array([line["at"] - start for line in self._lines])
         self._ticks = {
             state: numpy.array([line["cores"][state] for line in self._lines])
@@ -42,38 +42,30 @@ class Machine:
             for way in ("sent", "received")
         }
 
-    def _growth(self, counts: Column, begin: float, end: float) -> float:
-        return float(numpy.diff(numpy.interp([begin, end], self._at, counts))[0])
+    def _per_s(self, counts: Column, begin: float, end: float) -> float:
+        """Nothing grows in no time, nor outside the readings."""
+        return ratio(float(numpy.diff(numpy.interp([begin, end], self._at, counts))[0]), end - begin)
 
     def link_share(self, way: str, server: int, begin: float, end: float) -> float:
-        return (
-            self._growth(self._bytes[way][:, server], begin, end) * 8e-9 / self.shape["link"] / (end - begin)
-        )
+        return self._per_s(self._bytes[way][:, server], begin, end) * 8e-9 / self.shape["link"]
 
     def core_shares(self, begin: float, end: float) -> dict[str, float]:
-        ticks = {state: self._growth(counts, begin, end) for state, counts in self._ticks.items()}
-        return {state: count / sum(ticks.values()) for state, count in ticks.items()}
+        ticks = {state: self._per_s(counts, begin, end) for state, counts in self._ticks.items()}
+        return {state: ratio(count, sum(ticks.values())) for state, count in ticks.items()}
 
     def is_slow(self, begin: float, end: float) -> bool:
         shares = self.core_shares(begin, end)
-        return 1 - shares["idle"] > _BUSY_CORES or shares["steal"] > _STOLEN_CORES
+        return sum(shares.values()) - shares["idle"] > _BUSY_CORES or shares["steal"] > _STOLEN_CORES
 
     def disk_share(self, begin: float, end: float) -> float:
-        return (
-            self._growth(numpy.array([line["disk_ms"] for line in self._lines]), begin, end)
-            / 1e3
-            / (end - begin)
-        )
+        return self._per_s(numpy.array([line["disk_ms"] for line in self._lines]), begin, end) / 1e3
 
     def cores_by_program(self, begin: float, end: float) -> dict[str, float]:
-        noted = [
-            line
-            for line, at in zip(self._lines, self._at, strict=True)
-            if "programs" in line and begin <= at <= end
-        ]
+        noted = [line for line in self._lines if "programs" in line]
+        noted = covering(noted, self._start + begin, self._start + end)
         first, last = noted[0], noted[-1]
         return {
-            name: (ticks - first["programs"][name]) / 100 / (last["at"] - first["at"])
+            name: ratio((ticks - first["programs"][name]) / 100, last["at"] - first["at"])
             for name, ticks in last["programs"].items()
             if name in first["programs"]
         }
@@ -81,10 +73,11 @@ class Machine:
 
 def _read_requests(path: Path) -> dict[str, Column]:
     with path.open() as file:
-        rows = list(csv.DictReader(file))
+        reader = csv.DictReader(file)
+        rows, names = list(reader), reader.fieldnames or ()
     return {
         name: numpy.array([row[name] for row in rows], dtype=str if name in _WORDS else float)
-        for name in rows[0]
+        for name in names
     }
 
 
@@ -112,6 +105,8 @@ class TimeSpent:
 
     def figures(self) -> Figures:
         requests, measured = self._requests, self._measured
+        if not len(measured):
+            return {}
         finished = self._finished()
         slowest = self._band("wait_ms", measured, 0.99, 1)
         published = measured & (requests["publish_ms"] > 0)
@@ -136,7 +131,7 @@ class TimeSpent:
         rows = {name: self._band(total, among, *band) for name, band in bands.items()}
         return {
             name: {
-                phase: round(float(self._requests[column][rows[name]].mean()))
+                phase: round(ratio(self._requests[column][rows[name]].sum(), len(rows[name])))
                 for phase, column in columns.items()
             }
             for name in bands
@@ -180,7 +175,7 @@ class TimeSpent:
         rows = numpy.flatnonzero(self._measured & self._wanted)
         busy = [self._own_link_share(int(row)) for row in rows]
         weights = self._requests["wait_ms"][rows]
-        shares["own_link_during_restores"] = round(float(numpy.average(busy, weights=weights)), 3)
+        shares["own_link_during_restores"] = round(ratio(numpy.dot(busy, weights), weights.sum()), 3)
         return shares
 
     def _own_place(self, row: int) -> tuple[Machine, int]:
