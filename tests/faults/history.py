@@ -126,6 +126,15 @@ class Fault:
 
 
 @dataclass(frozen=True, slots=True)
+class Meter:
+    """A node's link that is capped all through a run, and the bytes that it had sent by each time."""
+
+    bytes_per_s: float
+    times: Sequence[float]
+    sent: Sequence[int]
+
+
+@dataclass(frozen=True, slots=True)
 class Act:
     """Something that the operator did: see operations.py."""
 
@@ -192,6 +201,7 @@ class History:
     rebuilds_at: list[float] = field(default_factory=list)  # When a metadata server said that it began one.
     machines: dict[str, bool] = field(default_factory=dict)  # If there were several: whether each finished.
     skew: float = 0  # How far their clocks may still differ, once corrected.
+    meters: dict[str, Meter] = field(default_factory=dict)  # By node. No file of a folder gives them.
     acts: list[Act] = field(default_factory=list)
     rolls: list[Roll] = field(default_factory=list)
     refusals: list[float] = field(default_factory=list)  # When the restart gate said no.

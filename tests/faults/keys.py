@@ -316,6 +316,8 @@ class KeyCheck:
             return "too many holders out"
         if reason in _TOO_SLOW and self._links.cannot_carry(call, self._key):
             return "more than a link carries"
+        if self._links.were_full(call, self._key, reason):
+            return "holders' links were full"
         return None
 
     def missing(self, call: Call) -> set[str]:

@@ -5,15 +5,20 @@ merely slow explains nothing. Nor does a node's, however crowded, if the read co
 """
 
 import bisect
+import math
+from collections import Counter
 from collections.abc import Callable
 
-from history import Call, Fault, History
+import numpy
+from history import Call, Fault, History, Store
 from key import Key
 from outages import GRACE_S, Outages
 
 # Of a link's rate, what is left for reads: packets have headers, and repairs and Puts are promised a tenth.
 READS_SHARE = 1448 / 1514 * 0.9
 EDGE_S = 1  # A read that had a free link for longer than this cannot blame the cap.
+FULL_SHARE = 0.8  # A link takes on only what ends within four fifths of its time (docs/transfers.md).
+RAN_OUT = 0.95  # Of its timeout.
 
 Name = tuple[str, str]
 
@@ -29,6 +34,7 @@ class Links:
         missing: Callable[[Name, Call], set[str]],
     ) -> None:
         self._keys, self._outages, self._missing = keys, outages, missing
+        self._meters = history.meters
         self._caps = [fault for fault in history.faults if fault.kind == "slow" and fault.mbit_per_s]
         reads = [call for call in history.calls if call.kind in ("restore", "get") and call.results]
         self._reads = sorted(reads, key=lambda call: call.begin)
@@ -45,6 +51,38 @@ class Links:
         return call.kind in ("restore", "get") and any(
             self._share(call, name, cap, slow) and self.load(call, cap, slow) > 1 for cap in caps
         )
+
+    def were_full(self, call: Call, key: Key, reason: str | None) -> bool:
+        """Whether meters show that too few of the key's holders had room to send it in the call's time.
+
+        A read that gives no reason for this key may have been told "miss", unless it ran out of time.
+        """
+        if not self._meters or call.kind not in ("restore", "get"):
+            return False
+        ran_out = call.end - call.begin >= RAN_OUT * call.timeout
+        is_shed = call.stopped_by == "overloaded"
+        if reason not in ("timeout", "overloaded", None) or not (ran_out or is_shed):
+            return False
+        if not (store := _held(key, call)):
+            return False
+        lacking: Counter[str] = Counter()  # By holder, up to this key, since the earliest are read first.
+        for name, result in zip(call.keys, call.results, strict=True):
+            each = self._keys[call.namespace, name]
+            if result is None and (held := _held(each, call)):
+                lacking.update(dict.fromkeys(held.nodes, each.size // held.pieces))
+            if each is key:
+                break
+        holders = store.nodes - self._missing((call.namespace, name), call)
+        # Nothing says where a replica has moved, so its new link counts as free.
+        full = {n for n in holders - key.left(store, call.begin) if self._room(n, call) < lacking[n]}
+        return len(holders - full) < store.pieces <= len(holders)
+
+    def _room(self, node: str, call: Call) -> float:
+        """How many more bytes its link could have sent between the call's start and its deadline."""
+        if not (meter := self._meters.get(node)):
+            return math.inf
+        before, after = numpy.interp([call.begin, call.begin + call.timeout], meter.times, meter.sent)
+        return FULL_SHARE * meter.bytes_per_s * call.timeout - (after - before)
 
     def load(self, call: Call, cap: Fault, slow: set[str]) -> float:
         """The bytes that were wanted over the link by the call's deadline, for each that it could carry.
@@ -113,6 +151,13 @@ def _part(read: Call, begin: float, end: float) -> float:
     if begin <= read.begin and read.end <= end:
         return 1
     return (min(read.end, end) - max(read.begin, begin)) / (read.end - read.begin)
+
+
+def _held(key: Key, read: Call) -> Store | None:
+    """The object that the key held at the end of the read, by the leaders' logs."""
+    gone = {drop.object for drop in key.drops if not drop.node and drop.time <= read.end}
+    stores = [store for store in key.stores if store.time <= read.end and store.object not in gone]
+    return max(stores, key=lambda store: store.time, default=None)
 
 
 def _was_stored(key: Key, read: Call) -> bool:
