@@ -1,14 +1,28 @@
 """A machine with a metadata server. The first three also have etcd, and the third gets lost."""
 
 import argparse
-import re
+import itertools
+import math
+import time
 from pathlib import Path
 
 import switch
 from history import FaultLog, digest
 from load import POPULAR_PROMPTS
+from logs import keep_meta_log
 from programs import Program, flags, kill, sleep_until, start
-from schedule import ETCD_PEER_PORT, ETCD_PORT, ETCDS, META_OUTAGE, META_PORT, PROMPTS_PER_S, Step, meta_name
+from schedule import (
+    ETCD_PEER_PORT,
+    ETCD_PORT,
+    ETCDS,
+    MAIN_JOBS,
+    META_OUTAGE,
+    META_PORT,
+    PROMPTS_PER_S,
+    Step,
+    cold_prompts,
+    meta_name,
+)
 from traffic import prompt
 
 _OLDEST_PROMPT_S = 600  # No recording client goes further back.
@@ -19,8 +33,7 @@ class MetaMachine:
         self._args, self._scratch = args, scratch
         self._name, self._host = meta_name(args.index), args.metas[args.index]
         self._log = scratch / f"{self._name}.log"
-        self._recorded_keys: set[str] = set()
-        self._audit_offset = 0  # Where the log stood when the main job had ended.
+        self._audit_offset = math.inf  # Where the log stood when the main job had ended.
         self.servers = self._start()
 
     def play(self, step: Step) -> list[Program]:
@@ -30,21 +43,19 @@ class MetaMachine:
             self._get_lost(*(step.start + share * self._args.seconds for share in META_OUTAGE))
         sleep_until(step.start + self._args.seconds + self._args.timeout / 2)
         self._audit_offset = self._log.stat().st_size
-        recent = range(int((step.begin - _OLDEST_PROMPT_S) * PROMPTS_PER_S), int(step.end * PROMPTS_PER_S))
-        prompts = map(prompt, [*range(POPULAR_PROMPTS), *recent])
-        self._recorded_keys = {digest(namespace, key) for namespace, keys in prompts for key in keys}
         return []
 
     def close(self) -> None:
-        """Keeps the log, without the millions of lines about the main job's keys."""
         kill(self.servers)
-        with self._log.open("rb") as lines, (self._args.out / self._log.name).open("wb") as kept:
-            for line in lines:
-                key = re.search(rb" key=(\w+)", line)
-                if key and b'"object stored"' in line and lines.tell() > self._audit_offset:
-                    self._recorded_keys.add(key[1].decode())
-                if not key or key[1].decode() in self._recorded_keys:
-                    kept.write(line)
+        args = self._args
+        numbers = [
+            *range(POPULAR_PROMPTS),
+            *range(int((args.start - _OLDEST_PROMPT_S) * PROMPTS_PER_S), int(time.time() * PROMPTS_PER_S)),
+        ]
+        for rack in range(len(args.racks)):
+            numbers += itertools.chain(*cold_prompts(args, rack).values())
+        recorded = {digest(namespace, key) for namespace, keys in map(prompt, numbers) for key in keys}
+        keep_meta_log(self._log, args.out, recorded, self._audit_offset)
 
     def _get_lost(self, begin: float, end: float) -> None:
         sleep_until(begin)
@@ -74,9 +85,11 @@ class MetaMachine:
             "name": self._name,
             "listen": f"{self._host}:{META_PORT}",
             "etcd": ",".join(f"http://{host}:{ETCD_PORT}" for host in etcds),
-            "log-level": "debug" if "losses" in args.steps else "info",
         }
-        if {"main", "shrink", "losses"} & set(args.steps):  # Their chunks are scaled down.
+        if {"fill", *MAIN_JOBS} & set(
+            args.steps
+        ):  # The checker needs every object, and chunks are scaled down.
+            meta["log-level"] = "debug"
             meta["least-piece"] = str(max(4096, int(args.scale * 256 * 1024)))
         servers = [start(["etcd", *flags(etcd)], args.out / "etcd.log")] if args.index < ETCDS else []
         return [*servers, start([args.binary, "meta", *flags(meta), *args.meta_flag], self._log)]

@@ -35,7 +35,9 @@ def note_status(args: argparse.Namespace, step: schedule.Step) -> None:
         [args.binary, "status", "--json", f"--address={args.address}"], stdout=subprocess.PIPE, check=False
     )
     status = json.loads(asked.stdout or "{}")
-    status["nodes"] = sum(node["up"] for node in status.get("nodes", []))
+    nodes = [node for node in status.get("nodes", []) if node["up"]]
+    used, capacity = (sum(node[name] for node in nodes) for name in ("memory_used_bytes", "memory_bytes"))
+    status |= {"nodes": len(nodes), "fill": round(gauges.ratio(used, capacity), 4)}
     (args.out / f"{step.name}.step").write_text(json.dumps(dataclasses.asdict(step) | {"status": status}))
 
 

@@ -2,16 +2,35 @@
 
 import argparse
 import contextlib
+import itertools
+import os
 import subprocess
 import sys
+import time
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import switch
+from fill import NAMESPACE
 from history import FaultLog, rack_of
+from logs import trim
 from programs import Program, flags, kill, sleep_until, start
-from schedule import CHUNK_BYTES, PROMPTS_PER_S, RACK_OUTAGE, SHRINK_AT, STORM_CHUNKS, Step, node_name
+from schedule import (
+    CHUNK_BYTES,
+    PROMPTS_PER_S,
+    RACK_OUTAGE,
+    SHRINK_AT,
+    STATUS_S,
+    STORM_CHUNKS,
+    Step,
+    cold_prompts,
+    node_name,
+)
 
 _REDUNDANCY = 1.25
+_MOST_DATA_PIECES = 4
+_MOST_FILLED = 1.15  # Of a rack's share. Some racks are slower, and some nodes evict before others are full.
+_CLEAR_S = 5
 _LARGEST_RECORDED_BYTES_PER_GBIT = 40 << 20
 Settings = dict[str, object]
 
@@ -21,6 +40,7 @@ class RackMachine:
         self._args, self._trace = args, scratch / "mix.jsonl"
         self._rack, self._host = args.index - len(args.metas), args.machines[args.index]
         self._names = [node_name(self._rack, n) for n in range(args.nodes)]
+        self._cold = cold_prompts(args, self._rack)
         self._undo = contextlib.ExitStack()
         self._undo.enter_context(switch.forwarding(self._host, args.nodes))
         self._places = [switch.Server(n, args) for n in range(args.nodes)]
@@ -41,8 +61,10 @@ class RackMachine:
                 return self._one_on_each_server(step, "fanout", crowd)
             case "storm":
                 return self._one_on_each_server(step, "storm", {"writers": 1, "chunks": STORM_CHUNKS})
+            case "fill":
+                return [self._fill(step)]
             case "main":
-                return [self._replay(step, {})]
+                return self._main_job(step)
             case "sockets":  # They get what the pool has left after its parity, and so the same hits.
                 everyone = (
                     f"{host}:{switch.SOCKETS_PORT + n}" for n in range(args.nodes) for host in args.racks
@@ -53,13 +75,17 @@ class RackMachine:
                 ]
             case "shrink":
                 return self._shrink(step)
+            case "losses" if self._host == args.racks[-1]:
+                return self._get_lost(step)
             case "losses":
-                return self._get_lost(step) if self._host == args.racks[-1] else self._record(step)
+                return self._main_job(step) + (self._audit(step) if self._rack == 0 else [])
         return []
 
     def close(self) -> None:
         kill(self.servers)
         self._undo.close()
+        for log in self._args.out.glob("*.log"):
+            trim(log)
 
     def _start_nodes(self) -> list[Program]:
         args, nodes = self._args, []
@@ -112,15 +138,32 @@ class RackMachine:
             step, [], ["replay", str(self._trace), "--client-threads=1", *servers], shape | changes
         )
 
+    def _fill(self, step: Step) -> Program:
+        args = self._args
+        pieces = min(_MOST_DATA_PIECES, len(args.racks) - 1)
+        settings: Settings = {
+            "start": step.start,
+            "seconds": args.fill_seconds,
+            "writers": args.nodes * 3 // 2,
+        }
+        settings["bytes"] = int(_MOST_FILLED * args.nodes * args.memory * pieces / (pieces + 1))
+        return self._recorder("fill", settings, sorted(itertools.chain(*self._cold.values())))
+
+    def _main_job(self, step: Step) -> list[Program]:
+        args = self._args
+        settings = {"start": step.start, "seconds": args.seconds, "seed": f"{args.seed}/{self._rack}"}
+        return [self._replay(step, {}), self._recorder("witness", settings, self._cold.get(step.name, ()))]
+
     def _shrink(self, step: Step) -> list[Program]:
         """Every third node is stopped, with no drain. Its server's requests go on."""
-        replay = self._replay(step, {})
+        programs = self._main_job(step)
         sleep_until(step.start + SHRINK_AT * self._args.seconds)
         leaving = self.servers[self._rack % 3 :: 3]
         self.servers = [node for node in self.servers if node not in leaving]
+        FaultLog(self._args.out).add("stop", self._names[self._rack % 3 :: 3], time.time(), step.end)
         for node in leaving:
             node.terminate()
-        return [replay, *leaving]
+        return [*programs, *leaving]
 
     def _get_lost(self, step: Step) -> list[Program]:
         replay = self._replay(step, {})
@@ -133,28 +176,24 @@ class RackMachine:
             self.servers = self._start_nodes()
         return []
 
-    def _record(self, step: Step) -> list[Program]:
-        args, replay = self._args, self._replay(step, {})
-        sleep_until(step.start)
-        size: Settings = {"largest": int(_LARGEST_RECORDED_BYTES_PER_GBIT * args.link)}
-        load = size | {"threads": 2, "pause": 0.3, "seed": f"{args.seed}/{self._rack}"}
-        client = self._recorder("load", f"client-{self._rack}", load)
-        audit = size | {"binary": args.binary}
-        auditor = self._recorder("audit", "client-audit", audit) if self._rack == 0 else None
-        sleep_until(step.start + args.seconds)
-        client.terminate()
-        if not auditor:
-            return [replay, client]
-        sleep_until(step.start + args.seconds + args.timeout)
-        # The audit ends by expecting an empty pool.
-        clear = start(
-            [args.binary, "clear", "bench", f"--address={args.address}"], args.out / f"{step.name}.log"
-        )
-        clear.wait()
-        auditor.terminate()
-        return [replay, client, clear, auditor]
-
-    def _recorder(self, module: str, name: str, settings: Settings) -> Program:
+    def _audit(self, step: Step) -> list[Program]:
+        """It ends by expecting an empty pool, and the main job's last Puts may come after any one Clear."""
         args = self._args
-        usual = {"name": name, "address": args.address, "out": args.out, "prompts": PROMPTS_PER_S}
-        return start([sys.executable, "-m", module, *flags(usual | settings)], args.out / f"{name}.log")
+        sleep_until(step.start)
+        auditor = self._recorder("audit", {"binary": args.binary, "name": "client-audit"})
+        sleep_until(step.start + args.seconds + args.timeout)
+        clear = [args.binary, "clear", NAMESPACE, f"--address={args.address}"]
+        (first := start(clear, args.out / f"{step.name}.log")).wait()
+        auditor.terminate()
+        while auditor.poll() is None and time.time() < step.end - STATUS_S - 2 * _CLEAR_S:
+            time.sleep(_CLEAR_S)
+            start(clear, args.out / f"{step.name}.log").wait()
+        return [first, auditor]
+
+    def _recorder(self, module: str, settings: Mapping[str, object], cold: Sequence[int] = ()) -> Program:
+        args = self._args
+        usual = {"name": f"client-{self._rack}", "address": args.address, "out": args.out}
+        usual |= {"prompts": PROMPTS_PER_S, "largest": int(_LARGEST_RECORDED_BYTES_PER_GBIT * args.link)}
+        path = os.pathsep.join([str(Path(__file__).parent), os.environ.get("PYTHONPATH", "")])
+        command = ["env", f"PYTHONPATH={path}", sys.executable, "-m", module, *flags(usual | dict(settings))]
+        return start([*command, *(["--cold", *cold] if cold else [])], args.out / f"client-{module}.log")

@@ -41,7 +41,7 @@ def main() -> int:
     ]
     for machine in machines:
         machine.wait()
-    return 0 if report(args.out, args.binary) else 1
+    return report(args.out, args.binary)
 
 
 if __name__ == "__main__":

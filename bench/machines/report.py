@@ -1,6 +1,7 @@
-"""Prints a line of JSON for each step of a run on many machines, and after losses the checker's verdict.
+"""Prints a line of JSON for each step of a run on many machines, and on stderr a verdict and a table.
 
-It exits with 1 if a machine did not finish well, a byte was wrong, or the checker objects.
+It exits with 1 if a machine did not finish well or a byte of the benchmark was wrong, and otherwise with 3 if
+the checker objects.
 """
 
 import argparse
@@ -11,11 +12,13 @@ import sys
 from pathlib import Path
 from typing import Any
 
-import checker
+import summary
 from gauges import covering, lines_of, ratio
-from time_spent import TimeSpent
+from time_spent import Machine, TimeSpent
+from verdicts import Verdicts
 
 Figures = dict[str, Any]
+CHECKER_OBJECTS = 3
 
 
 def load_between(first: Figures, last: Figures) -> Figures:
@@ -50,7 +53,8 @@ def busy_span(step: Figures, bench: Figures) -> tuple[float, float]:
     return step["start"], step["start"] + bench.get("setup", {}).get("seconds", step["end"] - step["start"])
 
 
-def report_step(folder: Path, binary: Path, step: Figures) -> bool:
+def measure_step(folder: Path, binary: Path, step: Figures) -> bool:
+    """Adds its figures to the step. False if a byte was wrong."""
     bench, is_right = {}, True
     if records := sorted(folder.glob(f"*/{step['name']}.*.record")):
         table = [f"--requests={folder / step['name']}.csv"] * (step["kind"] not in ("crowd", "storm"))
@@ -62,21 +66,31 @@ def report_step(folder: Path, binary: Path, step: Figures) -> bool:
             step["time_spent"] = TimeSpent(folder, step).figures()
     machines = {path.parent for path in folder.glob("*/machine.load")}
     metas = {path.parent for path in folder.glob("*/meta-*.log")}
+    span = busy_span(step, bench)
+    loads = {machine: load_of(machine, *span) for machine in machines}
     for role, group in (("busiest_meta_machine", metas), ("busiest_rack_machine", machines - metas)):
-        step[role] = highest([load_of(machine, *busy_span(step, bench)) for machine in group])
-    print(json.dumps(step | {"bench": bench}, separators=(",", ":")))
+        step[role] = highest([loads[machine] for machine in group])
+    shape = json.loads(next(folder.glob("*/machine.shape")).read_text())
+    packets = sum(loads[machine]["packets_in_per_s"] for machine in metas)
+    step["meta_packets_per_node_s"] = round(packets / shape["nodes"] / len(shape["racks"]), 1)
+    stolen = (Machine(machine, 0).core_shares(*span)["steal"] for machine in machines)
+    step |= {"most_stolen": round(max(stolen), 3), "bench": bench}
     return is_right
 
 
-def report(folder: Path, binary: Path) -> bool:
+def report(folder: Path, binary: Path) -> int:
+    """Returns the exit status."""
     steps = [json.loads(path.read_text()) for path in sorted(folder.glob("*/*.step"))]
-    outcomes = [report_step(folder, binary, step) for step in steps]
-    outcomes += [path.with_suffix(".finished").exists() for path in folder.glob("*/machine.load")]
-    if any(step["kind"] == "losses" for step in steps):
-        passed, page = checker.report(folder, full=True)
-        print(page, file=sys.stderr)
-        outcomes.append(passed)
-    return bool(steps) and all(outcomes)
+    verdicts = Verdicts(folder, steps)
+    outcomes = [path.with_suffix(".finished").exists() for path in folder.glob("*/machine.load")]
+    for step in steps:
+        outcomes.append(measure_step(folder, binary, step))
+        step |= verdicts.figures(step)
+        print(json.dumps(step, separators=(",", ":")), flush=True)
+    print(verdicts.page, summary.table(steps), sep="\n", file=sys.stderr)
+    if not (steps and all(outcomes)):
+        return 1
+    return CHECKER_OBJECTS if any(step.get("checker", {}).get("violations") for step in steps) else 0
 
 
 def main() -> int:
@@ -84,7 +98,7 @@ def main() -> int:
     parser.add_argument("folder", type=Path, help="with each machine's --out as a folder in it")
     parser.add_argument("--binary", required=True, type=Path, help="the kvtarn that made the run")
     args = parser.parse_args()
-    return 0 if report(args.folder, args.binary) else 1
+    return report(args.folder, args.binary)
 
 
 if __name__ == "__main__":

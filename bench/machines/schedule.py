@@ -16,7 +16,11 @@ POOL_START_S = 30
 STATUS_S = 4  # The end of each step is left free for asking the pool's status.
 # Beyond a timeout: for the last Puts, the backlog of plain sockets, which never give up, and the audit.
 AFTERWARDS_S = {"main": 20, "shrink": 20, "sockets": 90, "losses": 70}
+MAIN_JOBS = ("main", "shrink", "losses")  # These have recording clients beside them.
 PROMPTS_PER_S = 4  # Of the recording clients.
+COLD_PROMPTS = 40  # That a fill puts, for each rack and each step of the main job.
+_FIRST_COLD_PROMPT = 1000
+_FILLING_LINK_SHARE = 0.7
 # When each is lost and when it returns, as shares of the load's time.
 META_OUTAGE, RACK_OUTAGE = (0.35, 0.75), (0.55, 0.85)
 SHRINK_AT = 0.4
@@ -35,9 +39,9 @@ class Step:
 
 
 def _step(text: str) -> str:
-    if not re.fullmatch(r"crowd:[1-9]\d{0,2}|storm|main|sockets|shrink|losses", text):
+    if not re.fullmatch(r"crowd:[1-9]\d{0,2}|storm|fill|main|sockets|shrink|losses", text):
         raise argparse.ArgumentTypeError(
-            f"'{text}' is not crowd:CHUNKS, storm, main, sockets, shrink or losses"
+            f"'{text}' is not crowd:CHUNKS, storm, fill, main, sockets, shrink or losses"
         )
     return text
 
@@ -49,7 +53,9 @@ def _hosts(text: str) -> list[str]:
 def parse(description: str) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=description)
     add = parser.add_argument
-    add("steps", nargs="+", type=_step, help="crowd:CHUNKS, storm, main, sockets, and last shrink or losses")
+    add(
+        "steps", nargs="+", type=_step, help="crowd:CHUNKS, storm, fill, main, sockets; last shrink or losses"
+    )
     add("--machines", required=True, type=_hosts, help="the hosts for metadata, and one for each rack")
     add("--meta-machines", type=int, default=ETCDS, choices=range(ETCDS, 27), metavar="3..26")
     add("--index", required=True, type=int, help="which of them this is, from 0")
@@ -70,7 +76,9 @@ def parse(description: str) -> argparse.Namespace:
     add("--load", default="50%", help="of the main job")
     add("--seconds", type=int, default=150, help="of the main job")
     add("--seed", type=int, default=1, help="of the main job; a crowd's keys follow from its time")
+    add("--fill-seconds", type=int, help="by default half as much again as a link takes for --memory")
     args = parser.parse_args()
+    args.fill_seconds = args.fill_seconds or 5 + round(args.memory * 8e-9 / args.link / _FILLING_LINK_SHARE)
     args.metas, args.racks = args.machines[: args.meta_machines], args.machines[args.meta_machines :]
     args.address = ",".join(f"{host}:{META_PORT}" for host in args.metas)
     if not (2 <= len(args.racks) <= MOST_RACKS and 0 <= args.index < len(args.machines)):
@@ -88,7 +96,19 @@ def _lead_and_length(args: argparse.Namespace, kind: str, chunks: int) -> tuple[
         return 12 + 1.1 * chunk_s * 5.5 * chunks, 25  # The first part then waits for copies to go.
     if kind == "storm":
         return 10 + args.crowd / len(args.racks) / 2, 0
-    return 10 + args.nodes / 5, args.seconds + AFTERWARDS_S[kind]
+    if kind == "fill":  # Its Puts end with it.
+        return 3, args.fill_seconds + 2 - args.timeout
+    # The last restore may take a timeout, and then its publish another.
+    return 10 + args.nodes / 5, args.seconds + max(AFTERWARDS_S[kind], args.timeout + 5)
+
+
+def cold_prompts(args: argparse.Namespace, rack: int) -> dict[str, range]:
+    """The numbers of those that the rack comes back for, by the step's name."""
+    jobs = [step.name for step in steps(args) if step.kind in MAIN_JOBS] if "fill" in args.steps else []
+    first = _FIRST_COLD_PROMPT + rack * len(jobs) * COLD_PROMPTS
+    return {
+        name: range(first + i, first + len(jobs) * COLD_PROMPTS, len(jobs)) for i, name in enumerate(jobs)
+    }
 
 
 def steps(args: argparse.Namespace) -> list[Step]:

@@ -123,9 +123,9 @@ def _kept(key: Key, history: History, outages: Outages, tally: Counter, skew: fl
 
 
 def gaps(
-    history: History, tally: Counter, full: bool, quota: bool, budget: bool = False
+    history: History, tally: Counter, full: bool, quota: bool, budget: bool = False, audited: bool = True
 ) -> Iterator[Violation]:
-    """A run that tried too little proves nothing."""
+    """A run that tried too little proves nothing. One that is not `audited` has no faults to recover from."""
     needed = ["hits", "puts: stored", "puts: exists", "hits late in a lease"]
     for name in needed + ["misses of saved keys: evicted"] * full:
         if tally[name] < 10:
@@ -140,7 +140,7 @@ def gaps(
         yield "coverage", "nothing was packed"
     if history.skew > MOST_SKEW_S:
         yield "coverage", f"the clocks are known only to within {history.skew:.3f} s"
-    if not history.faults:
+    if audited and not history.faults:
         yield "coverage", "no faults"
     filled = max(history.fills, default=0) >= FULL
     # With nodes away, what is left of the pool may be smaller than the quota.
@@ -150,7 +150,7 @@ def gaps(
         yield "coverage", f"only {count} evictions while every node was up and the pool had room"
     if full and not quota and not budget and not filled:
         yield "coverage", f"the pool was never {FULL:.0%} full"
-    for name in AUDITS - {audit["audit"] for audit in history.audits}:
+    for name in AUDITS - {audit["audit"] for audit in history.audits} if audited else ():
         yield "coverage", f"no audit of {name}"
 
 
@@ -175,7 +175,10 @@ def report(
     violations, tally = check(history, skew=skew + history.skew, full=full)
     violations += gaps(history, tally, full, quota, budget)
     violations += gate.gaps(history, acts, FULL)
+    return not violations, page(history, violations, tally)
 
+
+def page(history: History, violations: list[Violation], tally: Counter) -> str:
     groups = defaultdict(list)
     for name, count in sorted(tally.items()):
         group, _, item = name.partition(": ")
@@ -198,7 +201,7 @@ def report(
     for promise, count in Counter(promise for promise, _ in violations).items():
         lines.append(f"  failed {promise}: {count} times")
         lines += [f"    {text}" for name, text in violations if name == promise][:SHOWN]
-    return not violations, "\n".join([*lines, f"  {len(violations)} violations"])
+    return "\n".join([*lines, f"  {len(violations)} violations"])
 
 
 def main() -> None:
