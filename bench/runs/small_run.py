@@ -29,12 +29,13 @@ LARGE_FLEET = f"""{LINKS} --dump --store=sockets --parts=1820 --part=0 --start-a
 SMALL_FLEET = f"""{LINKS} --link-queue=200000 --memory=32MB --buffers=24MB --timeout=40s --client-threads=1
     --near-copies=false --scale=1"""
 SERVERS = "--meta-flag=--least-piece=4096 --node-flag=--threads=1"
+TOKEN = "a-token-for-the-small-run"
 CASES = {
     "plain": "",
     "sockets": "--store=sockets --memory=25600000",  # What parity leaves of the memory.
     "full": "",
     # The quota is never reached, or the ideal LRU would have more room than the tenant.
-    "quota": "--token=a-token-for-the-small-run --narrow-token --quota=0.8",
+    "quota": f"--token={TOKEN} --narrow-token --quota=0.8",
     "near": "--near-copies=true",
 }
 
@@ -85,7 +86,7 @@ def play(args: argparse.Namespace, flags: list[str], case: str, trace: list[Requ
                 replay.await_nodes()
                 if case == "full":
                     replay.fill(trace, folder)
-                readings = replay.watch()
+                readings = replay.watch(TOKEN)
             process.wait()
         except RunFailed as failure:
             raise RunFailed(f"{failure}\n{(folder / 'log').read_text()[-500:]}") from None

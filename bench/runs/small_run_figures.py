@@ -40,8 +40,7 @@ def costs(report: Report, requests: Iterable[dict[str, str]], readings: list[Rea
     """After the warm-up. Nodes send payload only to readers and relays, as long as nothing needs repair."""
     until_s = report["setup"]["seconds"]
     from_s = until_s * WARM_UP_SHARE
-    within_servers = growth(readings, lambda each: each.loopback_bytes, from_s, until_s)
-    carried = report["traffic"]["payload_bytes_sent"] - within_servers
+    carried = growth(readings, lambda each: each.sent_bytes - each.loopback_bytes, from_s, until_s)
     packets = growth(readings, lambda each: each.meta_packets, from_s, until_s)
     return {
         "carried": carried / (restored_between(requests, from_s, until_s) or math.nan),

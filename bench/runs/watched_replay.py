@@ -4,20 +4,24 @@ This asks nothing of the benchmark but its flags and its report, so it measures 
 """
 
 import contextlib
+import ctypes
+import http.client
 import json
 import signal
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from slicing import Request, cold_prompts
 
 FULL = 0.95
 MOST_FILLS = 12
 POLL_S = 0.05
-READING_EVERY_S = 0.5
+READING_EVERY_S = 1
 HEADER_BYTES = 66  # Of Ethernet, IP and TCP.
 # A client leaves its link's files in /dev/shm.
 WITH_OWN_SHM = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs tmpfs /dev/shm && exec "$@"', "-"]
@@ -33,10 +37,14 @@ class RunFailed(Exception):
 
 @dataclass(frozen=True)
 class Reading:
-    """The kernel's counters, so many seconds into the replay."""
+    """Counters, so many seconds into the replay.
+
+    The replay's own `traffic` will not do: it asks each node, which on these links can take nine seconds.
+    """
 
     at_s: float
     meta_packets: int  # From the servers. Those among the metadata servers and etcd are left out.
+    sent_bytes: int  # The nodes' payload, by their heartbeats.
     loopback_bytes: int  # Payload that stayed within a server.
 
 
@@ -52,6 +60,26 @@ def beside(pid: int, *command: str, given: str = "") -> str:
     return output_of("nsenter", f"--net=/proc/{pid}/ns/net", *command, given=given)
 
 
+def status_page(pid: int, address: str, token: str) -> dict[str, Any] | None:
+    """None if the metadata server with that pid gives none."""
+
+    def fetch() -> dict[str, Any] | None:
+        with open(f"/proc/{pid}/ns/net") as network:
+            if ctypes.CDLL(None).setns(network.fileno(), 0) != 0:
+                raise RunFailed("cannot enter the fleet's switch, which takes root")
+        with (
+            contextlib.suppress(OSError, http.client.HTTPException),
+            contextlib.closing(http.client.HTTPConnection(address, timeout=2)) as connection,
+        ):
+            connection.request("GET", "/status.json", headers={"Authorization": f"Bearer {token}"})
+            if (reply := connection.getresponse()).status == 200:
+                return dict(json.load(reply))
+        return None
+
+    with ThreadPoolExecutor(1) as thread:  # Which stays in that network until it ends.
+        return thread.submit(fetch).result()
+
+
 def loopback(pid: int) -> tuple[int, int]:
     """The bytes and the packets of that process's loopback device."""
     words = Path(f"/proc/{pid}/net/dev").read_text().partition(" lo:")[2].split()
@@ -64,7 +92,7 @@ def delivered_packets(pid: int) -> int:
 
 
 class WatchedReplay:
-    """Call `await_nodes`, perhaps `fill`, and then `watch`. The metadata servers are in the fleet's switch."""
+    """Call `await_nodes`, perhaps `fill`, and then `watch`. The metadata servers are in the switch."""
 
     def __init__(self, binary: str, process: subprocess.Popen[bytes], servers: int) -> None:
         self.binary, self.process, self.servers = binary, process, servers
@@ -94,7 +122,7 @@ class WatchedReplay:
                 raise RunFailed(f"the pool fills only to {used / memory:.1%}")
         self.process.send_signal(signal.SIGCONT)
 
-    def watch(self) -> list[Reading]:
+    def watch(self, token: str) -> list[Reading]:
         """Returns when the replay ends."""
         while not self._has_begun():
             self._look()
@@ -102,11 +130,15 @@ class WatchedReplay:
         switch, nodes = self._pids("meta")[0], self._pids("node")
         with contextlib.suppress(OSError):  # The servers end before the replay does.
             while self.process.poll() is None:
-                within = sum(size - HEADER_BYTES * packets for size, packets in map(loopback, nodes))
-                packets = delivered_packets(switch) - loopback(switch)[1]
-                readings.append(Reading(time.monotonic() - began, packets, within))
+                if page := status_page(switch, self._flag(switch, "--http"), token):
+                    sent = sum(node["sent"] for node in page["nodes"])
+                    within = sum(size - HEADER_BYTES * packets for size, packets in map(loopback, nodes))
+                    packets = delivered_packets(switch) - loopback(switch)[1]
+                    readings.append(Reading(time.monotonic() - began, packets, sent, within))
                 time.sleep(READING_EVERY_S)
         self.process.wait()
+        if len(readings) < 2:
+            raise RunFailed("the metadata servers gave no status")
         return readings
 
     def _look(self) -> None:
@@ -131,7 +163,8 @@ class WatchedReplay:
         return [pid for pid, command in self.commands.items() if command[1] == role]
 
     def _flag(self, pid: int, name: str) -> str:
-        return next(word.partition("=")[2] for word in self.commands[pid] if word.startswith(f"{name}="))
+        words = [part for word in self.commands[pid] for part in word.split("=", 1)]
+        return words[words.index(name) + 1]
 
     def _call(self, *words: str) -> str:
         address = self._flag(self._pids("node")[0], "--address")
@@ -159,8 +192,8 @@ class WatchedReplay:
     def _uncapped(self) -> Iterator[None]:
         """Lets the switch send to the nodes at any rate.
 
-        A node remembers the best rate that its link has carried, but does not count callers on its own server.
-        So the switch must pass for one of those, or the nodes would begin the run with a false rate.
+        A node remembers the best rate that its link has carried, but leaves out callers on its own
+        server. So the switch must pass for one of those, or the run would begin with a false rate.
         """
         switch = self._pids("meta")[0]
         caps = self._caps(switch)
