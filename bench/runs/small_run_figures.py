@@ -2,6 +2,7 @@
 
 import bisect
 import math
+import statistics
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -57,6 +58,13 @@ def over_limit(report: Report) -> float:
     return seconds(report["wait_ms"]["p99"]) / (seconds(report["link_limit_ms"]["p99"]) or math.nan)
 
 
+def fill(report: Report) -> float:
+    """While requests arrive. The report's own median takes in the time that the last ones need to end."""
+    from_s = report["setup"]["seconds"] * WARM_UP_SHARE
+    fills = [row["fill"] for row in report["series"] if row["second"] >= from_s and "fill" in row]
+    return statistics.median(fills or [math.nan])
+
+
 def line(report: Report) -> str:
     waits, hits = report["wait_ms"], report["hit_rate"]
     figures = [
@@ -68,7 +76,7 @@ def line(report: Report) -> str:
     ]
     if "carried" in report:
         figures += [f"carried {report['carried']:.2f}", f"packets {report['packets']:.0f}"]
-        figures.append(f"fill {report['fill']['median']:.0%}")
+        figures.append(f"fill {fill(report):.0%}")
     miss_s = seconds(report["plain_miss_ms"]["p99"])
     figures.append(f"miss {miss_s:.1f}" + " SPOILED" * (miss_s > SPOILED_MISS_S))
     return "; ".join([*figures, f"wrong {report['wrong_chunks']}", "valid" if report["valid"] else "invalid"])

@@ -20,7 +20,7 @@ REPORT: dict[str, Any] = {
     "plain_miss_ms": {"p99": 400},
     "hit_rate": {"bytes": 0.395, "ideal_lru": 0.593},
     "puts": {"publish_p50_ms": 9900},
-    "fill": {"median": 0.3},
+    "series": [{"second": 0, "fill": 0.1}, {"second": 20, "fill": 0.3}, {"second": 21}],
 }
 
 
