@@ -23,6 +23,8 @@ from watched_replay import RunFailed, WatchedReplay, output_of
 
 CORES_EACH = 5
 BYTES_EACH = 8e9
+# All namespaces share one table of neighbours, in which a link takes two places.
+MOST_NEIGHBOURS = Path("/proc/sys/net/ipv4/neigh/default/gc_thresh3")
 LINKS = "--link=0.005 --mtu=9000 --load=50%"
 LARGE_FLEET = f"""{LINKS} --dump --store=sockets --parts=1820 --part=0 --start-at=1 --address=127.0.0.1:1
     --memory=44000000 --seconds=60 --scale=0.01"""
@@ -62,11 +64,13 @@ def parse() -> tuple[argparse.Namespace, list[str]]:
     return args, flags
 
 
-def shares_of_cores() -> list[list[int]]:
+def shares_of_cores(servers: int) -> list[list[int]]:
     cores = sorted(os.sched_getaffinity(0))
     free_bytes = 1024 * int(Path("/proc/meminfo").read_text().partition("MemAvailable:")[2].split()[0])
-    count = max(min(len(cores) // CORES_EACH, int(free_bytes / BYTES_EACH)), 1)
-    return [cores[i * CORES_EACH : (i + 1) * CORES_EACH] for i in range(count)]
+    count = min(len(cores) // CORES_EACH, int(free_bytes / BYTES_EACH))
+    if MOST_NEIGHBOURS.exists():
+        count = min(count, int(MOST_NEIGHBOURS.read_text()) // (2 * servers))
+    return [cores[i * CORES_EACH : (i + 1) * CORES_EACH] for i in range(max(count, 1))]
 
 
 def play(args: argparse.Namespace, flags: list[str], case: str, trace: list[Request], folder: Path) -> Report:
@@ -106,7 +110,7 @@ def main() -> int:
     dumped = output_of(args.binary, "bench", "replay", *LARGE_FLEET.split(), f"--seed={args.seed}")
     large = [json.loads(request) for request in dumped.splitlines()]
     free_cores: queue.Queue[list[int]] = queue.Queue()
-    for cores in shares_of_cores():
+    for cores in shares_of_cores(args.nodes):
         free_cores.put(cores)
 
     def run(case: str, offset: str) -> Report | None:
