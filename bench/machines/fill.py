@@ -5,8 +5,8 @@ after a quicker fill it would take that link for congested.
 """
 
 import argparse
-import itertools
 import os
+import resource
 import secrets
 import sys
 import threading
@@ -51,18 +51,20 @@ def put_objects(args: argparse.Namespace) -> Counter[str]:
         kvtarn.Client(args.address, NAMESPACE, replicas, token=token, threads=4, near_copies=False)
         for replicas in (None, 1)
     )
-    numbers, most = itertools.count(), args.bytes // _OBJECT_BYTES
+    most = args.bytes // _OBJECT_BYTES
+    wanted, singles = threading.Semaphore(most), threading.Semaphore(int(_SINGLE_SHARE * most))
 
     def put(_: int) -> Counter[str]:
         results: Counter[str] = Counter()
-        while (timeout := _timeout(args)) and (number := next(numbers)) < most:
-            client = alone if number < _SINGLE_SHARE * most else in_pieces
+        while (timeout := _timeout(args)) and wanted.acquire(blocking=False):
+            client = alone if singles.acquire(blocking=False) else in_pieces
             # Puts with no prefix would share a placement group, and leave most links idle.
             key, prefix = secrets.token_bytes(16), secrets.token_bytes(16)
             (result,) = client.publish([key], [data], [prefix], timeout=timeout)
             results[result.value] += 1
             if result.value != "stored":
-                time.sleep(1)
+                wanted.release()
+                time.sleep(0.2)
         return results
 
     with ThreadPoolExecutor(args.writers) as writers:
@@ -79,6 +81,8 @@ def main() -> None:
     parser.add_argument("--largest", type=int, required=True, help="of a cold prompt's keys")
     parser.add_argument("--cold", type=int, nargs="*", default=[], help="the numbers of the cold prompts")
     args = parser.parse_args()
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)  # Its clients write to every node.
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     cold = threading.Thread(target=put_cold_prompts, args=(args,))
     cold.start()
     sleep_until(args.start)
