@@ -49,6 +49,9 @@ class PendingRequests {
   Tag Ask(Instant now, const Key& key, Writer writer, Listener listener, Epoch meant_for = {});
   // The leader has it in hand: stay silent until `when`, then ask again.
   void RepeatAt(Tag tag, Instant when);
+  // When a claim that was asked for at that time is to be repeated. All of a client's claims keep one beat,
+  // so that each server gets one frame for them, however many there are.
+  Instant BeatAfter(Instant asked_at) const;
   // Clears `tag`, which may be none.
   void Withdraw(Tag& tag);
   // The batch for the key's leader, for what needs no answer.
@@ -91,7 +94,8 @@ class PendingRequests {
     int sends = 0;  // To that leader in that epoch, without an answer.
     bool asked_while_cut_off = false;
     Epoch meant_for{};
-    bool was_sent = false;  // To anybody.
+    bool was_sent = false;       // To anybody.
+    Instant first_sent_at = {};  // Of `sends`.
   };
 
   bool IsFromAnotherPool(Instant now, const Address& connection, const wire::Message& message);
@@ -100,6 +104,10 @@ class PendingRequests {
   void Deliver(Instant now, uint64_t tag, Answer answer);
   void CheckAt(Tag tag, PendingRequest& pending_request, Instant when);
   void Check(Instant now, Tag tag, PendingRequest& pending_request);
+  // With the quarter that BeatAfter adds, that leaves half of a claim's term for delays.
+  Duration Beat() const { return timing_.claim_term * 2 / 5; }
+  // How long an answer may take before its absence means anything, beyond the usual resend.
+  Duration Forbearance(Instant now) const;
   bool IsTooLateToSend(const PendingRequest& pending_request) const;
   bool HasWaitedOutFailover(Instant now, const PendingRequest& pending_request) const;
   Epoch EpochOf(const Key& key) const;
@@ -112,6 +120,8 @@ class PendingRequests {
   Leaders leaders_;
   Routes routes_;
   uint64_t last_tag_;
+  const Duration beat_offset_{last_tag_ % Beat().count()};
+  Instant answers_are_slow_until_{};
   bool used_ = false;
   bool seeks_map_ = false;
   Instant seek_map_at_{};

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace kvtarn::client {
 namespace {
 
@@ -81,6 +83,55 @@ TEST_F(PendingRequestsTest, OnlyThePresentLeaderCanShedIt) {
   EXPECT_FALSE(heard_);
   Shed("new");
   EXPECT_EQ(heard_, Answer(NoAnswer::kOverloaded));
+}
+
+TEST_F(PendingRequestsTest, ClaimsShareABeatThatLeavesThemHalfTheirTerm) {
+  std::set<Instant> beats;
+  for (Instant asked_at = now_; asked_at < now_ + 4s; asked_at += 1ms) {
+    const Instant beat = pending_requests_.BeatAfter(asked_at);
+    ASSERT_GT(beat, asked_at);
+    ASSERT_LE(beat - asked_at, Timing{}.claim_term / 2);
+    beats.insert(beat);
+  }
+  EXPECT_LE(beats.size(), 11);
+}
+
+// Requests whose answers take as long as the test says.
+class SlowAnswers : public PendingRequestsTest {
+ protected:
+  SlowAnswers() {
+    Lead("old", 1, {"old", "new"});
+    pending_requests_.Withdraw(tag_);
+  }
+
+  // Returns how many requests it took, counting those for the map.
+  int AskAndWait(Duration wait) {
+    int requests = 0;
+    tag_ = pending_requests_.Ask(
+        now_, Key{}, [&](uint64_t, wire::Message&) { ++requests; },
+        [this](Instant, Answer) { pending_requests_.Withdraw(tag_); });
+    for (const Instant end = now_ + wait; now_ < end;) {
+      for (const char* server : {"old", "new"}) outbox_.To(server).Clear();
+      Pass(10ms);
+      for (const char* server : {"old", "new"}) requests += outbox_.To(server).has_map_request();
+    }
+    wire::Message message;
+    message.add_claim_answers()->set_tag(Raw(tag_));
+    pending_requests_.Receive(now_, "old", message);
+    return requests;
+  }
+};
+
+TEST_F(SlowAnswers, CostNoMoreRequestsUntilAnHeirCouldHaveTakenOver) {
+  EXPECT_GT(AskAndWait(280ms), 1);
+  EXPECT_EQ(AskAndWait(280ms), 1);
+  EXPECT_GT(AskAndWait(450ms), 2);
+}
+
+TEST_F(SlowAnswers, AreForgottenOnceAnswersAreQuickAgain) {
+  AskAndWait(280ms);
+  for (int i = 0; i < 120; ++i) AskAndWait(50ms);
+  EXPECT_GT(AskAndWait(280ms), 1);
 }
 
 // The client was given the address "a", and has learned of "b" from the map of pool 1.
