@@ -22,6 +22,7 @@ std::optional<CopyPlan> PlanOf(const wire::Read& read, Instant now, uint64_t sta
                 .tenant = plan.tenant(),
                 .charged = plan.charged(),
                 .passes_on = own->passes_on(),
+                .own = own->own(),
                 .bytes_per_s = plan.bytes_per_s(),
                 .expires = now + FromMicros(plan.term_us() - age_us)};
   const auto add = [&](const wire::Plan::Place& place, bool relay) {

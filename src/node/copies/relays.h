@@ -69,6 +69,13 @@ class Relays {
     wire::TransferStatus status;
     Instant until;
   };
+  // What all the plans for a copy have asked, taken together.
+  struct Term {
+    Instant expires;
+    bool own;
+
+    void Extend(const Term& other) { *this = {std::max(expires, other.expires), own || other.own}; }
+  };
   // A copy that has space, or is waiting for it.
   struct Copy {
     ReplicaId id;
@@ -78,7 +85,7 @@ class Relays {
     Instant used;
     std::pair<NamespaceId, GroupId> prompt;
     Duration feeding_time;  // To send it to all its children, at its plan's pace. A leaf has none.
-    Instant plan_expires;
+    Term term;
     std::unique_ptr<RelayFetch> fetch;  // Until it has ended.
   };
 
@@ -90,6 +97,7 @@ class Relays {
   void GiveWayToWriters(Instant now);
   bool IsUnread(const Copy& copy, Interest spared) const;
   std::deque<Copy>::iterator Drop(const std::deque<Copy>::iterator& copy);
+  void Renew();
   void DropIdle(Instant now);
   void Fail(Instant now, ReplicaId id, wire::TransferStatus status);
   void Release(const Copy& copy);
@@ -102,7 +110,8 @@ class Relays {
   const Tickets& tickets_;
   absl::btree_map<ReplicaId, Failure> failures_;
   absl::btree_map<ReplicaId, Copy> fetching_;
-  std::deque<Copy> sealed_;  // The oldest first.
+  std::deque<Copy> sealed_;  // The oldest first. A reader's own is young again whenever it is asked for.
+  absl::btree_map<ReplicaId, Term> renewals_;  // Since the last Tick.
   std::array<size_t, kLevels> fetches_by_level_{};
   std::array<PartyTally, kLevels> payers_fetches_;
   PartyTally payers_fetching_bytes_;

@@ -1,4 +1,5 @@
 // Fan-out copies: when a node fetches them, from whom, and what it tells their readers meanwhile.
+#include "base/fan_out_room.h"
 #include "unit/node/node_fixture.h"
 
 namespace kvtarn::node {
@@ -210,6 +211,47 @@ TEST_F(IdleRelayTest, ALeafsCopyGoesSoon) {
 TEST_F(IdleRelayTest, ACopyStaysNoLongerThanAQuotaIsChargedForIt) {
   for (uint64_t n = 1; n <= 2; ++n) Fetch(n, /*group=*/1, /*term=*/2s);
   ExpectCopiesToStayFor(2s + timing_.FanOutCopyLife());
+}
+
+class OwnCopyTest : public IdleRelayTest {
+ protected:
+  void ReadOwn(uint64_t n, Duration term = Timing().LongestPlan()) {
+    Plan(n, [&](wire::Plan& plan) {
+      plan.set_term_us(ToMicros(term));
+      plan.mutable_relays(0)->set_own(true);
+    });
+    wire::Read read = ReadOf(n);
+    read.set_relay(true);
+    read.set_local(true);
+    *read.mutable_plan() = plans_[n];
+    const size_t fetches = mover_.started.size();
+    const auto reading = Open(read);
+    Poll();
+    if (mover_.started.size() > fetches) End(wire::OK, n, kQuarter);
+    EXPECT_EQ(SizeOf(Pull(reading).bytes), kQuarter);
+  }
+};
+
+TEST_F(OwnCopyTest, ItHasTheLongestLife) {
+  ReadOwn(1);
+  ExpectCopiesToStayFor(LongestCopyLife(timing_));
+}
+
+TEST_F(OwnCopyTest, EachPlanRenewsItForAsLongAsAQuotaIsCharged) {
+  for (int i = 0; i < 5; ++i) {
+    Pass(2 * timing_.FanOutCopyLife());
+    ReadOwn(1, timing_.max_lease);
+  }
+  EXPECT_EQ(mover_.started.size(), 1);
+  ExpectCopiesToStayFor(timing_.max_lease + timing_.FanOutCopyLife());
+}
+
+TEST_F(OwnCopyTest, TheOneThatWasReadLongestAgoMakesRoom) {
+  for (const uint64_t n : {1, 2, 1, 3, 1}) {
+    ReadOwn(n);
+    Pass(timing_.resend);
+  }
+  EXPECT_EQ(mover_.started.size(), 3);
 }
 
 TEST_F(RelayTest, APromptLargerThanTheRoomPassesThroughHalfTheMemory) {
