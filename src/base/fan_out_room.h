@@ -18,6 +18,9 @@ constexpr uint64_t FanOutRoom(uint64_t memory_bytes, uint64_t tenant) {
   return tenant == 0 ? FanOutRoom(memory_bytes) : memory_bytes / 32;
 }
 
+// In a full pool, copies may evict replicas for as long as all of a node's copies fit in this.
+constexpr uint64_t DisplacingRoom(uint64_t memory_bytes) { return memory_bytes / 4; }
+
 // The longest that a copy stays with no reader. Its memory is wiped within another Timing::max_lease, and
 // together they must be well within the bound of docs/erasure.md.
 inline Duration LongestCopyLife(const Timing& timing) { return timing.max_lease * 3 / 2; }

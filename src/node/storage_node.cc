@@ -369,16 +369,20 @@ Instant StorageNode::Poll(Instant now) {
   if (std::exchange(drives_opening_, ssd_.opening()) && !drives_opening_) next_heartbeat_ = {};
   copier_.Poll(now, routine_waits);
   const uint64_t displaceable = ssd_.LendsToCopies() ? eviction_rule_.RoomToDisplace() : 0;
-  relays_.Poll(now, drainer_.draining(), {displaceable, headroom_.WantedBytes()});
+  relays_.Poll(now, drainer_.draining(),
+               {displaceable, headroom_.WantedBytes(),
+                eviction_rule_.RoomToEvictFor(table_.memory().capacity_bytes()), may_evict});
+  eviction_rule_.NoteDisplacingCopies(relays_.displacing_bytes(), relays_.began_displacing(), now);
   ssd_.NoteCopies(relays_.bytes(), reservation_queue_.waiting_bytes());
   tickets_.Poll(now);
   unlisted_.ReportNew();
   for (size_t i = 0; i < ssd_.drive_count(); ++i)
     drainer_.SetEvacuating(static_cast<DriveId>(i), drive(i).evacuating());
   const Instant drainer_due = taking_up() || ssd_.opening() ? kNever : drainer_.Poll(now);
-  const uint64_t lent = relays_.bytes() - std::min(relays_.bytes(), eviction_rule_.RoomToDisplace());
-  Instant next =
-      std::min({ssd_due, drainer_due, evictor_.Poll(now, headroom_.Measure(routine_waits, may_evict, lent))});
+  const uint64_t lent = relays_.bytes() - std::min(relays_.bytes(), relays_.displacing_bytes() +
+                                                                        eviction_rule_.RoomToDisplace());
+  const Shortfall shortfall = headroom_.Measure(routine_waits, may_evict || relays_.began_displacing(), lent);
+  Instant next = std::min({ssd_due, drainer_due, evictor_.Poll(now, shortfall)});
   if (!outbox().batches().empty() || reservation_queue_.size() > 0 || drainer_.draining() ||
       relays_.bytes() > 0)
     rest_.Stir();

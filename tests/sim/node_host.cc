@@ -107,8 +107,11 @@ Instant NodeHost::Poll(Instant now) {
 bool NodeHost::HasArrival() {
   node::ReplicaTable& table = node_->table();
   for (auto* replica = table.FirstAfter({}); replica != nullptr; replica = table.FirstAfter(replica->id)) {
-    if (replica->state < node::ReplicaState::kPublished && replica->counterpart == ReplicaId{} &&
-        !stage_.ledger.replica(Raw(replica->id)).relayed)
+    if (replica->state >= node::ReplicaState::kPublished || replica->counterpart != ReplicaId{}) continue;
+    const ReplicaFacts& facts = stage_.ledger.replica(Raw(replica->id));
+    if (!facts.relayed) return true;
+    if (facts.into_full_pool && disks_.empty() && replica->state < node::ReplicaState::kSealed &&
+        replica->object.piece_bytes() <= memory_.size() / 4)
       return true;
   }
   return false;

@@ -52,7 +52,7 @@ class NodeHost final : public Process {
   Instant Poll(Instant now) override;
   void AfterTurn() override;
   void NoteNewReplicas();
-  // Whether it has a Put or a repair that is yet to be published.
+  // Whether it has a Put or a repair that is yet to be published, or is fetching a copy that may evict.
   bool HasArrival();
   // Fails if it proposes to drop a sound replica, though nothing has arrived for a claim term.
   void CheckProposals(Instant now);

@@ -31,6 +31,7 @@ class TenantView {
   void HandInActivity();
 
   Quotas& quotas();
+  bool has_quotas() const { return !quotas_.empty(); }
 
   // The rest are as in Namespaces.
   Quota* QuotaOf(NamespaceId id);

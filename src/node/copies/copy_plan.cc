@@ -23,7 +23,9 @@ std::optional<CopyPlan> PlanOf(const wire::Read& read, Instant now, uint64_t sta
                 .charged = plan.charged(),
                 .passes_on = own->passes_on(),
                 .own = own->own(),
+                .into_full_pool = plan.into_full_pool(),
                 .bytes_per_s = plan.bytes_per_s(),
+                .made_at = now - FromMicros(age_us),
                 .expires = now + FromMicros(plan.term_us() - age_us)};
   const auto add = [&](const wire::Plan::Place& place, bool relay) {
     if (object.PieceOf(ReplicaId{place.replica()}) != object.PieceOf(ReplicaId{read.replica()})) return;

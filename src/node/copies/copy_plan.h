@@ -13,11 +13,13 @@ struct CopyPlan {
   wire::Object object;
   std::vector<wire::Location> sources;  // The copies above it in its tree, and then the replicas.
   size_t relays_above = 0;
-  uint64_t tenant = 0;  // These four are as in wire::Plan.
+  uint64_t tenant = 0;  // These five are as in wire::Plan.
   bool charged = false;
   bool passes_on = false;
   bool own = false;
+  bool into_full_pool = false;
   uint64_t bytes_per_s = 0;  // As in wire::Plan.
+  Instant made_at;           // At the earliest.
   Instant expires;
 };
 

@@ -46,10 +46,13 @@ class Relays {
                                Store::Wake wake);
 
   bool needs_poll() const { return needs_poll_; }
-  // Nothing is evicted for a copy (eviction_rule.h). It gets memory that is free, or that another gives up.
+  // A copy gets memory that is free, or that another gives up. Only in a full pool may it be *displacing*: it
+  // then holds its room as a replica does, and the coldest replicas are evicted for it (eviction_rule.h).
   struct Room {
     uint64_t displaceable_bytes = 0;  // So much more can be made free by demotions.
     uint64_t headroom_bytes = 0;      // Copies that take no more than this need not give way to writers.
+    uint64_t evictable_bytes = 0;     // While all copies fit in this, a new one may be displacing.
+    bool writers_evict = false;       // Otherwise even displacing copies give way to them.
   };
   // A node that is draining makes no copy.
   void Poll(Instant now, bool draining, Room room);
@@ -57,6 +60,9 @@ class Relays {
 
   // Of the copies that have space, or are waiting for it.
   uint64_t bytes() const { return bytes_; }
+  uint64_t displacing_bytes() const { return displacing_bytes_; }
+  // Whether the last Poll began a displacing copy.
+  bool began_displacing() const { return began_displacing_; }
   uint64_t bytes_received() const { return context_.bytes_received; }
   uint64_t sources_failed() const { return context_.sources_failed; }
 
@@ -81,6 +87,7 @@ class Relays {
     ReplicaId id;
     Party payer;  // Its plan's tenant, and the token of the read that caused it.
     uint64_t bytes;
+    bool displacing;
     size_t level;
     Instant used;
     std::pair<NamespaceId, GroupId> prompt;
@@ -91,7 +98,8 @@ class Relays {
 
   // Returns whether the reader has no more to wait for from this.
   bool Supply(Instant now, Relay& reader);
-  bool MakeRoom(Party payer, uint64_t bytes, Interest spared);
+  // Whether a new copy can be begun. Without free space, all copies must then fit in `evictable_bytes`.
+  bool MakeRoom(Party payer, uint64_t bytes, Interest spared, uint64_t evictable_bytes);
   // For a new copy, if others were to give up `freed_bytes`.
   bool HasSpace(uint64_t bytes, uint64_t freed_bytes = 0) const;
   void GiveWayToWriters(Instant now);
@@ -116,13 +124,15 @@ class Relays {
   std::array<PartyTally, kLevels> payers_fetches_;
   PartyTally payers_fetching_bytes_;
   uint64_t bytes_ = 0;  // Of both.
+  uint64_t displacing_bytes_ = 0;
   PartyTally payers_bytes_;
   // Both by the order in which they came; and the second holds those whose copy has not been begun.
   absl::btree_map<std::pair<ReplicaId, uint64_t>, Relay*> readers_;
   absl::btree_map<uint64_t, Relay*> unsupplied_;
   uint64_t opened_ = 0;
   bool needs_poll_ = false;
-  bool draining_ = false;  // These two are as of the last Poll.
+  bool began_displacing_ = false;  // These three are as of the last Poll.
+  bool draining_ = false;
   Room room_;
 };
 

@@ -1,6 +1,7 @@
 #include "node/eviction/eviction_rule.h"
 
 #include "base/check.h"
+#include "base/fan_out_room.h"
 #include "base/log.h"
 #include "base/probe.h"
 
@@ -17,6 +18,8 @@ const char* NameOf(EvictionCause cause) {
       return "Puts have outrun the write budget";
     case EvictionCause::kPutsOutranDrives:
       return "Puts have outrun the drives";
+    case EvictionCause::kCopyInFullPool:
+      return "a full pool has no room for a fan-out copy";
   }
   return "";
 }
@@ -31,6 +34,7 @@ void EvictionRule::Poll(Instant now) {
 // Little is saved up, or readers could spend all of a long run of Puts in the second after it.
 void EvictionRule::Arrived(uint64_t bytes, Instant now) {
   coming_until_ = now + term_;
+  displaced_bytes_ -= std::min(vacated_bytes(), bytes);
   if (arrivals_.overfilled(now)) following_bytes_ = std::min(following_bytes_, kLoanBytes) + bytes;
 }
 
@@ -42,6 +46,16 @@ void EvictionRule::Follow(uint64_t bytes) {
 uint64_t EvictionRule::RoomToDisplace() const {
   if (KVTARN_MUTANT("readers_displace_without_room")) return UINT32_MAX;
   return ssd_.takes_writes() && !ssd_.behind() ? ssd_.SpareRoom() : 0;
+}
+
+uint64_t EvictionRule::RoomToEvictFor(uint64_t memory_bytes) const {
+  return ssd_.drive_count() == 0 ? DisplacingRoom(memory_bytes) : 0;
+}
+
+void EvictionRule::NoteDisplacingCopies(uint64_t bytes, bool begun, Instant now) {
+  if (begun) displacing_until_ = now + term_;
+  displacing_bytes_ = bytes;
+  displaced_bytes_ = std::max(displaced_bytes_, bytes);
 }
 
 bool EvictionRule::NewReplicasCome(Instant now) const {
@@ -70,6 +84,7 @@ std::optional<wire::Eviction::Demotion> EvictionRule::WishFor(Replica& replica, 
 }
 
 std::optional<EvictionCause> EvictionRule::CauseToMakeRoom(Instant now) const {
+  if (now < displacing_until_) return EvictionCause::kCopyInFullPool;
   if (!NewReplicasCome(now)) return std::nullopt;
   // A drive that lags soon recovers, or is given up. Until then, whoever needs the space waits.
   if (ssd_.stalled() && !KVTARN_MUTANT("lagging_drive_evicts")) return std::nullopt;

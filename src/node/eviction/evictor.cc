@@ -68,6 +68,7 @@ bool Evictor::EndProposal(ReplicaId id) {
 
 Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
   writers_wait_ = shortfall.needed_bytes > 0;
+  overrides_wishes_ = writers_wait_ && shortfall.overrides_wishes;
   for (const ReplicaId id : std::exchange(demoted_, {})) {
     const auto proposal = proposals_.find(id);
     if (proposal == proposals_.end()) continue;
@@ -191,7 +192,7 @@ bool Evictor::Send(Replica& replica, Proposal& proposal, Instant now) {
   eviction.set_replica(Raw(replica.id));
   eviction.set_demotion(*wish);
   // A writer waits for a claim term at most.
-  eviction.set_overrides_wish(writers_wait_ && held_by_wishes_ >= timing_.claim_term / 5);
+  eviction.set_overrides_wish(overrides_wishes_ && held_by_wishes_ >= timing_.claim_term / 5);
   eviction.set_spare(counterpart != nullptr && !counterpart->damaged);
   // Lookups of a promoted object are for its replica in memory, and no reason to keep the one on SSD.
   if (!eviction.spare() || replica.tier == wire::MEMORY)

@@ -18,7 +18,8 @@ struct Shortfall {
   uint64_t ahead_limit = 0;          // ...which is not worth freeing more than this for.
   uint64_t ahead_room = UINT64_MAX;  // Nor more than the next tier has room for.
   size_t most_proposals = 4096;
-  bool await_demotions = true;  // Otherwise they do not count toward what is needed.
+  bool await_demotions = true;   // Otherwise they do not count toward what is needed.
+  bool overrides_wishes = true;  // Not if only fan-out copies wait.
 };
 
 // `headroom_bytes` is how far eviction is to run ahead of the writers.
@@ -107,7 +108,8 @@ class Evictor {
   std::vector<ReplicaId> offered_;
   uint64_t expected_bytes_ = 0;
   size_t held_up_ = 0;         // These proposals do not count toward Shortfall::most_proposals.
-  bool writers_wait_ = false;  // At the last Poll.
+  bool writers_wait_ = false;  // These two are as of the last Poll.
+  bool overrides_wishes_ = false;
   // Since a replica was last freed: for how long leaders have been declining by wish, and when one last did.
   Duration held_by_wishes_{};
   std::optional<Instant> last_wish_at_;

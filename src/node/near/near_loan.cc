@@ -15,7 +15,7 @@ constexpr uint64_t kFreeToKeep = 64;
 uint64_t NearLoan::Harmless() const {
   const ExtentAllocator& memory = table_.memory();
   const uint64_t there = memory.unused_bytes() + memory.lent_bytes() + rule_.RoomToDisplace();
-  const uint64_t needed = writers_.waiting_bytes() + headroom_.WantedBytes();
+  const uint64_t needed = writers_.waiting_bytes() + headroom_.WantedBytes() + rule_.vacated_bytes();
   return std::max(memory.ceded_bytes(), there - std::min(there, needed)) / kLoanBytes;
 }
 

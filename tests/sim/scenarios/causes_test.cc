@@ -1,5 +1,6 @@
-// Full nodes, on which readers and impatient writers are no cause to evict
+// Full nodes, on which readers and impatient writers are no cause to evict while there is other room
 // (docs/pieces.md#what-may-cause-an-eviction).
+#include "base/fan_out_room.h"
 #include "sim/ailing_drives.h"
 #include "sim/scenarios/scenario.h"
 
@@ -54,6 +55,19 @@ class Causes : public Scenario {
     }
   }
 
+  // Each is larger than a node's headroom.
+  std::vector<Item> SaveLargeOnFirstNode() {
+    std::vector<Item> prompt;
+    while (prompt.size() < 3) {
+      Item item = world().NewItem();
+      item.size_bytes = 6 * kBytes;
+      EXPECT_EQ(Put(item), PutResult::kStored);
+      if (!OnFirstNode({item}).empty()) prompt.push_back(item);
+    }
+    RunFor(2 * kTiming.claim_term);
+    return prompt;
+  }
+
   uint64_t Total(uint64_t (wire::NodeStats::*figure)() const) {
     uint64_t total = 0;
     for (const NodeHost& node : world().nodes) total += (node.Stats().*figure)();
@@ -79,6 +93,33 @@ class Causes : public Scenario {
 TEST_F(Causes, ACrowdIsRelayedThroughFullNodesAndEvictsNothing) { CrowdEvictsNothing(0); }
 
 TEST_F(Causes, ACrowdEvictsNothingFromFullDrives) { CrowdEvictsNothing(kReplicasOfANode * kBytes); }
+
+TEST_F(Causes, CrowdsEvictOnlyUntilThePoolIsNoLongerFull) {
+  BootNodes(4);
+  Save(5 * kReplicasOfANode);
+  const std::vector<Item> prompt = SaveLargeOnFirstNode();
+  const uint64_t evictions = Evictions();
+  for (int crowd = 0; crowd < 8; ++crowd) {
+    const uint64_t received = BytesReceived();
+    ReadInCrowd(prompt);
+    EXPECT_GT(BytesReceived(), received) << "nothing was relayed";
+    RunFor(2 * LongestCopyLife(kTiming));
+  }
+  EXPECT_GT(Evictions(), evictions);
+  for (const NodeHost& node : world().nodes)
+    EXPECT_GE(node.Stats().memory_used_bytes(), (kReplicasOfANode * 3 / 4 - 2) * kBytes);
+}
+
+TEST_F(Causes, ACrowdEvictsNothingWhereQuotasMayTakeNineTenths) {
+  BootNodes(4);
+  world().SetQuota(leader(), kBytes);
+  const std::vector<Item> prompt = SaveLargeOnFirstNode();
+  while (Total(&wire::NodeStats::memory_used_bytes) < 4 * kReplicasOfANode * kBytes * 9 / 10) Save(1);
+  RunFor(2 * kTiming.claim_term);
+  ForbidEvictions(world());
+  ReadInCrowd(prompt);
+  world().network.on_sent.pop_back();
+}
 
 TEST_F(Causes, IdleCopiesGiveWayToPuts) {
   BootNodes(4);
@@ -126,7 +167,8 @@ TEST_F(Causes, AFullDriveEvictsNothingBesideOneThatWasSwapped) {
 
 class TwoOfFiveFull : public Causes {
  protected:
-  void Fill() {
+  // `last` is called once the two are full.
+  void Fill(const std::function<void()>& last = [] {}) {
     BootNodes(5);
     for (size_t i = 2; i < 5; ++i) {
       world().nodes[i].SetDraining(true);
@@ -134,6 +176,7 @@ class TwoOfFiveFull : public Causes {
     }
     RunFor(1s);
     Save(3 * kReplicasOfANode);
+    last();
     for (size_t i = 2; i < 5; ++i) world().nodes[i].SetDraining(false);
     RunFor(2s);
     ASSERT_GT(Evictions(), 0);
@@ -141,6 +184,16 @@ class TwoOfFiveFull : public Causes {
 
   Processes empty_;
 };
+
+TEST_F(TwoOfFiveFull, ACrowdEvictsNothing) {
+  std::vector<Item> prompt;
+  Fill([&] { prompt = SaveLargeOnFirstNode(); });
+  const uint64_t received = BytesReceived();
+  ForbidEvictions(world());
+  ReadInCrowd(prompt);
+  EXPECT_GT(BytesReceived(), received) << "nothing was relayed";
+  world().network.on_sent.pop_back();
+}
 
 TEST_F(TwoOfFiveFull, AWriterThatTheNodesWithRoomHaveJustFailedEvictsNothing) {
   Fill();

@@ -254,6 +254,71 @@ TEST_F(OwnCopyTest, TheOneThatWasReadLongestAgoMakesRoom) {
   EXPECT_EQ(mover_.started.size(), 3);
 }
 
+class FullRelayTest : public RelayTest {
+ protected:
+  FullRelayTest() { FillNode(); }
+
+  void PlanOwn(uint64_t n, bool into_full_pool = true) {
+    Plan(n, [&](wire::Plan& plan) {
+      plan.set_into_full_pool(into_full_pool);
+      plan.mutable_relays(0)->set_own(true);
+    });
+  }
+
+  // The coldest replica goes for it.
+  void Displace(uint64_t n) {
+    PlanOwn(n);
+    const auto reading = Ask(n, kQuarter, /*local=*/true);
+    Rule(TakeProposals().at(0), wire::Verdict::FREE);
+    End(wire::OK, n, kQuarter);
+    EXPECT_EQ(SizeOf(Pull(reading).bytes), kQuarter);
+  }
+
+  void Settle() {
+    Pass(2 * timing_.claim_term);
+    TakeSent();
+  }
+};
+
+TEST_F(FullRelayTest, AReaderIsRefusedAtOnceUnlessAFreshPlanSaysThatThePoolIsFull) {
+  PlanOwn(5);
+  Pass(timing_.max_lease);
+  TakeSent();
+  PlanOwn(6, /*into_full_pool=*/false);
+  for (const uint64_t n : {5, 6}) EXPECT_EQ(Pull(Ask(n, kQuarter, /*local=*/true)).status, wire::BUSY);
+  EXPECT_TRUE(TakeProposals().empty());
+}
+
+TEST_F(FullRelayTest, CopiesEvictForAQuarterAndThenReuseIt) {
+  Settle();
+  Displace(5);
+  for (uint64_t n = 6; n < 10; ++n) {
+    PlanOwn(n);
+    const auto reading = Ask(n, kQuarter, /*local=*/true);
+    End(wire::OK, n, kQuarter);
+    EXPECT_EQ(SizeOf(Pull(reading).bytes), kQuarter);
+    EXPECT_TRUE(TakeProposals().empty());
+  }
+}
+
+TEST_F(FullRelayTest, APutEvictsAReplicaBeforeAReadersOwnCopy) {
+  Settle();
+  Displace(5);
+  const auto put = Begin(6);
+  EXPECT_EQ(TakeProposals(), std::vector<uint64_t>{2});
+  EXPECT_EQ(Stats().relay_bytes(), kQuarter);
+}
+
+TEST_F(FullRelayTest, AReaderHardlyWaitsForRoomThatAnotherHolds) {
+  Settle();
+  Displace(5);
+  const auto slow = Open(ReadOf(5));
+  PlanOwn(6);
+  const auto reading = Ask(6, kQuarter, /*local=*/true);
+  Pass(2 * timing_.resend);
+  EXPECT_EQ(Pull(reading).status, wire::BUSY);
+}
+
 TEST_F(RelayTest, APromptLargerThanTheRoomPassesThroughHalfTheMemory) {
   std::vector<std::unique_ptr<Source>> readings;
   for (uint64_t n = 1; n <= 8; ++n) {

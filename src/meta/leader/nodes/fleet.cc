@@ -405,6 +405,7 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
   double roomy_less_full = 0;
   double awaited_room = 0;
   capacity_bytes_ = 0;
+  stored_bytes_ = 0;
   most_room_bytes_ = 0;
   for (const Node& node : nodes_) {
     expected += node.presence != Node::Presence::kGone;
@@ -414,6 +415,8 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
     if (!node.takes_replicas()) continue;
     roomy_less_full += node.full() ? -node.capacity_bytes() : node.capacity_bytes();
     capacity_bytes_ += node.capacity_bytes();
+    const uint64_t used = node.stats.memory_used_bytes() + node.stats.ssd_used_bytes();
+    stored_bytes_ += static_cast<double>(used - std::min(used, node.stats.relay_bytes()));
   }
   most_have_room_ = roomy_less_full > 0;
   half_have_room_ = roomy_less_full + awaited_room >= 0;

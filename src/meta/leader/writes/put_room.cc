@@ -12,6 +12,8 @@ constexpr uint64_t kSlackShare = 32;
 // Nodes that join a full pool take all its Puts until they are full too, if they are this much of it. Fewer
 // would be flooded, first by the Puts and then by the reads of all that is new.
 constexpr double kLeastShareToFill = 0.195;
+// Tenants whose quotas sum to nine tenths of the pool must not evict each other (docs/tenants.md).
+constexpr uint64_t kRoomShareBesideQuotas = 12;
 
 // The capacity of the layout's largest node that has no room. Zero if all have some.
 uint64_t LargestFull(const SharedState& shared_state, const Placement::Layout& layout, uint64_t bytes) {
@@ -110,6 +112,14 @@ bool EvictsBesideRoom(const SharedState& shared_state, const Placement::Layout& 
   if (largest_full == 0 || !EnoughHaveRoom(shared_state)) return false;
   const uint64_t margin = MayEvict(shared_state, layout, bytes) ? 0 : largest_full;
   return place([&](NodeId node) { return HasRoomForPut(shared_state, node, bytes + margin); }).has_value();
+}
+
+bool CopiesMayEvict(const SharedState& shared_state) {
+  if (KVTARN_MUTANT("copies_evict_beside_room")) return true;
+  const Fleet& fleet = shared_state.fleet;
+  const uint64_t share = shared_state.namespaces.has_quotas() ? kRoomShareBesideQuotas : kRoomShare;
+  return fleet.stored_share() > 1 - 1.0 / static_cast<double>(share) && !fleet.half_have_room() &&
+         !EnoughHaveRoom(shared_state);
 }
 
 }  // namespace kvtarn::meta
