@@ -404,8 +404,8 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
   size_t expected = 0;
   double roomy_less_full = 0;
   double awaited_room = 0;
+  Fullness::Census census;
   capacity_bytes_ = 0;
-  stored_bytes_ = 0;
   most_room_bytes_ = 0;
   for (const Node& node : nodes_) {
     expected += node.presence != Node::Presence::kGone;
@@ -415,11 +415,11 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
     if (!node.takes_replicas()) continue;
     roomy_less_full += node.full() ? -node.capacity_bytes() : node.capacity_bytes();
     capacity_bytes_ += node.capacity_bytes();
-    const uint64_t used = node.stats.memory_used_bytes() + node.stats.ssd_used_bytes();
-    stored_bytes_ += static_cast<double>(used - std::min(used, node.stats.relay_bytes()));
+    census.Add(node.stats);
   }
   most_have_room_ = roomy_less_full > 0;
   half_have_room_ = roomy_less_full + awaited_room >= 0;
+  fullness_.Update(census, /*room_may_return=*/awaited_room >= kLeastShareToFill * (capacity_bytes_ + awaited_room));
   const auto may_bring_more = [&](const Node& node) {
     if (node.present())
       return node.unattached_shards > 0 || listened_ < node.arrived_after + timing_.node_absent;

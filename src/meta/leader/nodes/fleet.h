@@ -15,6 +15,7 @@
 #include "meta/leader/nodes/standing.h"
 #include "meta/leader/relaxed.h"
 #include "wire/actor.h"
+#include "meta/leader/nodes/fullness.h"
 #include "wire/room.h"
 
 namespace kvtarn::meta {
@@ -200,8 +201,7 @@ class Fleet {
   bool most_have_room() const { return most_have_room_; }
   // Likewise, but half will do, and the room of nodes that may yet return counts.
   bool half_have_room() const { return half_have_room_; }
-  // Likewise, the share of capacity_bytes that was taken by anything but fan-out copies.
-  double stored_share() const { return capacity_bytes_ > 0 ? stored_bytes_ / capacity_bytes_ : 0; }
+  const Fullness& fullness() const { return fullness_; }
   // False only if wire::HasRoomFor is false of every node that is present.
   bool MayHaveRoomFor(uint64_t bytes) const { return bytes <= most_room_bytes_; }
   // Whether this server is young, and knows of a node that has yet to say what it holds, as after a power
@@ -267,7 +267,7 @@ class Fleet {
   uint64_t version_ = 0;
   uint64_t racks_version_ = 0;
   double capacity_bytes_ = 0;
-  double stored_bytes_ = 0;
+  Fullness fullness_;
   uint64_t most_room_bytes_ = 0;  // A heartbeat raises it, and a tick lowers it.
   bool has_racks_ = false;
   bool hurried_ = false;

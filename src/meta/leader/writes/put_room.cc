@@ -9,11 +9,8 @@ namespace {
 // before it has to evict.
 constexpr uint64_t kRoomShare = 8;
 constexpr uint64_t kSlackShare = 32;
-// Nodes that join a full pool take all its Puts until they are full too, if they are this much of it. Fewer
-// would be flooded, first by the Puts and then by the reads of all that is new.
-constexpr double kLeastShareToFill = 0.195;
 // Tenants whose quotas sum to nine tenths of the pool must not evict each other (docs/tenants.md).
-constexpr uint64_t kRoomShareBesideQuotas = 12;
+constexpr double kFullBesideQuotas = 0.92;
 
 // The capacity of the layout's largest node that has no room. Zero if all have some.
 uint64_t LargestFull(const SharedState& shared_state, const Placement::Layout& layout, uint64_t bytes) {
@@ -116,10 +113,8 @@ bool EvictsBesideRoom(const SharedState& shared_state, const Placement::Layout& 
 
 bool CopiesMayEvict(const SharedState& shared_state) {
   if (KVTARN_MUTANT("copies_evict_beside_room")) return true;
-  const Fleet& fleet = shared_state.fleet;
-  const uint64_t share = shared_state.namespaces.has_quotas() ? kRoomShareBesideQuotas : kRoomShare;
-  return fleet.stored_share() > 1 - 1.0 / static_cast<double>(share) && !fleet.half_have_room() &&
-         !EnoughHaveRoom(shared_state);
+  const Fullness& fullness = shared_state.fleet.fullness();
+  return fullness.filled() && (!shared_state.namespaces.has_quotas() || fullness.stored_share() > kFullBesideQuotas);
 }
 
 }  // namespace kvtarn::meta

@@ -29,8 +29,8 @@ Placement::Layout PlaceWhereRoomIs(const SharedState& shared_state, const Placem
 bool EvictsBesideRoom(const SharedState& shared_state, const Placement::Layout& layout, uint64_t bytes,
                       Placer place);
 
-// Whether fan-out copies may evict (wire::Plan::into_full_pool): only where a Put would not be sent to nodes
-// with room, and only until the pool as a whole no longer counts as full. So readers cannot empty it.
+// Whether fan-out copies may evict (wire::Plan::into_full_pool). That ends once the pool has room, so readers
+// cannot empty it.
 bool CopiesMayEvict(const SharedState& shared_state);
 
 }  // namespace kvtarn::meta
