@@ -88,8 +88,9 @@ struct ServerState {
   Quotas quotas{shard_count, wished_space};
   Namespaces namespaces{log, quotas};
 
-  BriefMutex demand_mutex{};  // For the next two.
+  BriefMutex demand_mutex{};  // For the next three.
   HolderLoads holder_loads{};
+  HolderLoads promised_loads{};  // What each node has been chosen to send, by its backlog.
   // For Demand: until when the nodes of the groups that were read last would be busy sending them.
   Advice<PromptId, Instant> group_demands{};
 };

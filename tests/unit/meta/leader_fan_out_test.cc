@@ -39,6 +39,7 @@ class FanOutTest : public LeaderTest {
     lookup.set_machine(machine_);
     lookup.set_will_read(!renewing_);
     lookup.set_without_relays(renewing_);
+    lookup.set_term_us(ToMicros(term_));
     lookup.set_local_node(local_node);
     lookup.set_failed_relay(failed_relay);
     wire::LookupAnswer answer = Send("reader", message).lookup_answers().at(0);
@@ -103,6 +104,7 @@ class FanOutTest : public LeaderTest {
   uint64_t host_ = 0;                // These three are of the next reader.
   uint64_t machine_ = 0;
   bool renewing_ = false;
+  Duration term_ = 0s;
 };
 
 TEST_F(FanOutTest, DemandThatTheReplicasCanCarryMakesNoCopy) {
@@ -170,7 +172,10 @@ TEST_F(FanOutTest, AReaderWithAnAddressOfItsOwnIsFoundByItsMachineUnlessSeveralN
 TEST_F(FanOutTest, OneServersReadersAreNoCrowd) {
   SetLinks(50'000'000'000);
   const std::string server = NonHolders().front();
-  for (int i = 0; i < 8; ++i) EXPECT_FALSE(Read(1, server).has_plan());
+  EXPECT_FALSE(Read(1, server).has_plan());
+  for (int i = 0; i < 7; ++i) Read(1, server);
+  EXPECT_EQ(copies_.size(), CopiesAt(server).size());
+  EXPECT_FALSE(Read(1, NonHolders().back()).has_plan());
 }
 
 TEST_F(FanOutTest, ANodeWithALowCapRelaysNothingEvenToItsOwnServer) {
@@ -330,6 +335,110 @@ TEST_F(FanOutTest, CanBeTurnedOff) {
   leader_->DisableFanOut();
   ReadFromEveryNode();
   EXPECT_TRUE(Parents().empty());
+}
+
+TEST_F(FanOutTest, OverlappingRestoresOnOneServerShareAFetchThoughAnotherServersComesBetween) {
+  SetLinks(50'000'000'000);
+  const std::vector<std::string> servers = NonHolders();
+  EXPECT_FALSE(Read(1, servers[0]).has_plan());
+  EXPECT_FALSE(Read(1, servers[1]).has_plan());
+  const wire::Location second = Read(1, servers[0]).locations(0);
+  EXPECT_TRUE(second.relay() && second.local());
+  renewing_ = true;
+  EXPECT_EQ(Read(1, servers[0]).locations(0).replica(), second.replica());
+  EXPECT_FALSE(Read(1, servers[1]).has_plan());
+  EXPECT_EQ(copies_.size(), 1);
+}
+
+// A prompt that takes a link two seconds, of which the object is a small part.
+class SteadyReadersTest : public FanOutTest {
+ protected:
+  SteadyReadersTest() { term_ = 4s; }
+
+  // The node that feeds the reader's own.
+  std::string FeederOf(const std::string& server) {
+    const wire::Location first = Read(1, server).locations(0);
+    EXPECT_TRUE(first.relay() && first.local());
+    return first.relay() ? copies_.at(first.replica()).sources.at(0).node() : "";
+  }
+
+  // These read one after another, and all but the first are left with a copy.
+  void ReadInTurn(size_t readers) {
+    for (size_t i = 0; i < readers; ++i) {
+      Read(1, servers_[i]);
+      Pass(1s);
+    }
+    Pass(2s);
+  }
+
+  void SetBacklogsBut(const std::string& idle) {
+    for (auto& [name, node] : nodes_) node.link.set_backlog_bytes(name == idle ? 0 : 12'500'000'000);
+    Pass(timing_.node_heartbeat);
+  }
+
+  const std::vector<std::string> servers_ = NonHolders();
+};
+
+TEST_F(SteadyReadersTest, FromTheSecondEachReadsThroughItsOwnNodeAndNoOtherGetsACopy) {
+  EXPECT_FALSE(Read(1, servers_[0]).has_plan());
+  for (size_t i = 1; i < servers_.size(); ++i) {
+    Pass(500ms);
+    wire::Plan plan;
+    ASSERT_TRUE(plan.ParseFromString(Read(1, servers_[i]).plan().plan()));
+    EXPECT_EQ(plan.relays(0).node(), servers_[i]);
+    EXPECT_LE(plan.relays_size(), 5);
+    EXPECT_EQ(plan.bytes_per_s(), 0);
+    for (const wire::Plan::Place& place : plan.relays()) EXPECT_TRUE(place.own() && !place.passes_on());
+    EXPECT_EQ(copies_.size(), i);
+  }
+}
+
+TEST_F(SteadyReadersTest, ThoseOfAShortPromptOrWhoComeFarApartGetNoCopy) {
+  for (const auto& [term, apart] : {std::pair(4000ms, 6000ms), {900ms, 500ms}}) {
+    term_ = term;
+    for (size_t i = 0; i < 8; ++i) {
+      EXPECT_FALSE(Read(1, servers_[i]).has_plan());
+      Pass(apart);
+    }
+  }
+}
+
+TEST_F(SteadyReadersTest, ThePieceComesFromTheNodeWithTheLeastBacklog) {
+  ReadInTurn(6);
+  for (size_t idle = 1; idle < 4; ++idle) {
+    SetBacklogsBut(servers_[idle]);
+    EXPECT_EQ(FeederOf(servers_[10 + idle]), servers_[idle]);
+  }
+}
+
+TEST_F(SteadyReadersTest, WhatHasJustBeenPromisedCountsAsBacklog) {
+  ReadInTurn(6);
+  std::set<std::string> feeders;
+  for (size_t i = 10; i < 14; ++i) feeders.insert(FeederOf(servers_[i]));
+  EXPECT_EQ(feeders.size(), 4);
+}
+
+TEST_F(SteadyReadersTest, ACopyIsNotOfferedForLongerThanItsNodeKeepsIt) {
+  ReadInTurn(2);
+  SetBacklogsBut(servers_[1]);
+  size_t next = 2;
+  for (Duration passed = 3s; passed < LongestCopyLife(timing_); passed += 3s) {
+    Read(1, servers_[next++]);
+    Pass(3s);
+  }
+  EXPECT_NE(FeederOf(servers_[next]), servers_[1]);
+}
+
+TEST_F(SteadyReadersTest, ASuddenCrowdGetsTheFixedTrees) {
+  ReadFromEveryNode();
+  std::map<uint64_t, int> children;
+  for (const auto& [copy, parent] : Parents()) {
+    EXPECT_LE(++children[parent], 4);
+    EXPECT_LE(LineOf(copy).size(), 6);
+  }
+  wire::Plan plan;
+  ASSERT_TRUE(plan.ParseFromString(Read(1, servers_.back()).plan().plan()));
+  EXPECT_GT(plan.bytes_per_s(), 0);
 }
 
 // A prompt of chunks in four pieces, in a pool of 200.

@@ -12,13 +12,18 @@ constexpr Duration kMemory = 1s;
 constexpr uint64_t kSlowestBytesPerSecond = 1'250'000;
 // Loopback is no slower than this. If it seems so, the machine is busy, and copies would only add to that.
 constexpr uint64_t kLoopbackBytesPerSecond = 1'250'000'000;
+// A copy is likely to be used if a long prompt's readers come within so many times what it takes a link.
+constexpr int kRecentPromptTimes = 4;
+
+bool IsOnLoopback(const Node& node) {
+  return node.address.starts_with("127.") && node.stats.link_bytes_per_s() == 0;
+}
 
 // A link has other work, so one prompt may take half of it.
 Duration TimeToSend(const Fleet& fleet, const Node& node, uint32_t bytes) {
   uint64_t speed = node.link_bytes_per_s > 0 ? node.link_bytes_per_s : fleet.usual_link_bytes_per_s();
   if (speed == 0) speed = kSlowestBytesPerSecond;
-  if (node.address.starts_with("127.") && node.stats.link_bytes_per_s() == 0)
-    speed = std::max(speed, kLoopbackBytesPerSecond);
+  if (IsOnLoopback(node)) speed = std::max(speed, kLoopbackBytesPerSecond);
   return Duration(static_cast<int64_t>(2e9 * bytes / static_cast<double>(speed)));
 }
 
@@ -28,9 +33,10 @@ uint64_t CrowdBytesPerSecond(const Fleet& fleet) {
   return std::max(fleet.usual_link_bytes_per_s(), kSlowestBytesPerSecond) / 2;
 }
 
-bool Demand::Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
-                   uint32_t piece_bytes) {
-  last_read_at = shared_state.now;
+Demand::Need Demand::Count(SharedState& shared_state, const Sessions& sessions, const Record& record,
+                           const Reader& reader) {
+  const uint32_t piece_bytes = reader.piece_bytes;
+  Need need = Follows(shared_state, sessions.NodeOf(record.replicas.front().slot), record.object, reader);
   const bool replicas_swamped = SwampsReplicas(shared_state, sessions, record, piece_bytes);
   const std::lock_guard lock(shared_state.server.demand_mutex);
   const bool swamped = SwampsGroup(shared_state, sessions, record, piece_bytes) || replicas_swamped;
@@ -44,10 +50,49 @@ bool Demand::Count(SharedState& shared_state, const Sessions& sessions, const Re
     uneven |= shared_state.server.holder_loads.Add(shared_state.now, sessions.NodeIdOf(replica.slot), bytes,
                                                    shared_state.fleet.heard());
   }
-  return swamped && uneven;
+  need.crowd = swamped && uneven;
+  need.again &= uneven;
+  return need;
 }
 
-bool Demand::IsSpent(Instant now) const { return now >= std::max(busy_until, group_busy_until); }
+bool Demand::IsSpent(Instant now) const {
+  return now >= std::max({busy_until, group_busy_until, read_until, recent_until});
+}
+
+// A restore asks for a lease of twice what its link needs, which is all that a leader learns of its prompt. A
+// prompt is long if it outlasts two heartbeats, since backlogs that are reported so seldom can then steer it.
+Demand::Need Demand::Follows(const SharedState& shared_state, const Node& holder, const Object& read,
+                             const Reader& reader) {
+  const Timing& timing = shared_state.timing;
+  const Instant now = shared_state.now;
+  if (now - came_since >= timing.node_heartbeat || IsSpent(now)) {
+    came_since = now;
+    came_at_once = 0;
+  }
+  ++came_at_once;
+  last_read_at = now;
+  if (IsOnLoopback(holder) || shared_state.fleet.usual_link_bytes_per_s() == 0) return {};
+
+  const uint32_t bytes = reader.piece_bytes * read.data_pieces;
+  const Duration term = FromMicros(std::min(reader.term_us, ToMicros(timing.max_lease)));
+  const Duration takes =
+      std::max(TimeToSend(shared_state.fleet, holder, bytes), term > timing.restore_lease ? term : 0s) / 2;
+  Need need{.again = now < recent_until};
+  if (takes > 2 * timing.node_heartbeat) {
+    prompt_time = takes;
+    recent_until = std::max(recent_until, now + std::min(kRecentPromptTimes * takes, timing.max_lease / 2));
+  }
+  if (now < recent_until) need.prompt_time = prompt_time;
+
+  // For less, a relay would cost a server more than the bytes do.
+  if (!reader.node || bytes < BlockBytes() / 2) return need;
+  if (now >= read_until) readers_nodes = {};
+  need.same_server = std::ranges::count(readers_nodes, reader.node) > 0;
+  std::shift_right(readers_nodes.begin(), readers_nodes.end(), 1);
+  readers_nodes.front() = reader.node;
+  read_until = now + std::max(takes, kTolerableWait);
+  return need;
+}
 
 bool Demand::SwampsReplicas(SharedState& shared_state, const Sessions& sessions, const Record& record,
                             uint32_t piece_bytes) {

@@ -5,6 +5,8 @@
 // notice. Demand is therefore counted for each placement group as well.
 #pragma once
 
+#include <array>
+
 #include "meta/leader/nodes/sessions.h"
 
 namespace kvtarn::meta {
@@ -14,8 +16,20 @@ uint64_t CrowdBytesPerSecond(const Fleet& fleet);
 
 // Of one object.
 struct Demand {
-  // Counts a reader that is about to read so many bytes of each piece. Returns whether it is one of a crowd.
-  bool Count(SharedState& shared_state, const Sessions& sessions, const Record& record, uint32_t piece_bytes);
+  struct Reader {
+    std::optional<NodeId> node;
+    uint32_t piece_bytes;  // It is about to read so many of each piece.
+    uint64_t term_us;      // Of its lease.
+  };
+  // The reasons for a copy.
+  struct Need {
+    bool crowd = false;        // The readers are too many for the replicas.
+    bool again = false;        // The prompt is long, and somebody has lately read it.
+    bool same_server = false;  // Another reader on this one's server is still reading it.
+    Duration prompt_time{};    // How long an idle link needs for the prompt, if it is long. Otherwise zero.
+  };
+
+  Need Count(SharedState& shared_state, const Sessions& sessions, const Record& record, const Reader& reader);
   // Whether the next reader would be treated just as the first was.
   bool IsSpent(Instant now) const;
 
@@ -27,8 +41,18 @@ struct Demand {
   uint32_t overlapping = 0;
   Instant group_busy_until = {};
   Instant last_read_at = {};
+  // How many readers have come since that moment, which is at most a heartbeat before the last.
+  uint32_t came_at_once = 0;
+  Instant came_since = {};
+  // The latest readers' nodes, the newest first, until the last should have finished.
+  std::array<std::optional<NodeId>, 4> readers_nodes = {};
+  Instant read_until = {};
+  // If the prompt is long: a reader that comes before this is `again`.
+  Instant recent_until = {};
+  Duration prompt_time = {};
 
  private:
+  Need Follows(const SharedState& shared_state, const Node& holder, const Object& read, const Reader& reader);
   bool SwampsReplicas(SharedState& shared_state, const Sessions& sessions, const Record& record,
                       uint32_t piece_bytes);
   bool SwampsGroup(SharedState& shared_state, const Sessions& sessions, const Record& record,
