@@ -10,7 +10,8 @@ namespace {
 class FullnessTest : public testing::Test {
  protected:
   // Each node has 100 bytes, of which it uses so many.
-  bool FilledAt(std::initializer_list<uint64_t> used, uint64_t relay_bytes = 0, bool room_may_return = false) {
+  bool FilledAt(std::initializer_list<uint64_t> used, uint64_t relay_bytes = 0,
+                bool room_may_return = false) {
     Fullness::Census census;
     for (const uint64_t bytes : used) {
       wire::NodeStats stats;

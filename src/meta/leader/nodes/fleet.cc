@@ -419,7 +419,8 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
   }
   most_have_room_ = roomy_less_full > 0;
   half_have_room_ = roomy_less_full + awaited_room >= 0;
-  fullness_.Update(census, /*room_may_return=*/awaited_room >= kLeastShareToFill * (capacity_bytes_ + awaited_room));
+  fullness_.Update(census,
+                   /*room_may_return=*/awaited_room >= kLeastShareToFill * (capacity_bytes_ + awaited_room));
   const auto may_bring_more = [&](const Node& node) {
     if (node.present())
       return node.unattached_shards > 0 || listened_ < node.arrived_after + timing_.node_absent;

@@ -11,11 +11,11 @@
 #include "base/ids.h"
 #include "base/timing.h"
 #include "meta/control/node_order.h"
+#include "meta/leader/nodes/fullness.h"
 #include "meta/leader/nodes/namesake.h"
 #include "meta/leader/nodes/standing.h"
 #include "meta/leader/relaxed.h"
 #include "wire/actor.h"
-#include "meta/leader/nodes/fullness.h"
 #include "wire/room.h"
 
 namespace kvtarn::meta {

@@ -114,7 +114,8 @@ bool EvictsBesideRoom(const SharedState& shared_state, const Placement::Layout& 
 bool CopiesMayEvict(const SharedState& shared_state) {
   if (KVTARN_MUTANT("copies_evict_beside_room")) return true;
   const Fullness& fullness = shared_state.fleet.fullness();
-  return fullness.filled() && (!shared_state.namespaces.has_quotas() || fullness.stored_share() > kFullBesideQuotas);
+  return fullness.filled() &&
+         (!shared_state.namespaces.has_quotas() || fullness.stored_share() > kFullBesideQuotas);
 }
 
 }  // namespace kvtarn::meta
