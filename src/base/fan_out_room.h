@@ -19,7 +19,7 @@ constexpr uint64_t FanOutRoom(uint64_t memory_bytes, uint64_t tenant) {
 }
 
 // In a full pool, copies may evict replicas for as long as all of a node's copies fit in this.
-constexpr uint64_t DisplacingRoom(uint64_t memory_bytes) { return memory_bytes / 4; }
+constexpr uint64_t DisplacingRoom(uint64_t memory_bytes) { return memory_bytes / 3; }
 
 // The longest that a copy stays with no reader. Its memory is wiped within another Timing::max_lease, and
 // together they must be well within the bound of docs/erasure.md.

@@ -111,7 +111,7 @@ bool NodeHost::HasArrival() {
     const ReplicaFacts& facts = stage_.ledger.replica(Raw(replica->id));
     if (!facts.relayed) return true;
     if (facts.into_full_pool && disks_.empty() && replica->state < node::ReplicaState::kSealed &&
-        replica->object.piece_bytes() <= memory_.size() / 4)
+        replica->object.piece_bytes() <= memory_.size() / 3)
       return true;
   }
   return false;

@@ -107,7 +107,7 @@ TEST_F(Causes, CrowdsEvictOnlyUntilThePoolIsNoLongerFull) {
   }
   EXPECT_GT(Evictions(), evictions);
   for (const NodeHost& node : world().nodes)
-    EXPECT_GE(node.Stats().memory_used_bytes(), (kReplicasOfANode * 3 / 4 - 2) * kBytes);
+    EXPECT_GE(node.Stats().memory_used_bytes(), (kReplicasOfANode * 2 / 3 - 2) * kBytes);
 }
 
 TEST_F(Causes, ACrowdEvictsNothingWhereQuotasMayTakeNineTenths) {

@@ -289,7 +289,7 @@ TEST_F(FullRelayTest, AReaderIsRefusedAtOnceUnlessAFreshPlanSaysThatThePoolIsFul
   EXPECT_TRUE(TakeProposals().empty());
 }
 
-TEST_F(FullRelayTest, CopiesEvictForAQuarterAndThenReuseIt) {
+TEST_F(FullRelayTest, CopiesEvictForTheirShareAndThenReuseIt) {
   Settle();
   Displace(5);
   for (uint64_t n = 6; n < 10; ++n) {
