@@ -46,9 +46,11 @@ class LinkSchedule {
   // So many of the flow's leading bytes could move. If that is fewer than were granted, it takes the rest of
   // the grant back: the memory for them turned out not to be there.
   virtual void Ready(FlowId flow, uint64_t until) = 0;
+  // Its peer has yet to get the bytes that were granted, so they leave the window. The grant stands.
+  virtual void Postpone(FlowId flow) = 0;
   // So many have arrived, or for the sender, have left this machine.
   virtual void Through(Instant now, FlowId flow, uint64_t until) = 0;
-  // Ignores a flow that is not there, as the two above do.
+  // Ignores a flow that is not there, as the three above do.
   virtual void Remove(Instant now, FlowId flow) = 0;
   // Adds to `decisions`, and returns when to call again at the latest. It is cheap if nothing has changed.
   virtual Instant Poll(Instant now, Decisions& decisions) = 0;

@@ -30,6 +30,7 @@ class Channel {
 
   void Add(Instant now, FlowId id, const LinkSchedule::Demand& demand);
   void Ready(FlowId id, uint64_t until);
+  void Postpone(FlowId id);
   void Through(Instant now, FlowId id, uint64_t until);
   void Remove(FlowId id);
   Instant Poll(Instant now, LinkSchedule::Decisions& decisions);
