@@ -66,6 +66,7 @@ class ReadCall final : public Inflow, public Call {
   void OnLanded(Instant now, uint64_t bytes, Owed receipt) override;
   bool OnEnd(Instant now, const wire::End& end) override;
   void Heard(Instant now, const wire::Reminder* reminder) override { part_.Heard(now, reminder, hub()); }
+  void OnAwaitsSource() override;
 
  private:
   void OnAwaited(Instant since) override { part_.NoteAwaited(since); }

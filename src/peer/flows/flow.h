@@ -48,6 +48,8 @@ class Flow {
   void OnClose(Instant now) { End(now); }
   // The peer has sent something for it: this reminder, if that is not null.
   virtual void Heard(Instant /*now*/, const wire::Reminder* /*reminder*/) {}
+  // The peer has yet to get the bytes itself. Only a node that this end has dialled is believed.
+  virtual void OnAwaitsSource() {}
 
   virtual uint64_t moved_bytes() const = 0;
   // Of the bytes that this end has pulled, those that have yet to come, and to be named in a frame.
