@@ -4,19 +4,19 @@
 
 namespace kvtarn::client {
 
-// A source that is delivering comes before one that is late, and of those, the one that was late longer ago
-// comes first. So when all are late they are tried in turn. A reader that has been given relays is one of a
-// crowd, and spares the holders. Otherwise the leader's order holds.
+// Sources go by their nodes' records. A reader that has been given relays is one of a crowd, and spares the
+// holders. Otherwise the leader's order holds.
 ChunkRead::Standing ChunkRead::StandingOf(Instant now, const Source* source) const {
   if (source == nullptr) return {true, kNever, true, sources_.size()};
   const bool relay = source->location.relay();
   // A relay may merely be waiting for its own source. A holder that this read has left stays late for it,
   // since its node may be forgiven sooner than a second one is found out.
-  const bool late =
-      relay ? source->node->unreachable : source->was_left || context_.nodes.IsLate(now, *source->node);
+  const KnownNode& node = *source->node;
+  const Instant rank = relay && !node.unreachable
+                           ? Instant::min()
+                           : node.record.Rank(now, node.unreachable || source->was_left);
   const bool spared = given_relays_ && !relay && !source->location.local();
-  const Instant late_at = late ? source->node->late_at : Instant::min();
-  return {now < source->rest_until, source->in_doubt ? kNever : late_at, spared, source - sources_.data()};
+  return {now < source->rest_until, source->in_doubt ? kNever : rank, spared, source - sources_.data()};
 }
 
 const ChunkRead::Source* ChunkRead::BestSource(Instant now, uint32_t piece,
@@ -139,7 +139,7 @@ bool ChunkRead::ShouldMove(Instant now, const Range& range, Duration stalled) {
     if (StandingOf(now, parity) < StandingOf(now, other)) other = parity;
   }
   if (other == nullptr) return false;
-  if (other->was_left || context_.nodes.IsLate(now, *other->node)) {
+  if (other->was_left || other->node->InDoubt(now)) {
     if (stalled < context_.settings.timing.resend * (1 << std::min(moves_, 6))) return false;
     KVTARN_REACHED("client_tried_a_late_replica_again");
     ++moves_;

@@ -308,7 +308,7 @@ void ChunkRead::AddPasses(wire::Read& request) const {
   }
 }
 
-void ChunkRead::Finish(Instant now, const Range& range, const PartResult& result, bool cancelled) {
+void ChunkRead::Finish(Instant now, const Range& range, const PartResult& result, Ending ending) {
   --ranges_out_;
   if (ended()) return;
   KVTARN_INVARIANT(
@@ -328,7 +328,7 @@ void ChunkRead::Finish(Instant now, const Range& range, const PartResult& result
   if (result.bytes < BytesOf(range)) {
     if (result.bytes > 0) KVTARN_REACHED("client_resumed_a_broken_range");
     Mark(range, grid_.BlockAt(grid_.OffsetOf(range.first_block) + result.bytes), Block::kWanted);
-    if (!cancelled || result.status != wire::BROKEN) Blame(now, source, result);
+    if (ending != Ending::kNoNews && ending != Ending::kLate) Blame(now, source, result, ending);
   }
   if (range.way != Way::kParked || KVTARN_MUTANT("parked_parity_is_summed"))
     AddSums(range, result.stride_sums);
@@ -378,19 +378,19 @@ void ChunkRead::Source::ForgetGiven() {
   may_have_given_twice = false;
 }
 
-void ChunkRead::Blame(Instant now, Source& source, const PartResult& result) {
+void ChunkRead::Blame(Instant now, Source& source, const PartResult& result, Ending ending) {
   const wire::TransferStatus status = result.status;
   if (source.failures >= kMaxFailures) return;
   if (source.location.relay()) {
     LeaveRelay(source);
     if (status == wire::BUSY) NoteBusyRelay(now);
-  } else if (status == wire::NO_REPLICA || status == wire::DAMAGED) {
+  } else if (ending == Ending::kBadCopy) {
     if (status == wire::NO_REPLICA) ++context_.counters.missing_replicas;
     GiveUp(source);
     last_failure_ = status == wire::DAMAGED ? StopReason::kCorrupt : StopReason::kMiss;
     if (result.unreadable) last_failure_ = StopReason::kUnavailable;
     Complain(now, source, false);
-  } else if (status == wire::BEHIND) {
+  } else if (ending == Ending::kTurnedAway) {
     GiveUp(source);
     last_failure_ = StopReason::kOverloaded;
   } else {

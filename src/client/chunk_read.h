@@ -108,8 +108,7 @@ class ChunkRead {
   uint64_t BytesOf(const Range& range) const;
   // Cuts an offer down to about `target_bytes`, and takes it. It must come back through Finish.
   ReadPart Take(Range& range, uint64_t target_bytes);
-  // `cancelled`: the transfer was stopped on purpose, so its breaking is no news about the replica.
-  void Finish(Instant now, const Range& range, const PartResult& result, bool cancelled);
+  void Finish(Instant now, const Range& range, const PartResult& result, Ending ending);
   // Starts over the chunks that did not add up, if no other has bytes to come. Call it after a chunk has
   // failed.
   void StartOverIfStuck(Instant now);
@@ -202,7 +201,7 @@ class ChunkRead {
   void Reset(Chunk& chunk);
   void AddSums(const Range& range, const StrideSums& sums);
   void NoteFailure(Instant now);
-  void Blame(Instant now, Source& source, const PartResult& result);
+  void Blame(Instant now, Source& source, const PartResult& result, Ending ending);
   void GiveUp(Source& source);
   void GiveLastTries();
   void LeaveRelay(Source& source);

@@ -23,10 +23,10 @@ void KnownNodes::Trim() {
 }
 
 void KnownNodes::NoteFailure(Instant now, KnownNode& node) {
-  node.failed_at = node.late_at = now;
+  node.record.Note(now, Ending::kBroke, timing_);
   if (!std::exchange(node.unreachable, !KVTARN_MUTANT("unreachable_node_forgotten"))) node.tried_at = now;
   std::erase_if(failed_, [&](const KnownNode* each) {
-    return each == &node || (!each->unreachable && each->failed_at <= now - timing_.node_absent);
+    return each == &node || (!each->unreachable && each->record.failed_at() <= now - timing_.node_absent);
   });
   if (std::ssize(failed_) == kMostUnreachableNodes) {
     StopAvoiding(failed_.front()->address);
@@ -37,13 +37,15 @@ void KnownNodes::NoteFailure(Instant now, KnownNode& node) {
 
 void KnownNodes::StopAvoiding(const Address& address) {
   const auto found = nodes_.find(address);
-  if (found != nodes_.end()) found->second.unreachable = found->second.failed_probe = false;
+  if (found == nodes_.end()) return;
+  found->second.unreachable = found->second.failed_probe = false;
+  found->second.record.NoteRecovery();
 }
 
 std::vector<Address> KnownNodes::Failed(Instant now) const {
   std::vector<Address> addresses;
   for (const KnownNode* node : failed_) {
-    if (node->failed_at > now - timing_.node_absent) addresses.push_back(node->address);
+    if (node->record.failed_at() > now - timing_.node_absent) addresses.push_back(node->address);
   }
   return addresses;
 }

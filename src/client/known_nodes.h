@@ -6,19 +6,20 @@
 #include <vector>
 
 #include "base/timing.h"
+#include "peer/failed_fetch.h"
 #include "wire/actor.h"
 
 namespace kvtarn::client {
 
 struct KnownNode {
+  bool InDoubt(Instant now) const { return unreachable || record.InDoubt(now); }
+
   Address address;
   // When bytes or a reminder last came from it.
   Instant heard_at = Instant::min();
-  // When a range from it was last overdue, unless one has come in time since. Readers prefer other sources.
-  Instant late_at = Instant::min();
-  // When a connection to it last broke or hung. Writers ask for other nodes.
-  Instant failed_at = Instant::min();
-  // It has not answered since (prober.h); and a probe has failed as well.
+  // While it is in doubt, readers prefer other sources. After a failure, writers ask for other nodes.
+  SourceRecord record = {};
+  // It has not answered since it failed (prober.h); and a probe has failed as well.
   bool unreachable = false;
   bool failed_probe = false;
   // When the latest probe, or else the transfer, failed.
@@ -36,11 +37,7 @@ class KnownNodes {
   // Only while no call is in flight. Addresses come and go, and what is forgotten is soon learned again.
   void Trim();
 
-  // A node that is avoided makes no news, so this is forgotten soon, and the node gets another try.
-  bool IsLate(Instant now, const KnownNode& node) const {
-    return node.unreachable || node.late_at > now - timing_.node_heartbeat;
-  }
-
+  // A connection to it has broken or hung.
   void NoteFailure(Instant now, KnownNode& node);
   // Those that have failed so recently that the leaders may not know yet.
   std::vector<Address> Failed(Instant now) const;

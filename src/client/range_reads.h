@@ -55,8 +55,8 @@ class RangeReads {
     std::vector<Part> parts;
     std::vector<ReadPart> unstarted;
     bool from_ssd = false;
-    bool relay_stalled = false;
     bool late = false;
+    bool left_with_another = false;  // All of one node's relays count as one that was given up.
   };
   using Requests = std::list<Request>;
 

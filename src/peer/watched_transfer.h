@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "peer/failed_fetch.h"
 #include "peer/lateness.h"
 
 namespace kvtarn {
@@ -33,14 +34,22 @@ struct WatchedTransfer {
     }
   }
 
-  void Cancel(Mover& mover) {
-    if (!std::exchange(cancelled, true)) mover.Cancel(id);
+  // `as` is what that says of its node. The first reason holds.
+  void Cancel(Mover& mover, Ending as = Ending::kNoNews) {
+    if (std::exchange(cancelled, true)) return;
+    cancelled_as = as;
+    mover.Cancel(id);
+  }
+
+  Ending EndingOf(const PartResult& result) const {
+    return kvtarn::EndingOf(result, cancelled ? std::optional(cancelled_as) : std::nullopt);
   }
 
   TransferId id{};
   TransferHistory history = {};
   Instant observed_at = {};
   bool cancelled = false;
+  Ending cancelled_as = Ending::kNoNews;
 };
 
 }  // namespace kvtarn

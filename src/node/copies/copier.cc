@@ -135,7 +135,9 @@ bool Copier::Step(Instant now, Copy& copy, bool routine_waits) {
 
   if (copy.reservation->state() == Reservation::State::kEnded) {
     if (copy.transfer) {
-      copy.transfer->Cancel(mover_);  // The space stays pinned until the mover has let go of it.
+      // The space stays pinned until the mover has let go of it.
+      const bool stalled = copy.transfer->history.QuietFor(now) >= timing_.write_stall;
+      copy.transfer->Cancel(mover_, stalled ? Ending::kStalled : Ending::kNoNews);
     } else {
       Report(copy.order, wire::CopyProgress::FAILED);
     }
@@ -215,8 +217,8 @@ void Copier::Watch(Instant now, Copy& copy) {
   const uint64_t moved_before = history.progress.moved_bytes;
   copy.transfer->Observe(now, mover_, timing_);
   if (history.progress.moved_bytes > moved_before) copy.spent = now - copy.ordered_at;
-  const Duration extra =
-      patience_.ExtraFor(SourceOf(copy.order, copy.fetched_sums.size()).node(), copy.spent);
+  const Address& source = SourceOf(copy.order, copy.fetched_sums.size()).node();
+  const Duration extra = sources_.Of(source).ExtraPatience(now, copy.spent, timing_);
   copy.reservation->Advanced(std::min(now, now - history.QuietFor(now) + extra));
 }
 
@@ -227,13 +229,10 @@ void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
   std::unique_ptr<Reservation> reservation = std::move(copy.reservation);
   bytes_received_ += result.bytes;
 
-  const bool whole = result.status == wire::OK && result.bytes == PieceBytesOf(order.object());
-  if (whole) {
-    patience_.GotAllFrom(source.node());
-    copy.spent = now - copy.ordered_at;
-  } else if (copy.transfer->cancelled && copy.transfer->history.QuietFor(now) >= timing_.write_stall) {
-    patience_.GaveUpOn(now, source.node());
-  }
+  const Ending ending = copy.transfer->EndingOf(result);
+  sources_.Note(now, source.node(), ending);
+  const bool whole = ending == Ending::kDelivered && result.bytes == PieceBytesOf(order.object());
+  if (whole) copy.spent = now - copy.ordered_at;
   // A source must give the same bytes in each pass, or the check of one would say nothing of the next.
   std::optional<Checksum>& known_sum =
       copy.sums.at(FromWire(order.object()).PieceOf(ReplicaId{source.replica()}));
@@ -265,9 +264,7 @@ void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
 
   KVTARN_REACHED("copy_failed");
   Report(order, wire::CopyProgress::FAILED);
-  const bool bad_source =
-      (whole && !sound) || result.status == wire::NO_REPLICA || result.status == wire::DAMAGED;
-  if (bad_source) Complain(order, source, /*wrong_object=*/false);
+  if ((whole && !sound) || ending == Ending::kBadCopy) Complain(order, source, /*wrong_object=*/false);
 }
 
 // Whether the data pieces, the rebuilt one among them, are those that the writer's checksum was made from

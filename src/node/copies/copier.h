@@ -6,7 +6,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include "node/copies/patience.h"
 #include "node/replicas/reservation_queue.h"
 #include "node/sessions/sessions.h"
 #include "node/sessions/verdict_poller.h"
@@ -78,7 +77,7 @@ class Copier {
   Mover& mover_;
   Outbox& outbox_;
   Timing timing_;
-  Patience patience_{timing_};
+  SourceRecords sources_{timing_};
   absl::btree_map<ReplicaId, Copy> copies_;
   uint64_t bytes_received_ = 0;
 };

@@ -117,11 +117,14 @@ bool Transfers::LaunchProbe(Instant now, Errand& errand) {
 void Transfers::Abort(Instant now, Errand& errand) {
   if (errand.launched_at == kNever) std::erase(LineOf(errand).waiting, &errand);
   if (errand.probe != nullptr) errand.probe->AbandonProbe();
-  if (errand.flows.empty()) return Report(errand);
+  if (errand.flows.empty()) {
+    for (PartResult& result : errand.results) result.status = wire::CANCELLED;
+    return Report(errand);
+  }
   for (Flow* flow : std::vector(errand.flows)) {
     if (flow == nullptr) continue;
     if (flow->connection() != nullptr) peers_.Find(flow->connection()->id())->NoteCancel(now, *flow);
-    flow->Stop(now, wire::BROKEN);
+    flow->Stop(now, wire::CANCELLED);
   }
 }
 

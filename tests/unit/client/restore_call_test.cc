@@ -182,11 +182,12 @@ class RestoreCallTest : public testing::Test, private Mover {
     uint64_t moved = running.progress.moved_bytes += bytes;
     if (moved < size && !running.cancelled) return std::nullopt;
 
+    const wire::TransferStatus failure = stopped_.contains(transfer.node) ? wire::BROKEN : wire::CANCELLED;
     std::vector<PartResult> results;
     for (const ReadPart& part : transfer.reads) {
       const bool whole = moved >= part.request.length();
       const uint64_t landed = whole ? part.request.length() : moved / kBlockBytes * kBlockBytes;
-      results.push_back({.status = whole ? wire::OK : wire::BROKEN,
+      results.push_back({.status = whole ? wire::OK : failure,
                          .bytes = landed,
                          .sum = SumOfZeros(part.request.offset(), landed)});
       if (landed > 0) results.back().stride_sums = {results.back().sum};

@@ -100,7 +100,7 @@ TEST_F(CopierTest, ACopyWaitsLongerTheMoreItHasToLose) {
 TEST_F(CopierTest, ASourceThatWasGivenUpHasLongerForTheNextCopy) {
   Order(1);
   Pass(timing_.write_stall + 100ms);
-  EndTransfer({});
+  EndTransfer({.status = wire::CANCELLED});
   Order(2);
   Pass(2 * timing_.write_stall - 100ms);
   EXPECT_FALSE(mover_.started.at(1).cancelled);

@@ -60,6 +60,20 @@ class RelayTest : public NodeTest {
     Poll();
   }
 
+  static void InPiecesFromHolder(wire::Plan& plan) {
+    plan.mutable_object()->set_data_pieces(2);
+    StraightFromHolder(plan);
+  }
+
+  // Returns how long it took the node to cancel its latest transfer, which then ends.
+  Duration TimeToLeave() {
+    const Instant began = now_;
+    while (!Latest().cancelled && now_ < began + 10s) Pass(10ms);
+    const Duration took = now_ - began;
+    End(wire::CANCELLED);
+    return took;
+  }
+
   std::map<uint64_t, wire::SignedPlan> plans_;
 };
 
@@ -113,7 +127,7 @@ TEST_F(RelayTest, ASilentParentIsReplacedByItsOwnAndNotWaitedForAgain) {
   const auto reading = Ask(1);
   Pass(timing_.node_absent + timing_.resend);
   ASSERT_TRUE(Latest().cancelled);
-  End(wire::BROKEN, 1, kBlock);
+  End(wire::CANCELLED, 1, kBlock);
   EXPECT_EQ(Latest().transfer.node, "grandparent");
   EXPECT_EQ(Part().request.offset(), kBlock);
   EXPECT_TRUE(Pull(reading).awaits_source);
@@ -131,6 +145,76 @@ TEST_F(RelayTest, ASilentSourceIsLeftLongBeforeItCountsAsDead) {
   EXPECT_FALSE(mover_.started.at(0).cancelled);
   Pass(250ms);
   EXPECT_TRUE(mover_.started.at(0).cancelled);
+}
+
+TEST_F(RelayTest, AHolderThatPausedForOnePieceIsStillAskedForTheNext) {
+  for (const uint64_t n : {1, 2}) Plan(n, InPiecesFromHolder);
+  const auto first = Ask(1, kBlock);
+  EXPECT_LT(TimeToLeave(), 650ms);
+  EXPECT_EQ(Pull(first).status, wire::NO_REPLICA);
+
+  const auto second = Ask(2, kBlock);
+  ASSERT_EQ(mover_.started.size(), 2);
+  Part().on_bytes(kBlock, {});
+  EXPECT_EQ(SizeOf(Pull(second).bytes), kBlock);
+}
+
+TEST_F(RelayTest, ASourceInDoubtIsLeftSoonUnlessItShowsASignOfLife) {
+  for (const uint64_t n : {1, 2, 3}) Plan(n, InPiecesFromHolder);
+  const auto first = Ask(1, kBlock);
+  TimeToLeave();
+  const auto second = Ask(2, kBlock);
+  EXPECT_LT(TimeToLeave(), 400ms);
+
+  const auto third = Ask(3, kBlock);
+  Latest().progress.heard_at = now_;
+  EXPECT_GT(TimeToLeave(), 450ms);
+}
+
+TEST_F(RelayTest, SourcesThatHaveFailedComeLastAndTheOldestFailureFirst) {
+  for (const uint64_t n : {1, 2}) Plan(n);
+  const auto first = Ask(1);
+  End(wire::BUSY);
+  End(wire::BROKEN);
+  Pass(10ms);
+  End(wire::BROKEN);
+  const auto second = Ask(2);
+  for (const std::string_view node : {"parent", "grandparent", "holder"}) {
+    ASSERT_EQ(Latest().transfer.node, node);
+    End(wire::BROKEN);
+  }
+  EXPECT_EQ(mover_.started.size(), 6);
+}
+
+TEST_F(RelayTest, OneSilentParentDoesNotLengthenTheWaitForItself) {
+  for (const uint64_t n : {1, 2}) Plan(n);
+  const auto first = Ask(1);
+  Pass(200ms);
+  const auto second = Ask(2);
+  Latest().progress.heard_at = now_;
+  Pass(400ms);
+  ASSERT_TRUE(mover_.started.at(0).cancelled);
+  mover_.started.at(0).done(now_, {{.status = wire::CANCELLED}});
+  Pass(250ms);
+  EXPECT_TRUE(mover_.started.at(1).cancelled);
+}
+
+TEST_F(RelayTest, StaysWithAParentThatHasOnlyASmallShareOfABusyLink) {
+  Plan(1);
+  wire::Read read = ReadOf(1);
+  read.set_relay(true);
+  *read.mutable_plan() = plans_[1];
+  read.set_length(kQuarter);
+  read.mutable_job()->set_lacking_bytes(200 * kQuarter);
+  read.mutable_job()->set_time_left_us(ToMicros(20s));
+  const auto reading = Open(read);
+  Poll();
+  for (int i = 0; i < 30; ++i) {
+    Pass(100ms);
+    Latest().progress.moved_bytes += kQuarter / 40;
+    Latest().progress.heard_at = now_;
+  }
+  EXPECT_FALSE(Latest().cancelled);
 }
 
 TEST_F(RelayTest, DoesNotTryAHolderThatHasFailedItsParent) {
@@ -247,7 +331,7 @@ TEST_F(RelayTest, AFetchThatNobodyWaitsForAnyMoreIsGivenUp) {
   Ask(1).reset();
   Pass(timing_.claim_term + 2 * timing_.resend);
   ASSERT_TRUE(Latest().cancelled);
-  End(wire::BROKEN);
+  End(wire::CANCELLED);
   EXPECT_EQ(Stats().memory_used_bytes(), 0);
   const auto later = Ask(1);
   EXPECT_EQ(Latest().transfer.node, "parent");
@@ -304,7 +388,7 @@ TEST_F(RelayTest, AHolderThatTricklesIsLeftAndReportedOnlyIfThereIsParity) {
     }
     EXPECT_EQ(Latest().cancelled, pieces > 1);
   }
-  End(wire::BROKEN);
+  End(wire::CANCELLED);
   EXPECT_EQ(Pull(readings.back()).status, wire::NO_REPLICA);
   EXPECT_EQ(TakeSent().slow_nodes_size(), 1);
 }

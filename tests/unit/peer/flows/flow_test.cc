@@ -103,7 +103,7 @@ TEST_F(FlowTest, ACancelledReadKeepsItsBlocksAndIsTouchedNoMore) {
   wires_->Run(5ms);
   caller().Cancel(read.id);
   wires_->Run();
-  ASSERT_EQ(read.status(), wire::BROKEN);
+  ASSERT_EQ(read.status(), wire::CANCELLED);
   EXPECT_EQ(read.results[0].bytes, kBlockBytes);
   EXPECT_EQ(read.results[0].sum, PayloadSum({std::span(store_.replicas[kLarge]).first(kBlockBytes)}));
 
@@ -124,7 +124,7 @@ TEST_F(FlowTest, ACancelledWriteSendsZerosAndNoSum) {
   wires_->Run();
   caller().Cancel(write.id);
   wires_->Run();
-  ASSERT_EQ(write.status(), wire::BROKEN);
+  ASSERT_EQ(write.status(), wire::CANCELLED);
 
   std::ranges::fill(write.bytes, std::byte{'x'});
   plug.may_send = UINT64_MAX;
@@ -179,6 +179,24 @@ TEST_F(FlowTest, ALineIsToldFromAStall) {
   store_.readable_bytes = UINT64_MAX;
   store_.WakeAll();
   wires_->Run();
+  ExpectWhole(read);
+}
+
+TEST_F(FlowTest, BytesThatARelayHasYetToGetLeaveTheWindow) {
+  // The window holds a few ranges of each of these. At this rate they would lapse only after a second.
+  constexpr uint32_t kSize = 4 * kBlockBytes;
+  wires_.emplace(store_, EndpointSettings{.link = {.cap_bytes_per_s = 1'000'000}});
+  store_.replicas[kSize] = Noise(kSize);
+  store_.readable_bytes = 100;
+  store_.awaits_source = true;
+  for (const Address node : {"b", "c", "d", "e"}) {
+    Bytes bytes(kSize);
+    ReadPart part = ReadOf(kSize, bytes);
+    part.request.set_relay(true);
+    Start({.node = node, .reads = {part}}, std::move(bytes));
+  }
+  const Started& read = Read(100);
+  wires_->Run(900ms);
   ExpectWhole(read);
 }
 
@@ -241,7 +259,7 @@ TEST_F(FlowTest, RandomCancelsAndBreaksGiveNoWrongByteAndLeaveNothingHeld) {
     wires_->Run(1s);
     for (const Started& started : started_) {
       ASSERT_TRUE(started.status().has_value());
-      if (started.status() != wire::BROKEN) ExpectWhole(started);
+      if (started.status() != wire::BROKEN && started.status() != wire::CANCELLED) ExpectWhole(started);
     }
     ASSERT_EQ(store_.holds + store_.sources + store_.spaces, 0);
     ASSERT_EQ(std::min(wires_->caller.due(), wires_->node.due()), kNever);

@@ -71,8 +71,15 @@ TEST_F(PeersTest, ADialThatNobodyWaitsForIsGivenUp) {
   EXPECT_EQ(caller().ProgressOf(read.id).awaited_since, wires_->now - 1s);
   caller().Cancel(read.id);
   wires_->Run(Timing().node_heartbeat);
-  EXPECT_EQ(read.status(), wire::BROKEN);
+  EXPECT_EQ(read.status(), wire::CANCELLED);
   EXPECT_EQ(wires_->caller.open_plugs(), 0);
+}
+
+TEST_F(PeersTest, ATransferThatIsCancelledBeforeItBeginsSaysSo) {
+  const Started& read = Read(100);
+  caller().Cancel(read.id);
+  wires_->Run();
+  EXPECT_EQ(read.status(), wire::CANCELLED);
 }
 
 TEST_F(PeersTest, AnIdleConnectionThatTheNodeClosedFailsNothing) {
