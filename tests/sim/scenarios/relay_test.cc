@@ -71,5 +71,49 @@ TEST_F(Relaying, AShortPromptsCopiesGoSoon) {
   EXPECT_EQ(BytesHeld(), stored);
 }
 
+// Each client is on a server of its own, and a link needs two seconds for the prompt.
+class FeedingReaders : public Scenario {
+ protected:
+  static constexpr uint32_t kClients = 8;
+
+  FeedingReaders() {
+    Boot({.metas = 1,
+          .nodes = 24,
+          .racks = 0,
+          .clients = kClients,
+          .replicas = 0,
+          .object_bytes = 4000,
+          .memory_bytes = 32'000,
+          .link_bytes_per_s = 2000});
+    item_ = Saved();
+    for (size_t i = 0; i < world().nodes.size(); ++i) {
+      if (world().nodes[i].Stats().memory_used_bytes() == 0) servers_.push_back(i);
+    }
+    for (size_t i = 0; i < kClients; ++i) client(i).settings.local_node = server(i).name();
+  }
+
+  NodeHost& server(size_t reader) { return world().nodes[servers_.at(reader)]; }
+  void Read(size_t reader) {
+    EXPECT_EQ(world().Get(client(reader), item_), StopReason::kNone);
+    RunFor(1s);
+  }
+
+  Item item_;
+  std::vector<size_t> servers_;  // Those that hold none of it.
+};
+
+TEST_F(FeedingReaders, OnlyTheServersThatReadAPromptReceiveIt) {
+  for (size_t reader = 0; reader < kClients; ++reader) Read(reader);
+  EXPECT_TRUE(Reached("reader_feeds_reader"));
+  for (size_t i = 0; i < servers_.size(); ++i)
+    EXPECT_EQ(server(i).Stats().payload_bytes_received() > 0, i > 0 && i < kClients) << i;
+}
+
+TEST_F(FeedingReaders, AReaderDoesWithoutTheEarlierOnesThatHaveJustDied) {
+  for (size_t reader = 0; reader + 1 < kClients; ++reader) Read(reader);
+  for (size_t reader = 1; reader + 1 < kClients; ++reader) server(reader).Kill();
+  Read(kClients - 1);
+}
+
 }  // namespace
 }  // namespace kvtarn::sim
