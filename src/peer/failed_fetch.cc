@@ -10,6 +10,8 @@ namespace {
 constexpr int kTimesWhatWasSpent = 3;
 // Meanwhile a stuck source holds one of the node's few places for repairs.
 constexpr int kMostExtraStalls = 3;
+// A node relays only now and then, so it needs to remember some restores back.
+constexpr Duration kLullFadesIn = 30s;
 
 }  // namespace
 
@@ -80,6 +82,17 @@ SourceRecord SourceRecords::Of(const Address& source) const {
 size_t SourceRecords::OthersInDoubt(Instant now, const Address& source) const {
   return std::ranges::count_if(
       records_, [&](const auto& each) { return each.second.InDoubt(now) && each.first != source; });
+}
+
+void SourceRecords::NoteLull(Instant now, Duration lull) {
+  if (lull <= LongestLull(now)) return;
+  lull_ = std::min(lull, timing_.node_absent);
+  lull_at_ = now;
+}
+
+Duration SourceRecords::LongestLull(Instant now) const {
+  const double left = 1 - ToSeconds(now - lull_at_) / ToSeconds(kLullFadesIn);
+  return std::chrono::duration_cast<Duration>(lull_ * std::clamp(left, 0.0, 1.0));
 }
 
 }  // namespace kvtarn

@@ -70,8 +70,15 @@ class SourceRecords {
   SourceRecord Of(const Address& source) const;
   size_t OthersInDoubt(Instant now, const Address& source) const;
 
+  // Some source has been heard again after so long.
+  void NoteLull(Instant now, Duration lull);
+  // For Expectation::lull. It fades.
+  Duration LongestLull(Instant now) const;
+
  private:
   Timing timing_;
+  Duration lull_ = {};
+  Instant lull_at_ = {};
   absl::flat_hash_map<Address, SourceRecord> records_;
 };
 

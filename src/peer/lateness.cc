@@ -8,6 +8,9 @@ constexpr int kLeewayHorizons = 6;
 // No node can answer in less than one, and a new connection takes more.
 constexpr int kLeewayRoundTrips = 3;
 
+// With two, three times as many live sources were left (journal/failed-fetches.md).
+constexpr int kLullsOfSilence = 3;
+
 Duration LongestLeeway(const Timing& timing) { return timing.claim_term / 2; }
 
 Lateness JudgePace(Instant now, const TransferHistory& history, const Expectation& expected, Duration leeway,
@@ -49,7 +52,9 @@ Lateness Judge(Instant now, const TransferHistory& history, const Expectation& e
   const Duration leeway = expected.crowd ? LongestLeeway(timing) : Leeway(expected.link, timing);
   const Duration awaited = now - progress.awaited_since;
   const Duration next_reminder = progress.waiting ? timing.ReminderAfter(awaited - quiet) : 0s;
-  if (quiet > 2 * next_reminder + leeway * std::max(expected.patience, 1.0)) return Lateness::kSilent;
+  const bool beyond_lulls = quiet > 2 * next_reminder + kLullsOfSilence * expected.lull;
+  if (beyond_lulls && quiet > 2 * next_reminder + leeway * std::max(expected.patience, 1.0))
+    return Lateness::kSilent;
 
   const bool slow_link =
       awaited > leeway && IsSlowBeside(progress.node_bytes_per_s, expected.link.bytes_per_s);

@@ -31,6 +31,9 @@ struct Expectation {
   double patience = 1;  // For silence: times the usual limits.
   // Many others would follow the asker to its next source, so it has the longest leeway.
   bool crowd = false;
+  // The longest silence that the asker's live sources have lately kept. Slow links that are full, and cores
+  // that are, hold up reminders too.
+  Duration lull = {};
 };
 
 // There is already a reason to think that the node is dead.

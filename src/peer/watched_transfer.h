@@ -34,6 +34,11 @@ struct WatchedTransfer {
     }
   }
 
+  // As last observed: for how long the node had been silent, beyond the time between two reminders.
+  Duration Lull(const Timing& timing) const {
+    return history.QuietFor(observed_at) - (history.progress.waiting ? timing.node_heartbeat : 0s);
+  }
+
   // `as` is what that says of its node. The first reason holds.
   void Cancel(Mover& mover, Ending as = Ending::kNoNews) {
     if (std::exchange(cancelled, true)) return;

@@ -217,6 +217,23 @@ TEST_F(RelayTest, StaysWithAParentThatHasOnlyASmallShareOfABusyLink) {
   EXPECT_FALSE(Latest().cancelled);
 }
 
+TEST_F(RelayTest, BearsLongerSilenceOnlyWhileLiveSourcesHaveLatelyKeptSome) {
+  const auto time_to_leave_after = [&](uint64_t n, Duration rest) {
+    Plan(n);
+    const auto reading = Ask(n);
+    Pass(450ms);
+    End(wire::OK, n, kQuarter);
+    Pass(rest);
+    Plan(n + 1, InPiecesFromHolder);
+    const auto next = Ask(n + 1, kBlock);
+    return TimeToLeave();
+  };
+  const Duration on_a_busy_link = time_to_leave_after(1, 0s);
+  EXPECT_GT(on_a_busy_link, 1s);
+  EXPECT_LT(on_a_busy_link, timing_.node_absent);
+  EXPECT_LT(time_to_leave_after(3, 25s), 650ms);
+}
+
 TEST_F(RelayTest, DoesNotTryAHolderThatHasFailedItsParent) {
   Plan(1);
   const auto reading = Ask(1);
