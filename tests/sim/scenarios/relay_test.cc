@@ -89,7 +89,11 @@ class FeedingReaders : public Scenario {
     for (size_t i = 0; i < world().nodes.size(); ++i) {
       if (world().nodes[i].Stats().memory_used_bytes() == 0) servers_.push_back(i);
     }
-    for (size_t i = 0; i < kClients; ++i) client(i).settings.local_node = server(i).name();
+    for (size_t i = 0; i < kClients; ++i) {
+      client(i).Kill();
+      client(i).settings.local_node = server(i).name();
+      client(i).Start();
+    }
   }
 
   NodeHost& server(size_t reader) { return world().nodes[servers_.at(reader)]; }
@@ -113,6 +117,7 @@ TEST_F(FeedingReaders, AReaderDoesWithoutTheEarlierOnesThatHaveJustDied) {
   for (size_t reader = 0; reader + 1 < kClients; ++reader) Read(reader);
   for (size_t reader = 1; reader + 1 < kClients; ++reader) server(reader).Kill();
   Read(kClients - 1);
+  EXPECT_TRUE(Reached("relay_lost_its_source"));
 }
 
 }  // namespace
