@@ -115,7 +115,7 @@ TEST_F(FeedingReaders, OnlyTheServersThatReadAPromptReceiveIt) {
 
 TEST_F(FeedingReaders, AReaderDoesWithoutTheEarlierOnesThatHaveJustDied) {
   for (size_t reader = 0; reader + 1 < kClients; ++reader) Read(reader);
-  for (size_t reader = 1; reader + 1 < kClients; ++reader) server(reader).Kill();
+  for (size_t reader = 1; reader + 1 < kClients; ++reader) server(reader).CutPower();
   Read(kClients - 1);
   EXPECT_TRUE(Reached("relay_lost_its_source"));
 }
