@@ -27,12 +27,13 @@ class FullnessTest : public testing::Test {
   Fullness fullness_;
 };
 
-TEST_F(FullnessTest, APoolFillsOnlyOnceTooFewNodesHaveRoomForItsPuts) {
+TEST_F(FullnessTest, APoolFillsAtSevenEighthsUnlessAFifthOfItHasRoom) {
   EXPECT_FALSE(FilledAt({}));
-  EXPECT_FALSE(FilledAt({99, 99, 99, 99, 85}));
+  EXPECT_FALSE(FilledAt({87, 87, 87, 87, 87}));
+  EXPECT_FALSE(FilledAt({99, 99, 99, 99, 75}));
   EXPECT_FALSE(FilledAt({99, 99, 99, 99, 99}, /*relay_bytes=*/15));
   EXPECT_FALSE(FilledAt({99, 99, 99, 99}, 0, /*room_may_return=*/true));
-  EXPECT_TRUE(FilledAt({99, 99, 99, 99, 90}));
+  EXPECT_TRUE(FilledAt({99, 97, 95, 86, 82}));
 }
 
 TEST_F(FullnessTest, GapsAreNoRoomUntilAQuarterIsFree) {
@@ -42,9 +43,9 @@ TEST_F(FullnessTest, GapsAreNoRoomUntilAQuarterIsFree) {
   EXPECT_FALSE(FilledAt({99, 90, 80, 70, 60}));
 }
 
-TEST_F(FullnessTest, NewNodesAreRoomUntilTheyAreFull) {
+TEST_F(FullnessTest, NewNodesAreRoomUntilTheyAreNearlyFull) {
   ASSERT_TRUE(FilledAt({99, 99, 99, 99}));
-  for (const uint64_t used : {0, 50, 85}) EXPECT_FALSE(FilledAt({99, 99, 99, 99, used}));
+  for (const uint64_t used : {0, 50, 75}) EXPECT_FALSE(FilledAt({99, 99, 99, 99, used}));
 }
 
 }  // namespace

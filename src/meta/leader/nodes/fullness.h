@@ -26,7 +26,7 @@ class Fullness {
       const auto capacity = static_cast<double>(CapacityOf(stats));
       capacity_ += capacity;
       stored_ += stored;
-      if (stored <= capacity * 7 / 8) not_full_ += capacity;
+      if (stored <= capacity * 3 / 4) quarter_empty_ += capacity;
       if (stored <= capacity / 2) half_empty_ += capacity;
     }
 
@@ -35,7 +35,7 @@ class Fullness {
 
     double capacity_ = 0;
     double stored_ = 0;
-    double not_full_ = 0;  // These two are the capacity of such nodes.
+    double quarter_empty_ = 0;  // These two are the capacity of such nodes.
     double half_empty_ = 0;
   };
 
@@ -43,7 +43,8 @@ class Fullness {
   void Update(const Census& census, bool room_may_return) {
     const double enough = kLeastShareToFill * census.capacity_;
     stored_share_ = census.capacity_ > 0 ? census.stored_ / census.capacity_ : 0;
-    if (census.not_full_ < enough && !room_may_return) filled_ = true;
+    // Puts keep about a fifth of a full pool's nodes just short of full, so those are no sign of room.
+    if (stored_share_ > 0.875 && census.quarter_empty_ < enough && !room_may_return) filled_ = true;
     if (census.half_empty_ >= enough || stored_share_ <= 0.75) filled_ = false;
   }
 
