@@ -66,4 +66,22 @@ class GroupSearch {
   std::optional<GroupId> group_;
 };
 
+// Writers that share a prompt out keep it in the group of the first. Keys are known by their places in a
+// publish.
+//
+// Nobody says where two prompts part. So a writer follows for three times as many keys as it knows to be
+// shared. Were it for all, whatever comes behind one system prompt would pile up on a few nodes.
+class SharedGroup {
+ public:
+  void NoteShared(size_t place) { shared_ = std::max(shared_, place + 1); }
+  // Only the first call counts, and returns true.
+  bool Follow(GroupId group) { return !group_ && (group_ = group); }
+  // Nothing for a key that goes in the writer's own group.
+  std::optional<GroupId> GroupAt(size_t place) const { return place < 3 * shared_ ? group_ : std::nullopt; }
+
+ private:
+  std::optional<GroupId> group_;
+  size_t shared_ = 0;
+};
+
 }  // namespace kvtarn::client

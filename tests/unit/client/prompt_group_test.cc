@@ -43,5 +43,15 @@ TEST(PromptMemory, RunsOfLonePutsShareAGroup) {
   EXPECT_EQ(groups.size(), 4);
 }
 
+TEST(SharedGroup, AWriterFollowsItsFirstRivalButNotWithALongTailOfItsOwn) {
+  SharedGroup sharing;
+  sharing.NoteShared(9);
+  EXPECT_EQ(sharing.GroupAt(0), std::nullopt);
+  EXPECT_TRUE(sharing.Follow(GroupId{1}));
+  EXPECT_FALSE(sharing.Follow(GroupId{2}));
+  EXPECT_EQ(sharing.GroupAt(29), GroupId{1});
+  EXPECT_EQ(sharing.GroupAt(30), std::nullopt);
+}
+
 }  // namespace
 }  // namespace kvtarn::client
