@@ -35,6 +35,11 @@ void SharedMover::Cancel(TransferId transfer) {
   endpoint_.Cancel(transfer);
 }
 
+void SharedMover::Hasten(TransferId transfer, Instant due) {
+  const std::lock_guard lock(carrier_.mutex());
+  endpoint_.Hasten(transfer, due);
+}
+
 TransferProgress SharedMover::ProgressOf(TransferId transfer) const {
   const std::lock_guard lock(carrier_.mutex());
   return endpoint_.ProgressOf(transfer);

@@ -18,6 +18,7 @@ class SharedMover final : public Mover {
 
   TransferId Start(Transfer transfer, Done done) override;
   void Cancel(TransferId transfer) override;
+  void Hasten(TransferId transfer, Instant due) override;
   TransferProgress ProgressOf(TransferId transfer) const override;
   InboundLink inbound() const override;
   WorkId StartWork(Work work, WorkDone done) override;

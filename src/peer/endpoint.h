@@ -26,6 +26,7 @@ class Endpoint final : public Mover {
 
   TransferId Start(Transfer transfer, Done done) override;
   void Cancel(TransferId transfer) override;
+  void Hasten(TransferId transfer, Instant due) override;
   TransferProgress ProgressOf(TransferId transfer) const override;
   InboundLink inbound() const override;
 

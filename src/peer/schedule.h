@@ -48,7 +48,9 @@ class LinkSchedule {
   virtual void Ready(FlowId flow, uint64_t until) = 0;
   // So many have arrived, or for the sender, have left this machine.
   virtual void Through(Instant now, FlowId flow, uint64_t until) = 0;
-  // Ignores a flow that is not there, as the two above do.
+  // The flow's job is `wanted` from now on.
+  virtual void Hasten(Instant now, FlowId flow, Instant due) = 0;
+  // Ignores a flow that is not there, as the three above do.
   virtual void Remove(Instant now, FlowId flow) = 0;
   // Adds to `decisions`, and returns when to call again at the latest. It is cheap if nothing has changed.
   virtual Instant Poll(Instant now, Decisions& decisions) = 0;

@@ -23,6 +23,7 @@ class SimMover final : public Mover, private Carrier {
 
   TransferId Start(Transfer transfer, Done done) override;
   void Cancel(TransferId transfer) override { endpoint_->Cancel(transfer); }
+  void Hasten(TransferId transfer, Instant due) override { endpoint_->Hasten(transfer, due); }
   TransferProgress ProgressOf(TransferId transfer) const override { return endpoint_->ProgressOf(transfer); }
   InboundLink inbound() const override { return endpoint_->inbound(); }
   WorkId StartWork(Work work, WorkDone done) override;

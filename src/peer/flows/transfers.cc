@@ -21,6 +21,30 @@ void Transfers::Cancel(TransferId id) {
   needs_poll_ = true;
 }
 
+void Transfers::Hasten(TransferId id, Instant due) {
+  const auto found = errands_.find(id);
+  if (found == errands_.end()) return;
+  Job& job = found->second->transfer.job;
+  job.wanted = true;
+  job.optional = false;
+  job.due = due;
+  hastened_.push_back(id);
+  needs_poll_ = true;
+}
+
+// A flow that is not yet scheduled or open takes the job from its transfer when it is.
+void Transfers::HastenFlows(Instant now, const Errand& errand) {
+  const Instant due = errand.transfer.job.due.value();
+  for (const Flow* flow : errand.flows) {
+    if (flow == nullptr) continue;
+    flow->schedule().Hasten(now, flow->id(), due);
+    if (flow->connection() == nullptr) continue;
+    wire::Hasten& hasten = *flow->connection()->Out().Frame().add_hastens();
+    hasten.set_flow(flow->number());
+    hasten.set_due_us((due - now) / 1us);
+  }
+}
+
 TransferProgress Transfers::ProgressOf(TransferId id) const {
   const auto found = errands_.find(id);
   if (found == errands_.end()) return {};
@@ -46,6 +70,9 @@ TransferProgress Transfers::ProgressOf(TransferId id) const {
 void Transfers::Poll(Instant now) {
   for (const TransferId id : std::exchange(cancelled_, {})) {
     if (const auto found = errands_.find(id); found != errands_.end()) Abort(now, *found->second);
+  }
+  for (const TransferId id : std::exchange(hastened_, {})) {
+    if (const auto found = errands_.find(id); found != errands_.end()) HastenFlows(now, *found->second);
   }
   while (LaunchNext(now)) {
   }

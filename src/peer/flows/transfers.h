@@ -29,6 +29,7 @@ class Transfers {
   // These are as in Mover.
   TransferId Start(Transfer transfer, Mover::Done done);
   void Cancel(TransferId id);
+  void Hasten(TransferId id, Instant due);
   TransferProgress ProgressOf(TransferId id) const;
 
   // A connection has closed.
@@ -54,6 +55,7 @@ class Transfers {
   bool LaunchParts(Errand& errand);
   bool LaunchProbe(Instant now, Errand& errand);
   void Abort(Instant now, Errand& errand);
+  void HastenFlows(Instant now, const Errand& errand);
   void Report(Errand& errand);
 
   Hub& hub_;
@@ -64,6 +66,7 @@ class Transfers {
   Line probes_;
   std::vector<Line*> starved_;  // They have errands, and none is launched. The longest wait is first.
   std::vector<TransferId> cancelled_;
+  std::vector<TransferId> hastened_;
   bool needs_poll_ = false;
   // Each peer with a transfer under way needs a connection, and so does each probe.
   size_t needed_connections_ = 0;

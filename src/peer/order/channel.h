@@ -31,6 +31,7 @@ class Channel {
   void Add(Instant now, FlowId id, const LinkSchedule::Demand& demand);
   void Ready(FlowId id, uint64_t until);
   void Through(Instant now, FlowId id, uint64_t until);
+  void Hasten(Instant now, FlowId id, Instant due);
   void Remove(FlowId id);
   Instant Poll(Instant now, LinkSchedule::Decisions& decisions);
 
@@ -72,6 +73,8 @@ class Channel {
   Priority PriorityOf(const LinkSchedule::Demand& demand) const;
   Line& LineOf(const Flow& flow) { return lines_[PriorityOf(flow.demand)]; }
   double WithinCap(double measured) const;
+  bool FetchesRestore(const LinkSchedule::Demand& demand) const;
+  void LeaveLine(Flow& flow);
   bool CountsInWaits(const Flow& flow) const;
 
   // These are in sizes.cc.

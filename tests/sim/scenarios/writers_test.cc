@@ -121,5 +121,15 @@ TEST_F(Writers, OneThatCannotReachThePoolDoesNotLearnThatForEachWindow) {
   EXPECT_EQ(results, Results(kChunks, kRefused));
 }
 
+TEST_F(Writers, APublishIsHastenedOnlyOnceAReaderHasMissedIt) {
+  const Results& results = BeginPublish(0, prompt_);
+  RunFor(1s);
+  EXPECT_FALSE(Reached("publish_is_wanted"));
+  EXPECT_LT(Cached(), kChunks);
+  RunFor(kTiming.claim_term / 2);
+  EXPECT_TRUE(Reached("open_write_hastened"));
+  EXPECT_THAT(Await(results), Each(kStored));
+}
+
 }  // namespace
 }  // namespace kvtarn::sim

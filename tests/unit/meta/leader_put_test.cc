@@ -22,6 +22,14 @@ TEST_F(LeaderTest, AnObjectIsVisibleOnlyOncePublished) {
   EXPECT_EQ(Claim(1, 2).outcome(), ClaimAnswer::EXISTS);
 }
 
+TEST_F(LeaderTest, ARenewalSaysThatAReaderHasMissedTheKeyOrAWriterWaitsForIt) {
+  AddNodes({"a", "b"});
+  for (const uint64_t key : {1, 2, 3}) EXPECT_FALSE(Claim(key, 1).wanted());
+  Lookup(1, 1s);
+  Claim(2, 2);
+  for (const uint64_t key : {1, 2, 3}) EXPECT_EQ(Claim(key, 1, 0, /*renewal=*/true).wanted(), key != 3);
+}
+
 TEST_F(LeaderTest, ATicketsIdDoesNotCountTheTicketsOfOthers) {
   AddNodes({"a", "b"});
   const auto step_of_ids = [&](uint64_t first_key, int others) {

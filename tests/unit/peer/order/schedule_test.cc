@@ -252,6 +252,33 @@ TEST_F(Fetcher, ANarrowTokensWriteIsAPutWhateverItSays) {
   EXPECT_LT(link_.Finish(Start(Put(100 * kMB, {2, 2}))), 0.21);
 }
 
+TEST_F(Fetcher, AHastenedPutKeepsItsBytesAndGoesBeforeLaterRestores) {
+  const auto put = Start(Put(200 * kMB));
+  link_.Run(100ms);
+  Start(Restore(10'000 * kMB));
+  link_.Run(100ms);
+  for (const FlowId flow : put) process_.Hasten(link_.now, flow, link_.now - 1s);
+  EXPECT_NEAR(link_.Finish(put), 0.3, 0.02);
+}
+
+TEST_F(Fetcher, AWantedPutStaysWithinItsTenantsShare) {
+  LinkSchedule::Demand wanted = Put(10'000 * kMB);
+  wanted.job.wanted = true;
+  wanted.job.due = link_.now - 1h;
+  Start(wanted);
+  LinkSchedule::Demand relayed = Restore(100 * kMB, {1, 1}, 4);
+  relayed.job.sponsor = relayed.party;
+  EXPECT_LT(link_.Finish(Start(relayed)), 0.22);
+}
+
+TEST_F(Fetcher, ANarrowTokenGainsNothingByCallingItsPutsWanted) {
+  LinkSchedule::Demand wanted = Put(10'000 * kMB, {1, 1});
+  wanted.job.wanted = true;
+  Start(wanted);
+  for (const FlowId flow : Start(Put(10'000 * kMB, {1, 1}))) process_.Hasten(link_.now, flow, link_.now - 1h);
+  EXPECT_LT(link_.Finish(Start(Put(100 * kMB, {2, 2}))), 0.22);
+}
+
 TEST_F(Fetcher, TenantsThatSitOnGrantsCostAnotherNoMoreThanIfTheyUsedThem) {
   for (uint64_t peer = 10; peer < 1000; ++peer) {
     link_.stalled_peers.insert(peer);
