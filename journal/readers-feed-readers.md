@@ -49,6 +49,16 @@ Single runs on seven cores of a machine that others were using. "Later" includes
 | Its mean over a perfect link's | 1.42 | | 1.18 |
 | The same at `--scale=0.1`, with the cores 90% busy: p99, ms | 1,448 | 838 | |
 
-In the run of 4.7, on cores that were 91% busy, seven restores timed out. Five had followed one another to one prompt, and never got its first chunk. No loop of copies
-is possible, and the cause was not found. Others of that prompt queued for just 10 s, which is the head start of a fixed tree's fetch over its own server's client.
-One more run was spoiled by the machine's load.
+One run each of `fast` and `small` was from 10% slower to 6% faster than 0.6.0, while plain streams beside them varied by 12%. That settles nothing.
+
+## Open: a line can stall
+
+In the run of 4.7, on cores that were 91% busy, seven restores timed out. Five had followed one another to one prompt, and never got its first chunk.
+A run with the changes to writers had 31 such timeouts, all of one prompt of 46 objects. One more run was spoiled by the machine's load.
+No loop of copies is possible, and the cause was not found. There are two leads.
+
+- A node allows 128 fetches at each depth, which cannot deadlock only while a parent's fetch is always shallower than its child's. A line that ends at a copy which is
+  wrongly thought whole breaks that, and so does one of over seven. It takes a prompt of over 32 objects, so it cannot explain the first run.
+- Other readers in the first run queued in their own clients for just 10 s, which is the head start of a fixed tree's fetch.
+
+A relay waits for as long as its source sends reminders, so nothing but the reader's deadline ends such a wait.
