@@ -46,4 +46,4 @@ The small run on a full pool, slice 6, with readers feeding readers and today's 
 | A third | 0 | 2.30 | 45.6 | 1.26 |
 | An eighth | 1 | 3.79 | 43.1 | 1.40 |
 
-Three more were spoiled by a busy machine, with misses of 4 to 5 s. With no eviction, 6 failed and 1.60 was carried. With a third, 19 failed and 1.28 was carried. In a pool with room, 1 failed and 1.01 was carried.
+Four more were spoiled by a busy machine, with misses of 4 to 5 s. With no eviction, 6 failed and 1.60 was carried. With a third, 19 and none failed, and 1.28 and 1.06 were carried. The cause of those 19 was not found. In a pool with room, 1 failed and 1.01 was carried.
