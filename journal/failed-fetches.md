@@ -55,3 +55,4 @@ The steps were not timed apart.
 - A crowd's copies keep their head start, so other restores still wait behind them.
 - A relay fetches a whole run though its reader wants only the head, which is an eighth of what relays fetch. A copy is sealed, verified and kept only as a whole, so stopping early would lose it for later readers.
 - A relay waits for as long as its source sends reminders. So plans must never form a cycle.
+- `stuck_node_is_no_source death` failed once on this change, on a machine with a load of 245, and its output was lost. Eight runs to find the cause did not show it, nor did eight on the code before. It is not explained.
