@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "peer/failed_fetch.h"
 #include "peer/lateness.h"
 
 namespace kvtarn {
@@ -33,14 +34,27 @@ struct WatchedTransfer {
     }
   }
 
-  void Cancel(Mover& mover) {
-    if (!std::exchange(cancelled, true)) mover.Cancel(id);
+  // As last observed: for how long the node had been silent, beyond the time between two reminders.
+  Duration Lull(const Timing& timing) const {
+    return history.QuietFor(observed_at) - (history.progress.waiting ? timing.node_heartbeat : 0s);
+  }
+
+  // `as` is what that says of its node. The first reason holds.
+  void Cancel(Mover& mover, Ending as = Ending::kNoNews) {
+    if (std::exchange(cancelled, true)) return;
+    cancelled_as = as;
+    mover.Cancel(id);
+  }
+
+  Ending EndingOf(const PartResult& result) const {
+    return kvtarn::EndingOf(result, cancelled ? std::optional(cancelled_as) : std::nullopt);
   }
 
   TransferId id{};
   TransferHistory history = {};
   Instant observed_at = {};
   bool cancelled = false;
+  Ending cancelled_as = Ending::kNoNews;
 };
 
 }  // namespace kvtarn

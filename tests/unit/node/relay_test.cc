@@ -1,4 +1,5 @@
 // Fan-out copies: when a node fetches them, from whom, and what it tells their readers meanwhile.
+#include "base/fan_out_room.h"
 #include "unit/node/node_fixture.h"
 
 namespace kvtarn::node {
@@ -60,6 +61,20 @@ class RelayTest : public NodeTest {
     Poll();
   }
 
+  static void InPiecesFromHolder(wire::Plan& plan) {
+    plan.mutable_object()->set_data_pieces(2);
+    StraightFromHolder(plan);
+  }
+
+  // Returns how long it took the node to cancel its latest transfer, which then ends.
+  Duration TimeToLeave() {
+    const Instant began = now_;
+    while (!Latest().cancelled && now_ < began + 10s) Pass(10ms);
+    const Duration took = now_ - began;
+    End(wire::CANCELLED);
+    return took;
+  }
+
   std::map<uint64_t, wire::SignedPlan> plans_;
 };
 
@@ -113,7 +128,7 @@ TEST_F(RelayTest, ASilentParentIsReplacedByItsOwnAndNotWaitedForAgain) {
   const auto reading = Ask(1);
   Pass(timing_.node_absent + timing_.resend);
   ASSERT_TRUE(Latest().cancelled);
-  End(wire::BROKEN, 1, kBlock);
+  End(wire::CANCELLED, 1, kBlock);
   EXPECT_EQ(Latest().transfer.node, "grandparent");
   EXPECT_EQ(Part().request.offset(), kBlock);
   EXPECT_TRUE(Pull(reading).awaits_source);
@@ -131,6 +146,93 @@ TEST_F(RelayTest, ASilentSourceIsLeftLongBeforeItCountsAsDead) {
   EXPECT_FALSE(mover_.started.at(0).cancelled);
   Pass(250ms);
   EXPECT_TRUE(mover_.started.at(0).cancelled);
+}
+
+TEST_F(RelayTest, AHolderThatPausedForOnePieceIsStillAskedForTheNext) {
+  for (const uint64_t n : {1, 2}) Plan(n, InPiecesFromHolder);
+  const auto first = Ask(1, kBlock);
+  EXPECT_LT(TimeToLeave(), 650ms);
+  EXPECT_EQ(Pull(first).status, wire::NO_REPLICA);
+
+  const auto second = Ask(2, kBlock);
+  ASSERT_EQ(mover_.started.size(), 2);
+  Part().on_bytes(kBlock, {});
+  EXPECT_EQ(SizeOf(Pull(second).bytes), kBlock);
+}
+
+TEST_F(RelayTest, ASourceInDoubtIsLeftSoonUnlessItShowsASignOfLife) {
+  for (const uint64_t n : {1, 2, 3}) Plan(n, InPiecesFromHolder);
+  const auto first = Ask(1, kBlock);
+  TimeToLeave();
+  const auto second = Ask(2, kBlock);
+  EXPECT_LT(TimeToLeave(), 400ms);
+
+  const auto third = Ask(3, kBlock);
+  Latest().progress.heard_at = now_;
+  EXPECT_GT(TimeToLeave(), 450ms);
+}
+
+TEST_F(RelayTest, SourcesThatHaveFailedComeLastAndTheOldestFailureFirst) {
+  for (const uint64_t n : {1, 2}) Plan(n);
+  const auto first = Ask(1);
+  End(wire::BUSY);
+  End(wire::BROKEN);
+  Pass(10ms);
+  End(wire::BROKEN);
+  const auto second = Ask(2);
+  for (const std::string_view node : {"parent", "grandparent", "holder"}) {
+    ASSERT_EQ(Latest().transfer.node, node);
+    End(wire::BROKEN);
+  }
+  EXPECT_EQ(mover_.started.size(), 6);
+}
+
+TEST_F(RelayTest, OneSilentParentDoesNotLengthenTheWaitForItself) {
+  for (const uint64_t n : {1, 2}) Plan(n);
+  const auto first = Ask(1);
+  Pass(200ms);
+  const auto second = Ask(2);
+  Latest().progress.heard_at = now_;
+  Pass(400ms);
+  ASSERT_TRUE(mover_.started.at(0).cancelled);
+  mover_.started.at(0).done(now_, {{.status = wire::CANCELLED}});
+  Pass(250ms);
+  EXPECT_TRUE(mover_.started.at(1).cancelled);
+}
+
+TEST_F(RelayTest, StaysWithAParentThatHasOnlyASmallShareOfABusyLink) {
+  Plan(1);
+  wire::Read read = ReadOf(1);
+  read.set_relay(true);
+  *read.mutable_plan() = plans_[1];
+  read.set_length(kQuarter);
+  read.mutable_job()->set_lacking_bytes(200 * kQuarter);
+  read.mutable_job()->set_time_left_us(ToMicros(20s));
+  const auto reading = Open(read);
+  Poll();
+  for (int i = 0; i < 30; ++i) {
+    Pass(100ms);
+    Latest().progress.moved_bytes += kQuarter / 40;
+    Latest().progress.heard_at = now_;
+  }
+  EXPECT_FALSE(Latest().cancelled);
+}
+
+TEST_F(RelayTest, BearsLongerSilenceOnlyWhileLiveSourcesHaveLatelyKeptSome) {
+  const auto time_to_leave_after = [&](uint64_t n, Duration rest) {
+    Plan(n);
+    const auto reading = Ask(n);
+    Pass(450ms);
+    End(wire::OK, n, kQuarter);
+    Pass(rest);
+    Plan(n + 1, InPiecesFromHolder);
+    const auto next = Ask(n + 1, kBlock);
+    return TimeToLeave();
+  };
+  const Duration on_a_busy_link = time_to_leave_after(1, 0s);
+  EXPECT_GT(on_a_busy_link, 1s);
+  EXPECT_LT(on_a_busy_link, timing_.node_absent);
+  EXPECT_LT(time_to_leave_after(3, 25s), 650ms);
 }
 
 TEST_F(RelayTest, DoesNotTryAHolderThatHasFailedItsParent) {
@@ -212,6 +314,112 @@ TEST_F(IdleRelayTest, ACopyStaysNoLongerThanAQuotaIsChargedForIt) {
   ExpectCopiesToStayFor(2s + timing_.FanOutCopyLife());
 }
 
+class OwnCopyTest : public IdleRelayTest {
+ protected:
+  void ReadOwn(uint64_t n, Duration term = Timing().LongestPlan()) {
+    Plan(n, [&](wire::Plan& plan) {
+      plan.set_term_us(ToMicros(term));
+      plan.mutable_relays(0)->set_own(true);
+    });
+    wire::Read read = ReadOf(n);
+    read.set_relay(true);
+    read.set_local(true);
+    *read.mutable_plan() = plans_[n];
+    const size_t fetches = mover_.started.size();
+    const auto reading = Open(read);
+    Poll();
+    if (mover_.started.size() > fetches) End(wire::OK, n, kQuarter);
+    EXPECT_EQ(SizeOf(Pull(reading).bytes), kQuarter);
+  }
+};
+
+TEST_F(OwnCopyTest, ItHasTheLongestLife) {
+  ReadOwn(1);
+  ExpectCopiesToStayFor(LongestCopyLife(timing_));
+}
+
+TEST_F(OwnCopyTest, EachPlanRenewsItForAsLongAsAQuotaIsCharged) {
+  for (int i = 0; i < 5; ++i) {
+    Pass(2 * timing_.FanOutCopyLife());
+    ReadOwn(1, timing_.max_lease);
+  }
+  EXPECT_EQ(mover_.started.size(), 1);
+  ExpectCopiesToStayFor(timing_.max_lease + timing_.FanOutCopyLife());
+}
+
+TEST_F(OwnCopyTest, TheOneThatWasReadLongestAgoMakesRoom) {
+  for (const uint64_t n : {1, 2, 1, 3, 1}) {
+    ReadOwn(n);
+    Pass(timing_.resend);
+  }
+  EXPECT_EQ(mover_.started.size(), 3);
+}
+
+class FullRelayTest : public RelayTest {
+ protected:
+  FullRelayTest() { FillNode(); }
+
+  void PlanOwn(uint64_t n, bool into_full_pool = true) {
+    Plan(n, [&](wire::Plan& plan) {
+      plan.set_into_full_pool(into_full_pool);
+      plan.mutable_relays(0)->set_own(true);
+    });
+  }
+
+  // The coldest replica goes for it.
+  void Displace(uint64_t n) {
+    PlanOwn(n);
+    const auto reading = Ask(n, kQuarter, /*local=*/true);
+    Rule(TakeProposals().at(0), wire::Verdict::FREE);
+    End(wire::OK, n, kQuarter);
+    EXPECT_EQ(SizeOf(Pull(reading).bytes), kQuarter);
+  }
+
+  void Settle() {
+    Pass(2 * timing_.claim_term);
+    TakeSent();
+  }
+};
+
+TEST_F(FullRelayTest, AReaderIsRefusedAtOnceUnlessAFreshPlanSaysThatThePoolIsFull) {
+  PlanOwn(5);
+  Pass(timing_.max_lease);
+  TakeSent();
+  PlanOwn(6, /*into_full_pool=*/false);
+  for (const uint64_t n : {5, 6}) EXPECT_EQ(Pull(Ask(n, kQuarter, /*local=*/true)).status, wire::BUSY);
+  EXPECT_TRUE(TakeProposals().empty());
+}
+
+TEST_F(FullRelayTest, CopiesEvictForTheirShareAndThenReuseIt) {
+  Settle();
+  Displace(5);
+  for (uint64_t n = 6; n < 10; ++n) {
+    PlanOwn(n);
+    const auto reading = Ask(n, kQuarter, /*local=*/true);
+    End(wire::OK, n, kQuarter);
+    EXPECT_EQ(SizeOf(Pull(reading).bytes), kQuarter);
+    EXPECT_TRUE(TakeProposals().empty());
+  }
+}
+
+TEST_F(FullRelayTest, APutEvictsAReplicaBeforeAReadersOwnCopy) {
+  Settle();
+  Displace(5);
+  const auto put = Begin(6);
+  EXPECT_EQ(TakeProposals(), std::vector<uint64_t>{2});
+  EXPECT_EQ(Stats().relay_bytes(), kQuarter);
+}
+
+TEST_F(FullRelayTest, AReaderHardlyWaitsForRoomThatAnotherHolds) {
+  Settle();
+  Displace(5);
+  const auto slow = Open(ReadOf(5));
+  PlanOwn(6);
+  const auto reading = Ask(6, kQuarter, /*local=*/true);
+  Pass(2 * timing_.resend);
+  EXPECT_EQ(Pull(reading).status, wire::BUSY);
+}
+
 TEST_F(RelayTest, APromptLargerThanTheRoomPassesThroughHalfTheMemory) {
   std::vector<std::unique_ptr<Source>> readings;
   for (uint64_t n = 1; n <= 8; ++n) {
@@ -247,7 +455,7 @@ TEST_F(RelayTest, AFetchThatNobodyWaitsForAnyMoreIsGivenUp) {
   Ask(1).reset();
   Pass(timing_.claim_term + 2 * timing_.resend);
   ASSERT_TRUE(Latest().cancelled);
-  End(wire::BROKEN);
+  End(wire::CANCELLED);
   EXPECT_EQ(Stats().memory_used_bytes(), 0);
   const auto later = Ask(1);
   EXPECT_EQ(Latest().transfer.node, "parent");
@@ -304,7 +512,7 @@ TEST_F(RelayTest, AHolderThatTricklesIsLeftAndReportedOnlyIfThereIsParity) {
     }
     EXPECT_EQ(Latest().cancelled, pieces > 1);
   }
-  End(wire::BROKEN);
+  End(wire::CANCELLED);
   EXPECT_EQ(Pull(readings.back()).status, wire::NO_REPLICA);
   EXPECT_EQ(TakeSent().slow_nodes_size(), 1);
 }

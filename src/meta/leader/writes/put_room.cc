@@ -9,9 +9,8 @@ namespace {
 // before it has to evict.
 constexpr uint64_t kRoomShare = 8;
 constexpr uint64_t kSlackShare = 32;
-// Nodes that join a full pool take all its Puts until they are full too, if they are this much of it. Fewer
-// would be flooded, first by the Puts and then by the reads of all that is new.
-constexpr double kLeastShareToFill = 0.195;
+// Tenants whose quotas sum to nine tenths of the pool must not evict each other (docs/tenants.md).
+constexpr double kFullBesideQuotas = 0.92;
 
 // The capacity of the layout's largest node that has no room. Zero if all have some.
 uint64_t LargestFull(const SharedState& shared_state, const Placement::Layout& layout, uint64_t bytes) {
@@ -110,6 +109,13 @@ bool EvictsBesideRoom(const SharedState& shared_state, const Placement::Layout& 
   if (largest_full == 0 || !EnoughHaveRoom(shared_state)) return false;
   const uint64_t margin = MayEvict(shared_state, layout, bytes) ? 0 : largest_full;
   return place([&](NodeId node) { return HasRoomForPut(shared_state, node, bytes + margin); }).has_value();
+}
+
+bool CopiesMayEvict(const SharedState& shared_state) {
+  if (KVTARN_MUTANT("copies_evict_beside_room")) return true;
+  const Fullness& fullness = shared_state.fleet.fullness();
+  return fullness.filled() &&
+         (!shared_state.namespaces.has_quotas() || fullness.stored_share() > kFullBesideQuotas);
 }
 
 }  // namespace kvtarn::meta
