@@ -18,6 +18,7 @@ from schedule import MAIN_JOBS, node_name
 
 Figures = dict[str, Any]
 
+_FALSE_ANSWER = re.compile(r"yet '(miss|corrupt|size)'")  # No slowness explains these.
 _GONE = re.compile(r'time=(\S+) .*msg="node is gone.* node=(\S+)')
 
 
@@ -93,4 +94,8 @@ class Verdicts:
         new = [violation for violation in violations if violation not in self._known]
         self._known.update(violations)
         calls = sum(step["begin"] <= call.begin < step["end"] for call in history.calls)
-        return {"calls": calls, "violations": dict(Counter(promise for promise, _ in new))}
+        return {
+            "calls": calls,
+            "violations": dict(Counter(promise for promise, _ in new)),
+            "false_answers": sum(bool(_FALSE_ANSWER.search(text)) for _, text in new),
+        }

@@ -17,7 +17,8 @@ from outages import GRACE_S, Outages
 # Of a link's rate, what is left for reads: packets have headers, and repairs and Puts are promised a tenth.
 READS_SHARE = 1448 / 1514 * 0.9
 EDGE_S = 1  # A read that had a free link for longer than this cannot blame the cap.
-FULL_SHARE = 0.8  # A link takes on only what ends within four fifths of its time (docs/transfers.md).
+ADMITTED_SHARE = 0.8  # A link takes on only what ends within four fifths of its time (docs/transfers.md).
+FULL_SHARE = 0.95  # A read that was not turned away had all of its time.
 RAN_OUT = 0.95  # Of its timeout.
 
 Name = tuple[str, str]
@@ -82,7 +83,8 @@ class Links:
         if not (meter := self._meters.get(node)):
             return math.inf
         before, after = numpy.interp([call.begin, call.begin + call.timeout], meter.times, meter.sent)
-        return FULL_SHARE * meter.bytes_per_s * call.timeout - (after - before)
+        share = ADMITTED_SHARE if call.stopped_by == "overloaded" else FULL_SHARE
+        return share * meter.bytes_per_s * call.timeout - (after - before)
 
     def load(self, call: Call, cap: Fault, slow: set[str]) -> float:
         """The bytes that were wanted over the link by the call's deadline, for each that it could carry.

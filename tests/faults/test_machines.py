@@ -32,6 +32,7 @@ def test_racks_behind_one_address_each_serve_a_crowd_and_the_main_job(tmp_path: 
     assert main["bench"]["puts"]["stored"] > 0
     assert main["bench"]["traffic"]["link_bytes_sent"] > 0
     assert main["checker"]["calls"] > 0
-    assert not main["checker"]["violations"].keys() & {"bytes", "losers", "removed", "cleared", "crash"}
+    assert main["checker"]["violations"].keys() <= {"coverage", "deadline", "saved"}
+    assert main["checker"]["false_answers"] == 0
     assert main["meta_packets_per_node_s"] > 0
     assert not any("turned a peer away" in log.read_text() for log in tmp_path.glob("*/nodes.log"))

@@ -46,18 +46,19 @@ def _with_a_bystander() -> Story:
 
 
 EXPLAINED = {
-    "the only holder has no room for it": _metered(_late(large()), a=0.71),
+    "the only holder has no room for it": _metered(_late(large()), a=0.86),
     "neither copy's holder has": _metered(_late(_copies()), a=1, b=1),
     "two pieces' holders have none": _metered(_late(_pieces()), a=1, b=1),
     "one has none, and another is out": _metered(_late(_pieces().fault("kill", 9, 20, "store-b")), a=1),
-    "a restore is shed": _metered(large().miss(10, "overloaded"), a=1),
+    "a restore is shed": _metered(large().miss(10, "overloaded"), a=0.71),
     "a get runs out of time": _metered(large().call("get", 10, None, took=4.99), a=1),
     "a restore runs out of time behind a gap": _metered(_behind_a_gap(4.99), a=1),
 }
 
 UNEXPLAINED = {
     "no meter": _late(large()),
-    "the holder has just enough room": _metered(_late(large()), a=0.69),
+    "the holder has just enough room": _metered(_late(large()), a=0.84),
+    "a restore is shed though there is room": _metered(large().miss(10, "overloaded"), a=0.69),
     "it was full at another time": _metered(_late(large(), at=13), a=1),
     "another node is full": _metered(_late(large()), a=0, b=1),
     "one copy's holder has room": _metered(_late(_copies()), a=1, b=0.5),

@@ -132,7 +132,7 @@ void Ledger::Sent(const wire::Message& message, Process& to) {
     for (const wire::Plan::Place& relay : plan.relays()) {
       AddReplica(object(plan.object().id()), relay.replica(), network_.Find(relay.node()));
       replica(relay.replica()).relayed = true;
-      replica(relay.replica()).into_full_pool |= plan.into_full_pool();
+      if (plan.into_full_pool()) replica(relay.replica()).no_room_at = scheduler_.now();
     }
   }
 }

@@ -61,7 +61,7 @@ struct ReplicaFacts {
   bool torn = false;            // Its bytes were wrong when its node last started on a torn disk.
   bool moving = false;          // Its node wants to be rid of it, but not of the object.
   bool relayed = false;         // It is a fan-out copy.
-  bool into_full_pool = false;  // And a leader has found no room for it.
+  Time no_room_at = kNotYet;    // When a leader last found no room for it.
 };
 
 struct ObjectFacts {

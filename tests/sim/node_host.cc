@@ -110,7 +110,10 @@ bool NodeHost::HasArrival() {
     if (replica->state >= node::ReplicaState::kPublished || replica->counterpart != ReplicaId{}) continue;
     const ReplicaFacts& facts = stage_.ledger.replica(Raw(replica->id));
     if (!facts.relayed) return true;
-    if (facts.into_full_pool && disks_.empty() && replica->state < node::ReplicaState::kSealed &&
+    // A plan may evict for one lease. The second is for its way here.
+    const bool fresh = facts.no_room_at != kNotYet &&
+                       stage_.scheduler.now() < facts.no_room_at + 2 * stage_.settings.timing.max_lease;
+    if (fresh && disks_.empty() && replica->state < node::ReplicaState::kSealed &&
         replica->object.piece_bytes() <= memory_.size() / 3)
       return true;
   }

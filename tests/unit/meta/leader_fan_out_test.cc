@@ -174,6 +174,7 @@ TEST_F(FanOutTest, OneServersReadersAreNoCrowd) {
   const std::string server = NonHolders().front();
   EXPECT_FALSE(Read(1, server).has_plan());
   for (int i = 0; i < 7; ++i) Read(1, server);
+  EXPECT_LE(copies_.size(), 1);
   EXPECT_EQ(copies_.size(), CopiesAt(server).size());
   EXPECT_FALSE(Read(1, NonHolders().back()).has_plan());
 }
