@@ -60,9 +60,13 @@ class Backlog {
   static constexpr size_t kMostParts = 512;
   // A relay fetches each as it is asked for, into the little room that it has for such copies.
   static constexpr size_t kMostRelayedParts = 16;
+  // Small ones need no such room. So few would leave the link idle while some wait in line at busy sources.
+  static constexpr size_t kMostSmallRelayedParts = 64;
 
   bool IsUnder(size_t times, uint64_t enough_bytes) const {
-    if (own_.parts >= times * kMostParts || relayed_parts_ >= times * kMostRelayedParts) return false;
+    const size_t most_relayed =
+        own_.bytes < times * kLeastOwnBytes ? kMostSmallRelayedParts : kMostRelayedParts;
+    if (own_.parts >= times * kMostParts || relayed_parts_ >= times * most_relayed) return false;
     const Total& all = shared_ != nullptr ? *shared_ : own_;
     if (own_.bytes < times * std::max(enough_bytes, kLeastOwnBytes)) return true;
     if (all.bytes >= times * all.most_bytes) return false;

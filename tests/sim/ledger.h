@@ -55,13 +55,13 @@ struct ReplicaFacts {
   Time freed_at = kNotYet;
   Time crashed_at = kNotYet;  // When its node first stopped while holding it.
   Time leased_until = kNotYet;
-  Time listed_at = kNotYet;     // The last time that a metadata server received it in an inventory.
-  Time verified_at = kNotYet;   // And a report that its node had just read it back.
-  bool lost = false;            // To a crash or to damage.
-  bool torn = false;            // Its bytes were wrong when its node last started on a torn disk.
-  bool moving = false;          // Its node wants to be rid of it, but not of the object.
-  bool relayed = false;         // It is a fan-out copy.
-  Time no_room_at = kNotYet;    // When a leader last found no room for it.
+  Time listed_at = kNotYet;    // The last time that a metadata server received it in an inventory.
+  Time verified_at = kNotYet;  // And a report that its node had just read it back.
+  bool lost = false;           // To a crash or to damage.
+  bool torn = false;           // Its bytes were wrong when its node last started on a torn disk.
+  bool moving = false;         // Its node wants to be rid of it, but not of the object.
+  bool relayed = false;        // It is a fan-out copy.
+  Time no_room_at = kNotYet;   // When a leader last found no room for it.
 };
 
 struct ObjectFacts {

@@ -13,6 +13,7 @@
 #include "meta/leader/nodes/reachability.h"
 #include "meta/leader/nodes/stragglers.h"
 #include "meta/leader/reads/holder_loads.h"
+#include "meta/leader/reads/promised_lines.h"
 #include "meta/leader/writes/placement.h"
 #include "meta/replicated.h"
 #include "meta/tenants/namespaces.h"
@@ -90,7 +91,7 @@ struct ServerState {
 
   BriefMutex demand_mutex{};  // For the next three.
   HolderLoads holder_loads{};
-  HolderLoads promised_loads{};  // What each node has been chosen to send, by its backlog.
+  PromisedLines promised_lines{};
   // For Demand: until when the nodes of the groups that were read last would be busy sending them.
   Advice<PromptId, Instant> group_demands{};
 };

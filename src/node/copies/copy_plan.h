@@ -10,6 +10,9 @@
 namespace kvtarn::node {
 
 struct CopyPlan {
+  // Readers feed readers, and its sources were chosen by their backlogs.
+  bool by_backlog() const { return own && bytes_per_s == 0; }
+
   wire::Object object;
   std::vector<wire::Location> sources;  // The copies above it in its tree, and then the replicas.
   size_t relays_above = 0;

@@ -30,6 +30,10 @@ class Relays {
   // at 20,000 nodes.
   static constexpr size_t kLevels = 7;
   static constexpr size_t kFetchesPerLevel = 128;
+  // Readers that feed readers have no fixed levels, so a node refuses another's read rather than keep it
+  // waiting for one of these. Its own server's leave a quarter of them.
+  static constexpr size_t kFetchesByBacklog = 512;
+  static constexpr size_t kMostFetches = kLevels * kFetchesPerLevel + kFetchesByBacklog;
   // Beyond those, so that no tenant can keep the others from fetching.
   static constexpr size_t kFetchesOfAnyParty = 4;
 
@@ -119,9 +123,9 @@ class Relays {
   absl::btree_map<ReplicaId, Failure> failures_;
   absl::btree_map<ReplicaId, Copy> fetching_;
   std::deque<Copy> sealed_;  // The oldest first. A reader's own is young again whenever it is asked for.
-  absl::btree_map<ReplicaId, Term> renewals_;  // Since the last Tick.
-  std::array<size_t, kLevels> fetches_by_level_{};
-  std::array<PartyTally, kLevels> payers_fetches_;
+  absl::btree_map<ReplicaId, Term> renewals_;           // Since the last Tick.
+  std::array<size_t, kLevels + 1> fetches_by_level_{};  // The last are by backlog.
+  std::array<PartyTally, kLevels + 1> payers_fetches_;
   PartyTally payers_fetching_bytes_;
   uint64_t bytes_ = 0;  // Of both.
   uint64_t displacing_bytes_ = 0;

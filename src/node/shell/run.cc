@@ -22,7 +22,7 @@ namespace kvtarn::node {
 namespace {
 
 // Repairs have what relays can never take.
-constexpr size_t kConnectionsToOtherNodes = Relays::kLevels * Relays::kFetchesPerLevel + 256;
+constexpr size_t kConnectionsToOtherNodes = Relays::kMostFetches + 256;
 constexpr Duration kTimeToLock = 30s;  // As long as a drive in use may be silent.
 constexpr Duration kTimeToFinishPuts = 3s;
 constexpr Duration kTimeToFinishTransfers = 3s;

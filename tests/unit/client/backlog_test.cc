@@ -23,6 +23,14 @@ TEST(Backlog, CallsShareTheLeastButEachKeepsItsOwnPace) {
   EXPECT_EQ(Fill(second), 64 * kMiB);
 }
 
+TEST(Backlog, ARestoreAsksRelaysForMorePartsIfTheyAreSmall) {
+  for (const auto& [part_bytes, parts] : {std::pair(kMiB, 32), {kMiB / 16, 64}, {kMiB / 1024, 128}}) {
+    Backlog backlog;
+    while (backlog.HasRoom(0)) backlog.Add(part_bytes, /*relayed=*/true);
+    EXPECT_EQ(backlog.bytes() / part_bytes, parts);
+  }
+}
+
 TEST(Backlog, PublishesOfferNoMoreThanASlowLinkSoonCarries) {
   for (const auto& [rate, bytes] : {std::pair(0, 64), {1, 8}, {40, 20}, {1000, 64}}) {
     Backlog::Total total;

@@ -387,7 +387,7 @@ TEST_F(SteadyReadersTest, FromTheSecondEachReadsThroughItsOwnNodeAndNoOtherGetsA
     wire::Plan plan;
     ASSERT_TRUE(plan.ParseFromString(Read(1, servers_[i]).plan().plan()));
     EXPECT_EQ(plan.relays(0).node(), servers_[i]);
-    EXPECT_LE(plan.relays_size(), 5);
+    EXPECT_LE(plan.relays_size(), 9);
     EXPECT_EQ(plan.bytes_per_s(), 0);
     for (const wire::Plan::Place& place : plan.relays()) EXPECT_TRUE(place.own() && !place.passes_on());
     EXPECT_EQ(copies_.size(), i);
@@ -428,6 +428,28 @@ TEST_F(SteadyReadersTest, ACopyIsNotOfferedForLongerThanItsNodeKeepsIt) {
     Pass(3s);
   }
   EXPECT_NE(FeederOf(servers_[next]), servers_[1]);
+}
+
+TEST_F(SteadyReadersTest, AReaderThatTakesLongStillFeedsOthersAfterwards) {
+  ReadInTurn(2);
+  size_t next = 2;
+  for (Duration passed = 3s; passed < LongestCopyLife(timing_); passed += 2s) {
+    renewing_ = true;
+    Read(1, servers_[1]);
+    renewing_ = false;
+    Read(1, servers_[next++]);
+    Pass(2s);
+  }
+  Pass(1s);
+  SetBacklogsBut(servers_[1]);
+  EXPECT_EQ(FeederOf(servers_[next]), servers_[1]);
+}
+
+TEST_F(SteadyReadersTest, AReaderWhoseServerAwaitsOtherRestoresIsPassedOver) {
+  nodes_.at(servers_[1]).link.set_awaited_bytes(125'000'000'000);
+  Pass(timing_.node_heartbeat);
+  for (size_t i = 0; i < 3; ++i) Read(1, servers_[i]);
+  for (size_t i = 3; i < 12; ++i) EXPECT_NE(FeederOf(servers_[i]), servers_[1]);
 }
 
 TEST_F(SteadyReadersTest, ASuddenCrowdGetsTheFixedTrees) {

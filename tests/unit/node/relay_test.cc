@@ -148,6 +148,15 @@ TEST_F(RelayTest, ASilentSourceIsLeftLongBeforeItCountsAsDead) {
   EXPECT_TRUE(mover_.started.at(0).cancelled);
 }
 
+TEST_F(RelayTest, ReadersThatFeedReadersLeaveASilentSourceOnlyOnceItIsDead) {
+  Plan(1, [](wire::Plan& plan) { plan.mutable_relays(0)->set_own(true); });
+  const auto reading = Ask(1);
+  const Duration waited = TimeToLeave();
+  EXPECT_GE(waited, timing_.node_absent);
+  EXPECT_LT(waited, timing_.node_absent + timing_.node_heartbeat);
+  EXPECT_EQ(Latest().transfer.node, "grandparent");
+}
+
 TEST_F(RelayTest, AHolderThatPausedForOnePieceIsStillAskedForTheNext) {
   for (const uint64_t n : {1, 2}) Plan(n, InPiecesFromHolder);
   const auto first = Ask(1, kBlock);
@@ -474,6 +483,25 @@ TEST_F(RelayTest, FetchesThatWaitForOtherRelaysLeaveConnectionsForThoseThatOther
   }
   EXPECT_EQ(mover_.started.size(), Relays::kFetchesPerLevel + 1);
   EXPECT_EQ(Latest().transfer.node, "holder");
+}
+
+TEST_F(RelayTest, NoOtherNodeWaitsForAPlaceAmongTheFetchesByBacklog) {
+  std::vector<std::unique_ptr<Source>> readings;
+  const auto ask = [&](size_t count, bool local) {
+    for (size_t i = 0; i < count; ++i) {
+      Plan(readings.size() + 1, [&](wire::Plan& plan) {
+        plan.mutable_object()->set_size_bytes(10);
+        plan.mutable_relays(0)->set_own(true);
+      });
+      readings.push_back(Ask(readings.size() + 1, 10, local));
+    }
+  };
+  ask(Relays::kFetchesByBacklog, /*local=*/true);
+  EXPECT_EQ(mover_.started.size(), Relays::kFetchesByBacklog / 4 * 3);
+  EXPECT_TRUE(Pull(readings.back()).awaits_source);
+  ask(Relays::kFetchesByBacklog / 4 + 1, /*local=*/false);
+  EXPECT_EQ(mover_.started.size(), Relays::kFetchesByBacklog);
+  EXPECT_EQ(Pull(readings.back()).status, wire::BUSY);
 }
 
 TEST_F(RelayTest, APlanLastsForItsTermFromTheHeartbeatBeforeIt) {

@@ -78,11 +78,9 @@ Demand::Need Demand::Follows(const SharedState& shared_state, const Node& holder
   const Duration takes =
       std::max(TimeToSend(shared_state.fleet, holder, bytes), term > timing.restore_lease ? term : 0s) / 2;
   Need need{.again = now < recent_until};
-  if (takes > 2 * timing.node_heartbeat) {
-    prompt_time = takes;
+  if (takes > 2 * timing.node_heartbeat)
     recent_until = std::max(recent_until, now + std::min(kRecentPromptTimes * takes, timing.max_lease / 2));
-  }
-  if (now < recent_until) need.prompt_time = prompt_time;
+  need.is_long = now < recent_until;
 
   // For less, a relay would cost a server more than the bytes do.
   if (!reader.node || bytes < BlockBytes() / 2) return need;

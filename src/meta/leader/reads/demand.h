@@ -26,7 +26,7 @@ struct Demand {
     bool crowd = false;        // The readers are too many for the replicas.
     bool again = false;        // The prompt is long, and somebody has lately read it.
     bool same_server = false;  // Another reader on this one's server is still reading it.
-    Duration prompt_time{};    // How long an idle link needs for the prompt, if it is long. Otherwise zero.
+    bool is_long = false;      // Of the prompt.
   };
 
   Need Count(SharedState& shared_state, const Sessions& sessions, const Record& record, const Reader& reader);
@@ -49,7 +49,6 @@ struct Demand {
   Instant read_until = {};
   // If the prompt is long: a reader that comes before this is `again`.
   Instant recent_until = {};
-  Duration prompt_time = {};
 
  private:
   Need Follows(const SharedState& shared_state, const Node& holder, const Object& read, const Reader& reader);

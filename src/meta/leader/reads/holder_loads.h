@@ -14,27 +14,19 @@ class HolderLoads {
  public:
   // Returns whether the node has had half as much again as the mean of so many `nodes`.
   bool Add(Instant now, NodeId node, uint64_t bytes, uint32_t nodes) {
-    Fade(now);
+    if (now >= halve_at_) {
+      const auto halvings = static_cast<int>(std::min<int64_t>(1 + (now - halve_at_) / kHalfLife, 63));
+      for (uint64_t& load : loads_) load >>= halvings;
+      total_ >>= halvings;
+      halve_at_ = now + kHalfLife;
+    }
     if (Raw(node) >= loads_.size()) loads_.resize(Raw(node) + 1);
     total_ += bytes;
     return (loads_[Raw(node)] += bytes) * nodes > total_ + total_ / 2;
   }
 
-  uint64_t Of(Instant now, NodeId node) {
-    Fade(now);
-    return Raw(node) < loads_.size() ? loads_[Raw(node)] : 0;
-  }
-
  private:
   static constexpr Duration kHalfLife = 1s;
-
-  void Fade(Instant now) {
-    if (now < halve_at_) return;
-    const auto halvings = static_cast<int>(std::min<int64_t>(1 + (now - halve_at_) / kHalfLife, 63));
-    for (uint64_t& load : loads_) load >>= halvings;
-    total_ >>= halvings;
-    halve_at_ = now + kHalfLife;
-  }
 
   std::vector<uint64_t> loads_;  // By node.
   uint64_t total_ = 0;

@@ -23,12 +23,11 @@ Relay Tree::Above(const Member& member, Instant now) const {
   return kept ? member.parent : std::nullopt;
 }
 
-void Tree::Offer(NodeId node, Instant now, Duration takes, Instant until) {
+void Tree::Offer(NodeId node, Instant until) {
   Member& member = members_.at(node);
-  member.offered_until = until;
-  if (std::exchange(member.listed, true)) return;
-  member.due_at = now + takes;
-  offered_.push_back(node);
+  member.offered_until = std::min(until, member.plan_ends);
+  member.kept_until = std::max(member.kept_until, member.offered_until);
+  if (!std::exchange(member.listed, true)) offered_.push_back(node);
 }
 
 uint32_t Tree::TakeLeaf(Instant now, Instant until) {

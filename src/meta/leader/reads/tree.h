@@ -31,8 +31,9 @@ struct Member {
   Instant kept_until = {};
   Instant offered_until = {};
   Instant filling_until = {};
-  Instant due_at = {};  // When it would be whole on idle links.
-  bool listed = false;  // This belongs to Tree.
+  Instant ready_at = {};   // When its bytes should come, by the backlogs of the time when it was planned.
+  Instant plan_ends = {};  // The latest that its own server was given.
+  bool listed = false;     // This belongs to Tree.
 };
 
 class Tree {
@@ -43,8 +44,8 @@ class Tree {
   // turns to the replicas. So a prompt that is always popular keeps no more than its latest readers.
   Relay Above(const Member& member, Instant now) const;
 
-  // Notes that the member's own server is about to read it, which takes an idle link so long.
-  void Offer(NodeId node, Instant now, Duration takes, Instant until);
+  // Notes that the member's own server is reading it.
+  void Offer(NodeId node, Instant until);
   // All that were offered at the last sweep or since, in the order in which they came.
   std::span<const NodeId> offered() const { return offered_; }
   // How many of those were whole by then.

@@ -44,6 +44,10 @@ Instant ReadsUntil(const Leadership& leadership, const wire::Lookup& request) {
   return leadership.now() + term * 2 / 3 + timing.node_heartbeat;
 }
 
+Instant OfferedUntil(const Leadership& leadership) {
+  return leadership.now() + LongestCopyLife(leadership.timing()) - leadership.timing().fan_out_idle;
+}
+
 bool Way::CanCopyTo(NodeId node) const {
   const Fleet& fleet = leadership.fleet();
   return CanRelay(fleet, node) && sessions.OpenOf(node) && !IsHolder(node) &&
@@ -79,15 +83,13 @@ void Way::Send(NodeId relay, bool local, wire::LookupAnswer& answer) const {
   std::rotate(std::find_if(locations.pointer_begin(), end, of_piece), end - 1, end);
 }
 
-// A node keeps its reader's copy for the longest life, though not beyond the plan.
 void Way::Offer(NodeId node) const {
-  const Timing& timing = leadership.timing();
   const Instant now = leadership.now();
   Member& member = *tree.Find(node);
   if (!member.IsOffered(now)) member.filling_until = ReadsUntil(leadership, request);
-  if (prompt_time == 0s) return;
-  const Duration life = std::min(LongestCopyLife(timing) - timing.fan_out_idle, FromMicros(plan.term_us()));
-  tree.Offer(node, now, prompt_time, now + life);
+  if (!feeds) return;
+  member.plan_ends = now + FromMicros(plan.term_us());
+  tree.Offer(node, OfferedUntil(leadership));
 }
 
 // A relay that has failed is left out, so that its child turns to its parent.
@@ -106,8 +108,8 @@ void Way::AddToPlan(NodeId first, bool local) const {
     const NodeId id = *next;
     Member& member = *tree.Find(id);
     member.used = now;
-    member.kept_until = std::max({member.kept_until, member.offered_until,
-                                  now + std::max(timing.fan_out_idle, passes_on ? inner_term : 0s)});
+    member.kept_until =
+        std::max(member.kept_until, now + std::max(timing.fan_out_idle, passes_on ? inner_term : 0s));
     next = tree.Above(member, now);
     const bool passes_this_on = std::exchange(passes_on, fixed || member.fixed);
     if (!CanRelay(leadership.fleet(), id)) continue;

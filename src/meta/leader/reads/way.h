@@ -22,6 +22,9 @@ uint32_t KeysWanted(const Object& object, const wire::Lookup& request);
 // Until when a reader that has just asked for this lease is taken to be reading, unless it asks again.
 Instant ReadsUntil(const Leadership& leadership, const wire::Lookup& request);
 
+// Until when a node surely keeps a copy that its own server is reading, if its plan lasts so long.
+Instant OfferedUntil(const Leadership& leadership);
+
 struct Way {
   bool IsHolder(NodeId node) const { return std::ranges::count(holders, node) > 0; }
   bool CanCopyTo(NodeId node) const;
@@ -38,8 +41,7 @@ struct Way {
   uint32_t piece;
   Tree& tree;
   bool fixed;  // The reader goes by the fixed trees.
-  // How long an idle link needs for the prompt, if readers are to feed readers. Otherwise zero.
-  Duration prompt_time;
+  bool feeds;  // Its copy is offered to later readers.
   NodeList holders = {};
   bool inner = false;  // The reader's node has an inner place in the fixed trees.
 
