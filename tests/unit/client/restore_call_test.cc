@@ -425,7 +425,7 @@ TEST_F(RestoreCallTest, JoinsACrowdThatGathersBehindItHoweverLongItsLease) {
 TEST_F(RestoreCallTest, AsksARelayForOnlyAFewPiecesAtATime) {
   pace_ = {{"a", 0}, {"b", kMiB}};
   relay_ = "a";
-  Restore(kMiB / 16, 5s, 100);
+  Restore(kMiB / 4, 5s, 100);
   Pass(100ms);
   EXPECT_EQ(Held(&wire::Read::relay), 32u);
 }
