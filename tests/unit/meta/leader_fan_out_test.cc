@@ -38,7 +38,7 @@ class FanOutTest : public LeaderTest {
     message.set_sender_host(host_);
     lookup.set_machine(machine_);
     lookup.set_will_read(!renewing_);
-    lookup.set_without_relays(renewing_);
+    lookup.set_without_relays(renewing_ && !has_relays_);
     lookup.set_term_us(ToMicros(term_));
     lookup.set_local_node(local_node);
     lookup.set_failed_relay(failed_relay);
@@ -104,6 +104,7 @@ class FanOutTest : public LeaderTest {
   uint64_t host_ = 0;                // These three are of the next reader.
   uint64_t machine_ = 0;
   bool renewing_ = false;
+  bool has_relays_ = false;  // If it is renewing.
   Duration term_ = 0s;
 };
 
@@ -432,6 +433,7 @@ TEST_F(SteadyReadersTest, ACopyIsNotOfferedForLongerThanItsNodeKeepsIt) {
 
 TEST_F(SteadyReadersTest, AReaderThatTakesLongStillFeedsOthersAfterwards) {
   ReadInTurn(2);
+  has_relays_ = true;
   size_t next = 2;
   for (Duration passed = 3s; passed < LongestCopyLife(timing_); passed += 2s) {
     renewing_ = true;
