@@ -115,7 +115,7 @@ TEST_F(SharedUplink, ADrainGivesWayToRestoresAndStillEnds) {
   for (size_t i = 4; i < 8; ++i) rack_.push_back(&world().nodes[i]);
   Narrow();
   for (size_t i = 0; i < 4; ++i) world().nodes[i].SetDraining(true);
-  const auto tally = Offer(1.4, 20s);
+  const auto tally = Offer(1.5, 20s);
   RunFor(5s);
   EXPECT_EQ(tally->chunks, tally->restores * kPromptKeys);
   const auto is_empty = [&](NodeHost& node) {

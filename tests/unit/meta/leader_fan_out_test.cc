@@ -395,6 +395,18 @@ TEST_F(SteadyReadersTest, FromTheSecondEachReadsThroughItsOwnNodeAndNoOtherGetsA
   }
 }
 
+TEST_F(SteadyReadersTest, NoLineHasMoreThanEightCopiesThatAreFilling) {
+  term_ = timing_.max_lease;
+  size_t longest = 0;
+  for (size_t i = 0; i < 20; ++i) {
+    SetBacklogsBut(servers_[i == 0 ? 0 : i - 1]);
+    wire::Plan plan;
+    ASSERT_TRUE(plan.ParseFromString(Read(1, servers_[i]).plan().plan()));
+    longest = std::max<size_t>(longest, plan.relays_size());
+  }
+  EXPECT_EQ(longest, 8);
+}
+
 TEST_F(SteadyReadersTest, ThoseOfAShortPromptOrWhoComeFarApartGetNoCopy) {
   for (const auto& [term, apart] : {std::pair(4000ms, 6000ms), {900ms, 500ms}}) {
     term_ = term;

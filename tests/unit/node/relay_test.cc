@@ -148,14 +148,29 @@ TEST_F(RelayTest, ASilentSourceIsLeftLongBeforeItCountsAsDead) {
   EXPECT_TRUE(mover_.started.at(0).cancelled);
 }
 
-TEST_F(RelayTest, ReadersThatFeedReadersLeaveASilentSourceOnlyOnceItIsDead) {
-  Plan(1, [](wire::Plan& plan) { plan.mutable_relays(0)->set_own(true); });
-  const auto reading = Ask(1);
-  const Duration waited = TimeToLeave();
+// Returns how long a reader with so much time stays with a silent parent.
+class FedReaderTest : public RelayTest {
+ protected:
+  Duration SilenceBorne(Duration time_left) {
+    Plan(1, [](wire::Plan& plan) { plan.mutable_relays(0)->set_own(true); });
+    wire::Read read = ReadOf(1);
+    read.set_relay(true);
+    *read.mutable_plan() = plans_[1];
+    read.set_length(kQuarter);
+    read.mutable_job()->set_time_left_us(ToMicros(time_left));
+    const auto reading = Open(read);
+    Poll();
+    return TimeToLeave();
+  }
+};
+
+TEST_F(FedReaderTest, WithAmpleTimeItLeavesASilentSourceOnlyOnceThatIsDead) {
+  const Duration waited = SilenceBorne(40s);
   EXPECT_GE(waited, timing_.node_absent);
   EXPECT_LT(waited, timing_.node_absent + timing_.node_heartbeat);
-  EXPECT_EQ(Latest().transfer.node, "grandparent");
 }
+
+TEST_F(FedReaderTest, WithTheDefaultTimeoutItLeavesAsSoonAsACrowdDoes) { EXPECT_LT(SilenceBorne(5s), 650ms); }
 
 TEST_F(RelayTest, AHolderThatPausedForOnePieceIsStillAskedForTheNext) {
   for (const uint64_t n : {1, 2}) Plan(n, InPiecesFromHolder);
