@@ -36,8 +36,12 @@ def test_it_and_the_stop_hooks_do_not_dial_every_node_for_each_restart(pool):
     command = f'{hook} && {{ [ "$1" = store-z ] || {restarter(pool)}; }}'
     output = pool.run("roll", "--nodes-only", "--run", command).stdout
     assert output.count("Yes, ") == len(batches(output)) == len(pool.names("node")) + 1
-    # One is the roll's. The rest are of nodes that examine it, before and after their restarts.
-    assert len({connection for connection, _ in list(bystander.tapes)}) <= 1 + 2 * len(pool.names("node"))
+    others = len(pool.names("node"))
+    # Only a status names it. The roll asks on one connection, and its own hook on three.
+    asked = [b"store-z" in tape for (_, way), tape in list(bystander.tapes.items()) if way == "received"]
+    assert 1 <= asked.count(True) < 4 + others
+    # The rest are of nodes that examine it, before and after their restarts.
+    assert asked.count(False) <= 2 * others
 
 
 def test_a_command_that_fails_stops_it(pool):
