@@ -31,11 +31,18 @@ def log_in() -> str:
 
 
 limits = resource.prlimit(node.pid, resource.RLIMIT_NOFILE)
-taken = set(map(int, os.listdir(f"/proc/{node.pid}/fd")))
-first_free = next(number for number in itertools.count() if number not in taken)
-resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (first_free + 1, limits[1]))
-starved = log_in()
-resource.prlimit(node.pid, resource.RLIMIT_NOFILE, limits)
+for _ in range(3):
+    taken = set(map(int, os.listdir(f"/proc/{node.pid}/fd")))
+    first_free = next(number for number in itertools.count() if number not in taken)
+    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (first_free + 1, limits[1]))
+    try:
+        starved = log_in()
+        break
+    except TimeoutError:
+        # The node's own trial may have taken the last descriptor first. Then the login was never accepted.
+        assert os.path.lexists(f"/proc/{node.pid}/fd/{first_free}")
+    finally:
+        resource.prlimit(node.pid, resource.RLIMIT_NOFILE, limits)
 afterwards = log_in()
 verdict(
     starved not in ("hung up", "admitted") or afterwards != "admitted",

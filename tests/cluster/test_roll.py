@@ -38,7 +38,8 @@ def test_it_and_the_stop_hooks_do_not_dial_every_node_for_each_restart(pool):
     assert output.count("Yes, ") == len(batches(output)) == len(pool.names("node")) + 1
     others = len(pool.names("node"))
     # Only a status names it. The roll asks on one connection, and its own hook on three.
-    asked = [b"store-z" in tape for (_, way), tape in list(bystander.tapes.items()) if way == "received"]
+    tapes = dict(bystander.tapes)
+    asked = [b"store-z" in tapes.get((each, "received"), b"") for each in {each for each, _ in tapes}]
     assert 1 <= asked.count(True) < 4 + others
     # The rest are of nodes that examine it, before and after their restarts.
     assert asked.count(False) <= 2 * others

@@ -160,7 +160,9 @@ class FedReaderTest : public RelayTest {
     read.mutable_job()->set_time_left_us(ToMicros(time_left));
     const auto reading = Open(read);
     Poll();
-    return TimeToLeave();
+    const Duration waited = TimeToLeave();
+    EXPECT_EQ(Latest().transfer.node, "grandparent");
+    return waited;
   }
 };
 
@@ -170,7 +172,11 @@ TEST_F(FedReaderTest, WithAmpleTimeItLeavesASilentSourceOnlyOnceThatIsDead) {
   EXPECT_LT(waited, timing_.node_absent + timing_.node_heartbeat);
 }
 
-TEST_F(FedReaderTest, WithTheDefaultTimeoutItLeavesAsSoonAsACrowdDoes) { EXPECT_LT(SilenceBorne(5s), 650ms); }
+TEST_F(FedReaderTest, WithTheDefaultTimeoutItLeavesAsSoonAsACrowdDoes) {
+  const Duration waited = SilenceBorne(5s);
+  EXPECT_GT(waited, 450ms);
+  EXPECT_LT(waited, 650ms);
+}
 
 TEST_F(RelayTest, AHolderThatPausedForOnePieceIsStillAskedForTheNext) {
   for (const uint64_t n : {1, 2}) Plan(n, InPiecesFromHolder);
