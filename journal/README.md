@@ -197,9 +197,16 @@ If you read only three, read the first of each of the first three tables.
 ## After 0.6.0
 
 - [The calendar goes by a vote, and holds what it doubts](calendar-by-vote.md)
+- [Checking a full pool on many machines](checking-a-full-fleet.md)
 - [What the fixes after 0.6.0 cost the main job](cost-of-the-fixes.md)
+- [One policy for a failed fetch](failed-fetches.md)
+- [Half load at full size](half-load-at-full-size.md)
 - [One rule says which pool a caller means](one-rule-for-the-pool.md)
+- [Readers feed readers](readers-feed-readers.md)
 - [Reading evicts nothing](reading-evicts-nothing.md)
+- [Room for fan-out copies in a full pool](room-for-copies.md)
 - [One standing for a node](standing.md)
 - [The tests run what ships](tests-run-the-defaults.md)
+- [The small run](the-small-run.md)
 - [A rebuild that too few nodes have witnessed](unwitnessed-rebuilds.md)
+- [Writers share a prompt, and a missed publish goes among the restores](writers-share-a-prompt.md)

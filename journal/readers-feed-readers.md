@@ -36,6 +36,8 @@ parent differs (`choice_of_relays.h`). The trial had kept two tables, so a crowd
 - **A reader of under half a run** gets no copy, since a copy is of the whole piece.
 - **One server.** The last four readers' nodes are remembered, and not only the last, because a rush interleaves servers.
 
+[The runs at full size](half-load-at-full-size.md#what-the-small-run-had-hidden) then changed how a source is chosen, how long a line may be, and what counts as sudden.
+
 ## Measured
 
 Single runs on seven cores of a machine that others were using. "Later" includes the changes to relays' patience and to copies' room, but not those to writers.
@@ -51,7 +53,7 @@ Single runs on seven cores of a machine that others were using. "Later" includes
 
 One run each of `fast` and `small` was from 10% slower to 6% faster than 0.6.0, while plain streams beside them varied by 12%. That settles nothing.
 
-## Open: a line can stall
+## A line could stall
 
 In the run of 4.7, on cores that were 91% busy, seven restores timed out. Five had followed one another to one prompt, and never got its first chunk.
 A run with the changes to writers had 31 such timeouts, all of one prompt of 46 objects. One more run was spoiled by the machine's load.
@@ -61,4 +63,4 @@ No loop of copies is possible, and the cause was not found. There are two leads.
   wrongly thought whole breaks that, and so does one of over seven. It takes a prompt of over 32 objects, so it cannot explain the first run.
 - Other readers in the first run queued in their own clients for just 10 s, which is the head start of a fixed tree's fetch.
 
-A relay waits for as long as its source sends reminders, so nothing but the reader's deadline ends such a wait.
+A relay waits for as long as its source sends reminders, so nothing but the reader's deadline ended such a wait. [Both were changed later](bugs/relay-keeps-readers-waiting.md).

@@ -491,6 +491,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A bad drive dropped a copy whose twin was stuck](bad-drive-drops-needed-piece.md)
 - [The chart drained on after a taint was taken back, and never drained after one in a closed pool](chart-missed-changes-of-taint.md)
 - [A client remembered only 32 nodes that it could not reach](client-forgets-unreachable-nodes.md)
+- [A reader's copy can evict the head of the prompt that it is reading](copy-evicts-own-prompt.md)
 - [Wrong state from vLLM's build for CPUs could reach the pool](cpu-state-only-warned-of.md)
 - [A crowd's relays evicted saved objects](crowds-evict.md)
 - [`kvtarn depart --within 9m` gave up after a second](depart-gave-up-at-once.md)
@@ -527,16 +528,21 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A running node never learned of a quota](nodes-never-hear-of-quota.md)
 - [One wrong clock set the pool's time](one-clock-sets-calendar.md)
 - [An outage raised `Rejected`](outage-raises-rejected.md)
+- [One paused node timed out other servers' restores](paused-reader-times-out-others.md)
 - [A client's repeated pauses added up to congestion](pauses-add-up-to-congestion.md)
+- [A popular relay's copy lost its long life after a minute](popular-copy-loses-its-life.md)
 - [Idle clients' probes used up their token's budget on a node](probes-spend-tokens-budget.md)
 - [With a multimodal model, no server could load what a `kv_producer` saved](producer-shares-nothing.md)
 - [A quota charged one left-over piece as a whole object](quota-charges-fragments.md)
 - [Raising a greatest age brought back what had expired](raised-age-revives-expired.md)
 - [A read-only token could read and forge others' near copies](read-only-token-sees-near-copies.md)
 - [A Put replaced an object that clients could read](readable-object-replaced.md)
+- [One late transfer fails whole relay trees for 3 s](relay-bans-late-source.md)
+- [A busy relay kept all the readers below it waiting until their timeout](relay-keeps-readers-waiting.md)
 - [Removed ages of single namespaces filled the record](removed-ages-fill-record.md)
 - [Repair read from a slow node that it could do without](repair-stays-with-slow-source.md)
 - [An address that was written three times chose another pool](repeated-address-picks-pool.md)
+- [The report of a run on many machines divided by zero](report-divides-by-no-time.md)
 - [The chart's drain never began under two of the autoscalers that it named](scale-down-never-drained.md)
 - [`kvtarn.serve` answered "timeout" for ever to nine namespaces in turn](serve-never-warmed-nine.md)
 - [One small request with no token took gigabytes in `kvtarn.serve`](serve-took-all-memory.md)
@@ -548,12 +554,14 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Under systemd, no stop hook could read the token](stop-hooks-had-no-token.md)
 - [A key on stuck nodes existed for every writer, and no reader could get it](stuck-key-exists.md)
 - [Two stuck nodes passed each other's trials](stuck-pair-vouches-for-itself.md)
+- [Two tests failed now and then](tests-that-counted-on-luck.md)
 - [A trial waited behind its examiner's hung write](trial-waits-behind-hung-write.md)
 - [With `trust_engine`, a restart of LMCache gave old state the edited files' name](trusted-engine-outlives-edit.md)
 - [Two reports of loss that had no cause](unexplained-losses.md)
 - [Packed bytes that did not unpack kept their key](unpackable-object-stays.md)
 - [A member whose bar was never saved gave its earlier bytes](unsaved-bar-revives-member.md)
 - [While one unit's stop hook waited, systemd did not restart the machine's other servers](waiting-hook-blocked-restarts.md)
+- [Wanted publishes with a long timeout made restores time out](wanted-publish-starves-restores.md)
 - [vLLM died when the pool began to refuse its token](withdrawn-token-kills-vllm.md)
 - [A wrong lead was stored, and freed every aged object](wrong-lead-is-stored.md)
 - [A start under a wrong name, or with another node's folder, had the SSD erased](wrong-name-erases-ssd.md)

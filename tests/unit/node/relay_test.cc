@@ -172,6 +172,21 @@ TEST_F(FedReaderTest, WithAmpleTimeItLeavesASilentSourceOnlyOnceThatIsDead) {
   EXPECT_LT(waited, timing_.node_absent + timing_.node_heartbeat);
 }
 
+TEST_F(FedReaderTest, ItLeavesARelayThatKeepsItInLineForALease) {
+  Plan(1, [](wire::Plan& plan) { plan.mutable_relays(0)->set_own(true); });
+  const auto reading = Ask(1);
+  const Instant began = now_;
+  while (!Latest().cancelled && now_ < began + 2 * timing_.max_lease) {
+    Latest().progress.heard_at = now_;
+    Latest().progress.waiting = true;
+    Pass(100ms);
+  }
+  EXPECT_GE(now_ - began, timing_.max_lease);
+  ASSERT_TRUE(Latest().cancelled);
+  End(wire::CANCELLED);
+  EXPECT_EQ(Latest().transfer.node, "grandparent");
+}
+
 TEST_F(FedReaderTest, WithTheDefaultTimeoutItLeavesAsSoonAsACrowdDoes) {
   const Duration waited = SilenceBorne(5s);
   EXPECT_GT(waited, 450ms);
