@@ -8,12 +8,12 @@ The small run has neither the metadata servers' packets nor the most popular pro
 
 ## The answer
 
-**It now carries half load, but not within twice the limit.** Where its machines were sound, 0.1% of restores or fewer failed, against 3 to 5% for 0.6.0. The p99 is 2.9 times the limit, where 0.6.0's is the timeout.
+**It now carries half load, but not within twice the limit.** In three runs 0.01%, 0.11% and 0.32% of restores failed, against 3 to 5% for 0.6.0 on those machines. The p99 is 2.9 to 3.1 times the limit, where 0.6.0's is the timeout.
 Hits rose from 25-28% to 43%, which is 13 points under the ideal, so no run is valid. **The checker fails every run,** and with a lost rack 2% of restores fail. No byte was wrong.
 
 ## The table
 
-Each column is one run of [the steps](../bench/machines/README.md) `fill main`, on 3 machines for metadata and 35 racks. They are runs 3 and 4 below. Plain sockets were not run again; [before](where-the-time-goes.md), their p99 was 17 s.
+Each column is one run of [the steps](../bench/machines/README.md) `fill main`, on 3 machines for metadata and 35 racks. They are runs 4 and 3 below, which were the best of each. Plain sockets were not run again; [before](where-the-time-goes.md), their p99 was 17 s.
 
 ```sh
 --nodes=52 --link=0.005 --mtu=9000 --queue=200000 --scale=0.01 --timeout=40 --seconds=90 --memory=44000000 --buffers=64000000 --load=50%
@@ -70,11 +70,11 @@ The machines' hosts took up to 65% of their cores, a different one's each time. 
 | 6 | The same pool | `losses` | 2.1% | 1.5; 40 | Over 5 | 39% | 56 | 0 | 40% | 92 |
 | 7 | 0.6.0 | `main` | 4.8% | 3.1; 40 | Over 6 | 25% | 69 | 0 | 50% | 172 |
 | 8 | db0912dd, at 65% | `main` | 4.2% | 2.3; 40 | Over 4.8 | 36% | 66 | 6 | 64% | 213, and 36 replicas |
-NEW4ROW
+| 9 | 1d56ad20 | `main` | 0.32% | 1.1; 24 | 3.1 | 43% | 55 | 0 | 38% | 72 |
 
 Packets are into the metadata machines, for each node and second. They include replication, and about 3 that the recording clients' Removes cause, since each sends every node a map.
 
-- **The checker** objects to reads of saved keys that timed out or were unavailable, in calls of 5 s behind these links. In runs 3 to 7 no key was told "miss". Keys behind a gap give no reason, so a false miss could hide among them.
+- **The checker** objects to reads of saved keys that timed out or were unavailable, in calls of 5 s behind these links. In runs 3 to 7 and 9 no key was told "miss". Keys behind a gap give no reason, so a false miss could hide among them.
 - **With a lost rack** (run 6), nearly all the slowest restores were of popular prompts that were under way at a fault. Why they did not recover within 40 s was not found.
 - **At 65%** the slowest waited for metadata, whose machines received 48,000 packets a second each. So those broke first, or the rack that had lost two thirds of its cores; this run cannot tell which. Links were 72% busy.
 
@@ -134,7 +134,8 @@ At full size these frames remained, for each node and second: 12 heartbeats, 9 o
 `agents`, the publishes of `fast` and `small`, and 4660a828 were not run. Copies from before the measured time can take the bytes carried under 1.
 
 **The failures are a regression.** Of seven later runs of slice 4 on six cores, one that was not spoiled failed 132 restores, and another 6. Logs showed no cycle of fetches. In each run most stuck fetches led to one or two relays, which had kept them waiting for over 20 s.
-A relay is now left after 10 s of that. SMALLRUNS
+A relay is now left after 10 s of that. **That did not end them:** nine more runs of the full case failed 0, 0, 0, 0, 0, 1, 1, 26 and 60, with a p99 of 2.4 to 5.1 times the limit in the seven best. All but one were spoiled.
+In those that were logged, the longest waits were now in the lines of one or two holders, for up to 40 s. So the small run misses its bars, and whether leaving after 10 s gains anything is not shown. Run 9 has it, and was no better than runs 3 and 5.
 
 ## What stands in the way
 
