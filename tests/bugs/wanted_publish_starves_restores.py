@@ -1,7 +1,7 @@
 """Long publishes that a reader has missed go before the restores of a client with a far shorter timeout.
 
 Eight servers each publish 60 MiB over 80 Mbit/s. Their own restores have had 20 s. Passes if four other
-clients' restores of 10 MiB are whole in the default timeout. With `control`, the writers' restores had that too.
+clients' restores of 10 MiB are whole in the default timeout. With `control`, the writers' had that too.
 """
 
 import sys
