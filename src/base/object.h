@@ -73,6 +73,11 @@ struct Object {
   RunMembers members = {};  // Readers and relays are not given this.
 
   bool operator==(const Object&) const = default;
+  // A replica that release 0.6.0 has saved or copied has lost its wait, and is as good as any other.
+  bool IsSameAs(Object other) const {
+    other.waited_ms = waited_ms;
+    return *this == other;
+  }
   Birth birth() const { return {epoch, id}; }
 
   bool has_parity() const { return data_pieces > 1; }

@@ -43,6 +43,22 @@ TEST_F(RecoveryTest, RepairGoesOnWhileInventoriesKeepBringingReplicas) {
   EXPECT_EQ(Readable(1), (Names{"b", "c"}));
 }
 
+TEST_F(RecoveryTest, AReplicaThatHasLostItsWaitIsNoOtherObjectInARebuild) {
+  AddNodes({"a", "b"});
+  const auto set_wait = [&](const wire::Target& replica, uint32_t waited_ms) {
+    nodes_[replica.node()].published.at(replica.replica()).mutable_object()->set_waited_ms(waited_ms);
+  };
+  for (const wire::Target& replica : Put(1)) set_wait(replica, replica.node() == "a" ? 0 : 7);
+  for (const wire::Target& replica : Put(2)) set_wait(replica, replica.node() == "b" ? 0 : 7);
+  Rebuild();
+  Pass(timing_.grace + 1s);
+  for (const uint64_t key : {1, 2}) {
+    EXPECT_EQ(Readable(key), (Names{"a", "b"}));
+    EXPECT_EQ(Lookup(key).object().waited_ms(), 7);
+  }
+  EXPECT_TRUE(nodes_["a"].orders.empty() && nodes_["b"].orders.empty()) << "one was freed, and repaired";
+}
+
 TEST_F(RecoveryTest, ANodeThatDiesInEveryStartIsRepairedOnTimeEvenInAFullPool) {
   AddNodes({"a"});
   Put(2, 1);

@@ -186,7 +186,7 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
     removals_.DropAll(*record, Cause::kSuperseded);
     record.reset();
   }
-  const bool foreign = record && leadership_.index().WithList(record->object) != object &&
+  const bool foreign = record && !leadership_.index().WithList(record->object).IsSameAs(object) &&
                        !(object.has_parity() && KVTARN_MUTANT("pieces_of_two_puts"));
   const bool fits = record ? !foreign && (sessions_.MayAdd(*record, replica) || FillsGap(*record, replica))
                            : (record = MakeWayFor(object)).has_value();
@@ -199,9 +199,11 @@ void Inventories::Adopt(Slot slot, const wire::Inventory::Replica& offered) {
   KVTARN_REACHED("replica_adopted");
   ++leadership_.counters().replicas_adopted;
   record->replicas.push_back(replica);
-  if (record->replicas.size() > 1 && record->leased_until >= tombstone.leased_until) {
+  if (record->replicas.size() > 1 && record->leased_until >= tombstone.leased_until &&
+      record->object.waited_ms >= object.waited_ms) {
     leadership_.CommitLastReplica(*record);
   } else {
+    record->object.waited_ms = std::max(record->object.waited_ms, object.waited_ms);
     record->leased_until = std::max(record->leased_until, tombstone.leased_until);
     leadership_.Commit(SetRecord{*record});
   }
