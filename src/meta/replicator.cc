@@ -211,7 +211,11 @@ bool Replicator::TalkToEtcd(Instant now) {
       KVTARN_REACHED("requests_wait_for_a_starved_server");
     } else {
       clears_.Plan(next);
-      quota_changes_.Plan(next, calendar_.IsSure() ? std::optional(calendar_.At(now).date) : std::nullopt);
+      // A raise keeps expired what the listed age had expired. Only the nodes can show that this age is no
+      // longer in force, and that etcd has lost its raise.
+      const bool may_raise =
+          calendar_.IsSure() && (witnesses_.HasHalf() || KVTARN_MUTANT("raise_unwitnessed"));
+      quota_changes_.Plan(next, may_raise ? std::optional(calendar_.At(now).date) : std::nullopt);
       order_changes_.Plan(next);
     }
     releases_.Plan(next);

@@ -475,6 +475,28 @@ TEST_F(Restore, NoRemoveOrClearIsConfirmedWhileServersOfTheLostHistoryMayAnswer)
   EXPECT_TRUE(RunUntil([&] { return world().history.ages().confirmed(); }));
 }
 
+TEST_F(Restore, ALostRaiseThatIsRepeatedBeforeTheNodesReturnFreesNothing) {
+  BootForHolds({.replicas = 1, .ssd_bytes = 1 << 20});
+  world().SetMaxAge(leader(), 10s);
+  RunFor(1s);
+  const EtcdCluster::Backup before = world().etcd.BackUp();
+  world().SetMaxAge(leader(), 1h);
+  RunFor(3s);
+  const Item item = world().NewItem(kLimitedNamespace);
+  ASSERT_EQ(Put(item), PutResult::kStored);
+  RunFor(3s);
+  for (NodeHost& node : world().nodes) node.Terminate();
+  RunFor(3s);
+  PutBack(before, /*recover=*/true);
+  RunFor(15s);
+  world().SetMaxAge(leader(), 1h);
+  RunFor(6s);
+  world().Heal();
+  ASSERT_TRUE(AwaitReady() && world().ReleaseHold(record().hold()));
+  RunFor(15s);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
 TEST_F(Restore, ASlowWitnessOfAReleasedLossCausesNoSecondHold) {
   ReturnSlowlyAfterARelease(/*restored_again=*/false);
   EXPECT_FALSE(record().holding);
