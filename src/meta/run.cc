@@ -27,8 +27,8 @@ namespace {
 
 // etcd may be starting at the same time as this server.
 constexpr Duration kEtcdPatience = 15s;
-// A turn waits for its slowest lane. More have not been measured (journal/lanes.md).
-constexpr int kMostLanes = 4;
+// With four, two servers cannot carry the load of three (journal/failover-at-full-size.md).
+constexpr int kMostLanes = 8;
 
 // Once any member has shown that it holds a pool, --etcd is right, and a quorum is waited for however long it
 // takes. So it is while a member is there but silent. Returns the pool's record, or Cancelled if told to stop

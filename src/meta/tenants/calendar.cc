@@ -42,14 +42,14 @@ void Calendar::ReadClocks(Instant now, Date wall_clock, Duration suspended) {
 }
 
 void Calendar::Hear(const std::string& server, const wire::Dates& dates) {
-  clocks_.Hear({Raw(HashNamespace("server " + server)), dates.machine(), /*of_server=*/true,
+  clocks_.Hear({std::hash<std::string>()("server " + server), dates.machine(), /*of_server=*/true,
                 Date{dates.wall_clock()}});
   if (dates.calendar() > (from_peer_ ? from_peer_->calendar() : 0) && !KVTARN_MUTANT("calendar_not_shared"))
     from_peer_ = dates;
 }
 
 void Calendar::Hear(const wire::Heartbeat& heartbeat) {
-  clocks_.Hear({Raw(HashNamespace(heartbeat.name())), heartbeat.machine(), /*of_server=*/false,
+  clocks_.Hear({std::hash<std::string>()(heartbeat.name()), heartbeat.machine(), /*of_server=*/false,
                 Date{heartbeat.wall_clock()}});
 }
 

@@ -128,7 +128,7 @@ bool Copier::Step(Instant now, Copy& copy, bool routine_waits) {
       KVTARN_REACHED("tier_change_waits_for_heartbeat");
     } else if (now >= copy.next_report) {
       Report(copy.order, wire::CopyProgress::SEALED);
-      copy.next_report = now + timing_.resend;
+      copy.next_report = now + timing_.ResendAfter(++copy.seal_reports);
     }
     return true;
   }

@@ -52,6 +52,7 @@ class Copier {
     // By piece: of the sources and of what earlier passes have made.
     std::array<std::optional<Checksum>, kMaxPieces> sums = {};
     Instant next_report;
+    int seal_reports = 0;
     Duration spent = {};  // From the order until bytes last came.
   };
 

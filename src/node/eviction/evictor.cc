@@ -122,9 +122,9 @@ Instant Evictor::Poll(Instant now, const Shortfall& shortfall) {
 void Evictor::Tick(Instant now, const std::function<bool(DriveId)>& held_up) {
   silent_.clear();
   // A late answer more often means a leader that is behind than a lost proposal. If a thousand nodes then
-  // repeated theirs, and proposed others too, it would never catch up. So a node that can afford to, waits.
+  // repeated theirs, and proposed others too, it would never catch up. So each repeat to one leader comes
+  // later than the last, and a node that can afford to, waits from the start.
   const bool can_wait = !writers_wait_ && Age(now) >= timing_.unhurried_age;
-  const Duration patience = can_wait ? timing_.claim_term : timing_.resend;
   std::vector<const Replica*> staying;
   for (auto& [id, proposal] : proposals_) {
     Replica& replica = *table_.Find(id);
@@ -132,6 +132,7 @@ void Evictor::Tick(Instant now, const std::function<bool(DriveId)>& held_up) {
     held_up_ += waits - std::exchange(proposal.held_up, waits);
     if (BeingCopied(replica)) {  // That was the leader's answer.
       proposal.sent = now;
+      proposal.repeats = 0;
       if (waits) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
       continue;
     }
@@ -139,12 +140,15 @@ void Evictor::Tick(Instant now, const std::function<bool(DriveId)>& held_up) {
       expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
       continue;
     }
+    if (proposal.sent_in != sessions_.EpochOf(replica.object.key)) proposal.repeats = 0;
+    const Duration patience = can_wait ? timing_.claim_term : timing_.ResendAfter(proposal.repeats + 1);
     const bool due = now - proposal.sent >= patience;
     if (due) expected_bytes_ -= std::exchange(proposal.expected_bytes, 0);
     if (proposal.expected_bytes > 0 || !sessions_.IsOpen(replica.object.key)) continue;
     silent_.insert(sessions_.LeaderOf(replica.object.key));
     if (!due) continue;
     KVTARN_REACHED("eviction_repeated");
+    ++proposal.repeats;
     if (!Send(replica, proposal, now)) staying.push_back(&replica);
   }
   for (const Replica* replica : staying) Retract(*replica, now);
@@ -188,6 +192,7 @@ bool Evictor::Send(Replica& replica, Proposal& proposal, Instant now) {
       counterpart != nullptr ? wire::Eviction::NONE : wish_for_(replica, now);
   if (!wish) return false;
   proposal.sent = now;
+  proposal.sent_in = sessions_.EpochOf(replica.object.key);
   auto& eviction = sessions_.Tell(replica.object.key, &wire::Message::add_evictions);
   eviction.set_replica(Raw(replica.id));
   eviction.set_demotion(*wish);

@@ -77,6 +77,8 @@ class Evictor {
  private:
   struct Proposal {
     Instant sent;
+    Epoch sent_in{};
+    int repeats = 0;  // To that leader, with no answer.
     // Zero once it is overdue: then others are proposed in its place.
     uint64_t expected_bytes = 0;
     uint64_t demoting_bytes = 0;

@@ -194,6 +194,13 @@ TEST_F(NodeTest, ASilentLeaderIsPassedOverButNotEmptied) {
   for (uint64_t n = 1; n <= 4; ++n) EXPECT_TRUE(Holds(n));
 }
 
+TEST_F(NodeTest, ALeaderThatIsBehindIsAskedEverLessOften) {
+  FillNode();
+  auto write = Begin(5);
+  Pass(timing_.claim_term);
+  EXPECT_EQ(std::ranges::count(TakeProposals(), 1), 4);
+}
+
 TEST_F(NodeTest, SmallWritesDoNotOvertakeALargeOne) {
   FillNode();
   auto large = Begin(5, 2 * kQuarter);
