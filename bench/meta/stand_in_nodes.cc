@@ -81,7 +81,7 @@ class StandInNodes : public Actor {
       if (copy.repairs || !part_.unhurried()) {
         ReportSealed(now, copy);
       } else {
-        copy.node->sealed.emplace_back(copy.object, copy.replica);
+        copy.node->sealed.push_back(copy);
       }
     }
     while (!resends_.empty() && resends_.begin()->first <= now) {
@@ -130,6 +130,15 @@ class StandInNodes : public Actor {
     int64_t excess = 0;  // Bytes beyond its capacity, less those proposed to make room.
   };
 
+  struct Node;
+  struct Copy {
+    Node* node;
+    ObjectNumber object;
+    uint64_t replica;
+    bool repairs = false;
+    int reports = 0;
+  };
+
   struct Node {
     uint32_t number;
     std::string name;
@@ -141,7 +150,8 @@ class StandInNodes : public Actor {
     bool drained = false;     // Now, or earlier in the run.
     // These wait for its next heartbeat.
     std::vector<std::pair<ObjectNumber, uint64_t>> freed;
-    std::vector<std::pair<ObjectNumber, uint64_t>> sealed;
+    std::vector<Copy> sealed;
+    std::vector<std::pair<ObjectNumber, wire::Tier>> to_test;
     std::vector<ObjectNumber> to_promote;
   };
 
@@ -163,13 +173,6 @@ class StandInNodes : public Actor {
   struct Decline {
     Instant until;
     Millis looked_up_at = 0;
-  };
-
-  struct Copy {
-    Node* node;
-    ObjectNumber object;
-    uint64_t replica;
-    bool repairs = false;
   };
 
   bool running() const { return part_.controls.stage == Stage::kRunning; }
@@ -260,8 +263,10 @@ class StandInNodes : public Actor {
     const double earned =
         part_.options.drive_writes_per_day * kSsdBytes * ToSeconds(timing_.node_heartbeat) / ToSeconds(24h);
     node.writes_saved = std::min(node.writes_saved, kMostWritesSaved * BytesOf(0)) + earned;
-    for (const auto& [object, replica] : std::exchange(node.sealed, {}))
-      ReportSealed(now, {&node, object, replica});
+    for (const Copy& copy : std::exchange(node.sealed, {})) ReportSealed(now, copy);
+    for (const auto& [object, tier] : std::exchange(node.to_test, {})) {
+      if (running()) part_.gauges.Add(kLeasesTested, Propose(now, {&node, object, tier, Motive::kTestLease}));
+    }
     RequestPromotions(node);
     MakeRoom(now, node);
     if (heartbeat.draining()) Drain(now, node);
@@ -537,6 +542,10 @@ class StandInNodes : public Actor {
       const auto holder = FirstHolderOf(lease->object);
       if (!holder) continue;
       const Motive motive = lease->object % kTestsPerTiming == 0 ? Motive::kTimeLease : Motive::kTestLease;
+      if (motive == Motive::kTestLease && part_.unhurried()) {  // As its other proposals do.
+        holder->first->to_test.emplace_back(lease->object, holder->second);
+        continue;
+      }
       part_.gauges.Add(kLeasesTested, Propose(now, {holder->first, lease->object, holder->second, motive}));
     }
   }
@@ -596,8 +605,8 @@ class StandInNodes : public Actor {
     const Node& node = *proposal.node;
     if (!Runs(node.number)) return;
     proposal.since = std::min(proposal.since, now);
-    const bool can_wait =
-        proposal.motive == Motive::kMakeRoom && part_.unhurried();  // As node/eviction/evictor.cc.
+    const bool routine = proposal.motive == Motive::kMakeRoom || proposal.motive == Motive::kTestLease;
+    const bool can_wait = routine && part_.unhurried();  // As node/eviction/evictor.cc.
     const Duration patience = can_wait ? timing_.claim_term : timing_.resend;
     ResendAt(now + std::clamp(now - proposal.since, patience, 10 * timing_.resend), id, proposal);
     proposal.sent_in_epoch = EpochFor(proposal.object);
@@ -645,11 +654,12 @@ class StandInNodes : public Actor {
   }
 
   // Until the copy has had its verdict.
-  void ReportSealed(Instant now, const Copy& copy) {
+  void ReportSealed(Instant now, Copy copy) {
     const Replica* replica = ledger_[copy.object].Find(copy.replica);
     if (replica == nullptr || replica->state != State::kSealed || !Runs(copy.node->number)) return;
     Progress(copy, wire::CopyProgress::SEALED);
-    copies_.emplace(now + timing_.resend, copy);
+    ++copy.reports;
+    copies_.emplace(now + timing_.ResendAfter(copy.reports), copy);
   }
 
   void Progress(const Copy& copy, wire::CopyProgress::State state) {
