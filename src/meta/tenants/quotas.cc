@@ -267,11 +267,10 @@ bool Quotas::IsWithinShareOf(const Quota& quota, const std::string& node, double
   return static_cast<double>(held) * pool_bytes <= kMostUneven * static_cast<double>(whole) * node_bytes;
 }
 
-bool Quotas::HasRoomForCopy(Instant now, const Quota& quota, uint64_t bytes) const {
+bool Quotas::HasRoomForCopy(const Quota& quota, uint64_t bytes, bool may_evict) const {
   const uint64_t planned = quota.account[Charge::kPlannedCopy] + bytes;
   if (planned > ShareOf(quota.limit_bytes) / 2) return false;
-  return quota.EvictsForCopies(now) ||
-         planned <= ShareOf(std::max<int64_t>(RoomOf(quota, quota.account.taken_bytes()), 0));
+  return may_evict || planned <= ShareOf(std::max<int64_t>(RoomOf(quota, quota.account.taken_bytes()), 0));
 }
 
 Instant Quotas::Poll(Instant now, Outbox& outbox, Reviewer review, Usher call_up) {

@@ -131,7 +131,7 @@ class Quotas {
                        double pool_bytes) const;
   // Fan-out copies get half of a quota at most, as they get half of a node. One that may not make the quota
   // evict must also fit in the room that is left.
-  bool HasRoomForCopy(Instant now, const Quota& quota, uint64_t bytes) const;
+  bool HasRoomForCopy(const Quota& quota, uint64_t bytes, bool may_evict) const;
 
   enum class Review {
     kEvicted,

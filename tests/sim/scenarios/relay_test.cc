@@ -120,5 +120,34 @@ TEST_F(FeedingReaders, AReaderDoesWithoutTheEarlierOnesThatHaveJustDied) {
   EXPECT_TRUE(Reached("relay_lost_its_source"));
 }
 
+TEST_F(FeedingReaders, ARelayWhoseOwnLinkBringsNothingSendsItsReadersOn) {
+  Read(0);
+  for (const NodeHost& other : world().nodes) world().network.CutPayload(other, server(1));
+  client(1).Restore({item_}, 60s, [](auto) {});
+  RunFor(300ms);
+  const Instant began = client(2).Now();
+  EXPECT_EQ(world().Get(client(2), item_, 5s), StopReason::kNone);
+  EXPECT_LT(client(2).Now() - began, 2s);
+  EXPECT_TRUE(Reached("slow_relay_sent_its_reader_on"));
+}
+
+TEST_F(FeedingReaders, AFullQuotaEvictsNothingForCopiesThatNoCrowdNeeds) {
+  std::vector<Item> items;
+  while (items.size() < 6) {
+    ASSERT_EQ(Put(items.emplace_back(world().NewItem(kLimitedNamespace))), PutResult::kStored);
+  }
+  RunFor(1s);
+  world().SetQuota(leader(), 1 << 30);
+  RunFor(2s);
+  world().SetQuota(leader(), leader().Status().quotas(0).used_bytes() * 21 / 20);
+  RunFor(2s);
+  item_ = items.back();
+  for (size_t reader = 0; reader < kClients; ++reader) {
+    Read(reader);
+    RunFor(3s);
+  }
+  EXPECT_EQ(leader().Status().quotas(0).evictions(), 0);
+}
+
 }  // namespace
 }  // namespace kvtarn::sim

@@ -59,6 +59,17 @@ TEST_F(RecoveryTest, AReplicaThatHasLostItsWaitIsNoOtherObjectInARebuild) {
   EXPECT_TRUE(nodes_["a"].orders.empty() && nodes_["b"].orders.empty()) << "one was freed, and repaired";
 }
 
+TEST_F(RecoveryTest, NodesThatWereDrainedAndStoppedDelayNoRepair) {
+  AddNodes({"a", "b"});
+  Put(1);
+  AddNodes({"c", "d", "e", "f"});
+  for (const char* leaving : {"d", "e", "f"}) nodes_[leaving].draining = true;
+  Pass(1s);
+  for (const char* leaving : {"d", "e", "f"}) nodes_[leaving].silent = true;
+  Lose("a");
+  EXPECT_EQ(Readable(1), (Names{"b", "c"}));
+}
+
 TEST_F(RecoveryTest, ANodeThatDiesInEveryStartIsRepairedOnTimeEvenInAFullPool) {
   AddNodes({"a"});
   Put(2, 1);

@@ -27,8 +27,10 @@ class HandMover final : public Mover {
   }
   void Cancel(TransferId id) override { started[Raw(id)].cancelled = true; }
   TransferProgress ProgressOf(TransferId id) const override { return started[Raw(id)].progress; }
+  InboundLink inbound() const override { return link; }
 
   const Instant& now;
+  InboundLink link;
   std::vector<Started> started;
 };
 

@@ -151,15 +151,31 @@ TEST_F(RelayTest, ASilentSourceIsLeftLongBeforeItCountsAsDead) {
 // Returns how long a reader with so much time stays with a silent parent.
 class FedReaderTest : public RelayTest {
  protected:
-  Duration SilenceBorne(Duration time_left) {
+  std::unique_ptr<Source> AskWithin(Duration time_left) {
     Plan(1, [](wire::Plan& plan) { plan.mutable_relays(0)->set_own(true); });
     wire::Read read = ReadOf(1);
     read.set_relay(true);
     *read.mutable_plan() = plans_[1];
     read.set_length(kQuarter);
     read.mutable_job()->set_time_left_us(ToMicros(time_left));
-    const auto reading = Open(read);
+    auto reading = Open(read);
     Poll();
+    return reading;
+  }
+
+  // The node's link has a million bytes to fetch, and brings so many in each second.
+  void PassAtPace(Duration period, uint64_t bytes_per_s, bool source_reminds) {
+    mover_.link.backlog_bytes = 1'000'000;
+    for (const Instant end = now_ + period; now_ < end; Pass(50ms)) {
+      mover_.link.carried_bytes += bytes_per_s / 20;
+      Latest().progress.heard_at = now_;
+      Latest().progress.waiting = source_reminds;
+      if (!source_reminds) Latest().progress.awaited_since = kNever;
+    }
+  }
+
+  Duration SilenceBorne(Duration time_left) {
+    const auto reading = AskWithin(time_left);
     const Duration waited = TimeToLeave();
     EXPECT_EQ(Latest().transfer.node, "grandparent");
     return waited;
@@ -185,6 +201,23 @@ TEST_F(FedReaderTest, ItLeavesARelayThatKeepsItInLineForALease) {
   ASSERT_TRUE(Latest().cancelled);
   End(wire::CANCELLED);
   EXPECT_EQ(Latest().transfer.node, "grandparent");
+}
+
+TEST_F(FedReaderTest, ItSendsAReaderOnOnlyIfItsOwnLinkIsTooSlowForIt) {
+  const auto reading = AskWithin(5s);
+  PassAtPace(1500ms, 2'000'000, /*source_reminds=*/false);
+  EXPECT_TRUE(Pull(reading).awaits_source);
+  PassAtPace(1500ms, 100'000, /*source_reminds=*/false);
+  EXPECT_EQ(Pull(reading).status, wire::BUSY);
+}
+
+TEST_F(FedReaderTest, InItsSourcesLineItKeepsItsReadersAndLeavesOnlyToMeetTheirDeadline) {
+  const auto reading = AskWithin(5s);
+  PassAtPace(1900ms, 100'000, /*source_reminds=*/true);
+  EXPECT_TRUE(Pull(reading).awaits_source);
+  EXPECT_FALSE(Latest().cancelled);
+  PassAtPace(300ms, 100'000, /*source_reminds=*/true);
+  EXPECT_TRUE(Latest().cancelled);
 }
 
 TEST_F(FedReaderTest, WithTheDefaultTimeoutItLeavesAsSoonAsACrowdDoes) {

@@ -408,7 +408,7 @@ std::vector<NodeId> Fleet::Tick(Instant now, Duration unread) {
   capacity_bytes_ = 0;
   most_room_bytes_ = 0;
   for (const Node& node : nodes_) {
-    expected += node.presence != Node::Presence::kGone;
+    expected += node.present() || (node.presence != Node::Presence::kGone && !node.emptied);
     if (node.present()) most_room_bytes_ = std::max(most_room_bytes_, LargestThatFits(node.stats));
     const bool may_return = node.presence != Node::Presence::kGone && !node.draining && !node.retired;
     if (!node.takes_replicas() && may_return && !node.full()) awaited_room += node.capacity_bytes();

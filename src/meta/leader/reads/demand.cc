@@ -81,6 +81,8 @@ Demand::Need Demand::Follows(const SharedState& shared_state, const Node& holder
   if (takes > 2 * timing.node_heartbeat)
     recent_until = std::max(recent_until, now + std::min(kRecentPromptTimes * takes, timing.max_lease / 2));
   need.is_long = now < recent_until;
+  need.prompt_bytes = static_cast<uint64_t>(ToSeconds(takes) *
+                                            static_cast<double>(shared_state.fleet.usual_link_bytes_per_s()));
 
   // For less, a relay would cost a server more than the bytes do.
   if (!reader.node || bytes < BlockBytes() / 2) return need;

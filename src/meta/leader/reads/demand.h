@@ -23,10 +23,11 @@ struct Demand {
   };
   // The reasons for a copy.
   struct Need {
-    bool crowd = false;        // The readers are too many for the replicas.
-    bool again = false;        // The prompt is long, and somebody has lately read it.
-    bool same_server = false;  // Another reader on this one's server is still reading it.
-    bool is_long = false;      // Of the prompt.
+    bool crowd = false;         // The readers are too many for the replicas.
+    bool again = false;         // The prompt is long, and somebody has lately read it.
+    bool same_server = false;   // Another reader on this one's server is still reading it.
+    bool is_long = false;       // Of the prompt.
+    uint64_t prompt_bytes = 0;  // Roughly.
   };
 
   Need Count(SharedState& shared_state, const Sessions& sessions, const Record& record, const Reader& reader);

@@ -17,14 +17,15 @@ bool CanRelay(const Fleet& fleet, NodeId id) {
 }
 
 void BeginPlan(Leadership& leadership, const Object& object, const wire::Lookup& request,
-               const wire::LookupAnswer& answer, wire::Plan& plan) {
+               const wire::LookupAnswer& answer, bool needed, wire::Plan& plan) {
   const Timing& timing = leadership.timing();
   const Quota* quota = leadership.namespaces().QuotaOf(object.key.name_space);
   plan.Clear();
   *plan.mutable_object() = answer.object();
   plan.set_term_us(ToMicros(quota != nullptr ? timing.max_lease : timing.LongestPlan()));
   plan.set_tenant(request.tenant());
-  plan.set_charged(quota != nullptr && quota->EvictsForCopies(leadership.now()));
+  plan.set_charged(quota != nullptr && quota->EvictsForCopies(leadership.now()) &&
+                   (needed || KVTARN_MUTANT("convenient_copy_evicts")));
   plan.set_into_full_pool(CopiesMayEvict(leadership.shared_state()));
   for (const wire::Location& location : answer.locations()) {
     wire::Plan::Place& holder = *plan.add_holders();
@@ -57,7 +58,7 @@ bool Way::CanCopyTo(NodeId node) const {
 Relay Way::Add(NodeId node, Relay parent) const {
   const Quota* quota = leadership.namespaces().QuotaOf(object.key.name_space);
   if (quota != nullptr &&
-      !leadership.quotas().HasRoomForCopy(leadership.now(), *quota, ReplicaSpace(object.piece_bytes())))
+      !leadership.quotas().HasRoomForCopy(*quota, ReplicaSpace(object.piece_bytes()), plan.charged()))
     return parent;
   const ReplicaId copy = object.NewReplicaId(piece, leadership.shared_state().random.Next());
   tree.Add(node, copy, parent, fixed, leadership.now());

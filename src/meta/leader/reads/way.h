@@ -12,9 +12,10 @@ namespace kvtarn::meta {
 // Whether a node may pass bytes on at all.
 bool CanRelay(const Fleet& fleet, NodeId id);
 
-// Begins the plan for an answer that lists only the replicas.
+// Begins the plan for an answer that lists only the replicas. A quota evicts for its copies only if they are
+// `needed`: without them a link would be swamped, or would carry the same bytes twice.
 void BeginPlan(Leadership& leadership, const Object& object, const wire::Lookup& request,
-               const wire::LookupAnswer& answer, wire::Plan& plan);
+               const wire::LookupAnswer& answer, bool needed, wire::Plan& plan);
 
 // A reader takes no more of a run than it has asked for.
 uint32_t KeysWanted(const Object& object, const wire::Lookup& request);
