@@ -15,7 +15,7 @@ class Client:
 
     Any thread may call it, and so may a forked child. Calls release the GIL and end by their deadline; a
     call's own `timeout` replaces the client's. Trouble in the pool is a result. Only misuse (TypeError,
-    ValueError) and a refused token (Rejected) raise.
+    ValueError), a refused token (Rejected) and a lack of memory, threads or descriptors raise.
     """
 
     def __init__(
@@ -96,7 +96,7 @@ class Client:
         )
 
     def put(self, key: Key, data: Buffer, *, timeout: float | None = None) -> PutResult:
-        """Saves one object, of 1 byte to 256 MiB. Objects are immutable: the first put of a key wins."""
+        """Saves one object, of 1 byte to 256 MiB. A key's first put wins, while that can be read."""
         return self.publish([key], [data], timeout=timeout)[0]
 
     def get(self, key: Key, *, timeout: float | None = None) -> bytes | None:
@@ -180,11 +180,11 @@ class Client:
         return run(self._publish(keys, buffers, prefix, keep_for, layout, timeout))
 
     def remove(self, key: Key, *, timeout: float | None = None) -> bool:
-        """Whether the pool confirmed that the key is gone. A node that was absent may bring it back."""
+        """Whether the pool confirmed that the key is gone, also from nodes that are absent."""
         return run(self._remove(key, timeout))
 
     def clear(self, *, timeout: float | None = None) -> bool:
-        """Whether the pool confirmed that this client's whole namespace is gone, for good."""
+        """Whether the pool confirmed that this client's whole namespace is gone."""
         return run(self._clear(timeout))
 
     def start_get(

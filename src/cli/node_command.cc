@@ -130,7 +130,7 @@ void AddNodeCommand(Command& kvtarn) {
                "How much memory to donate; all of it is taken at once", 64 << 10);
   node.Add("--keep-memory", flags.options.keep_memory,
            "After SIGTERM, how long the memory's contents wait for the next start; 0 keeps none. If this is "
-           "set, repair waits as long, and otherwise 2m",
+           "set, repair waits as long, up to 10m, and otherwise 2m",
            0s);
   node.Add("--memory-dir", flags.options.memory_folder,
            "Where they wait: a folder on a tmpfs, for this node alone (default: one in /dev/shm)")
@@ -159,7 +159,7 @@ void AddNodeCommand(Command& kvtarn) {
   // not measured. Off, since only you know which machines fail together. Turn it on with five racks or more:
   // with fewer, a byte takes 1.33 to 2 bytes of room, not 1.25 (docs/pieces.md). See journal/pieces.md.
   node.Add("--rack", flags.options.rack, "A label: objects outlive the loss of all nodes that share one");
-  node.Add("--threads", flags.options.threads, "The most threads that move bytes; 0 is one a core", 0, 256);
+  node.Add("--threads", flags.options.threads, "Threads that move bytes; 0 is one a core, up to 16", 0, 256);
   AddServerFlags(node, flags.server);
   node.Run([&flags, &node] {
     if (node.Given("--keep-memory")) flags.options.back_within = flags.options.keep_memory;

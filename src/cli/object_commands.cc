@@ -96,8 +96,8 @@ ObjectFlags& RunWithClient(Command& command, absl::Status (*body)(Client&, const
 void AddObjectCommands(Command& kvtarn) {
   Command& put = kvtarn.Subcommand("put", "Store a file under a key");
   put.Footer(
-      "Prints stored or exists, and exits 0; or refused or unknown, and exits 3. A key's bytes never "
-      "change.");
+      "Prints stored or exists, and exits 0; or refused or unknown, and exits 3. To change a key's bytes, "
+      "remove it first.");
   ObjectFlags& put_flags = RunWithClient(put, Put);
   AddKey(put, put_flags.key);
   put.Add("FILE", put_flags.file, "1 byte to 256 MiB; - is standard input").Required();
@@ -114,7 +114,7 @@ void AddObjectCommands(Command& kvtarn) {
   get.Add("--output", get_flags.file, "Write to this file instead").Shown("FILE");
 
   Command& remove = kvtarn.Subcommand("remove", "Remove one key");
-  remove.Footer("A node that is absent meanwhile may bring the key back. Nothing undoes `kvtarn clear`.");
+  remove.Footer("The key stays removed, even if a node that holds it is absent meanwhile.");
   ObjectFlags& remove_flags = RunWithClient(remove, Remove);
   AddKey(remove, remove_flags.key);
 }
