@@ -209,4 +209,5 @@ If you read only three, read the first of each of the first three tables.
 - [The tests run what ships](tests-run-the-defaults.md)
 - [The small run](the-small-run.md)
 - [A rebuild that too few nodes have witnessed](unwitnessed-rebuilds.md)
+- [A verdict on each bug that the records of 0.6.0 admitted](verdicts-0.7.md)
 - [Writers share a prompt, and a missed publish goes among the restores](writers-share-a-prompt.md)
