@@ -10,7 +10,8 @@ import pytest
 from harness import PATIENCE_S, all_paused, all_stopped, wait_until
 from kvtarn.engines import _identity
 from kvtarn.engines._accounts import account_of
-from kvtarn.engines._cache import Breaker, Cache, Settings
+from kvtarn.engines._breaker import Breaker
+from kvtarn.engines._cache import Cache, Settings
 from kvtarn.engines._steps import Steps
 
 
@@ -25,17 +26,6 @@ def test_mistakes_in_the_settings_are_named():
         Settings.parse({"address": "127.0.0.1:1"})
     with pytest.raises(ValueError, match=r"unknown settings \['adress'\]"):
         Settings.parse({"adress": "127.0.0.1:1", "revision": "r"})
-
-
-def test_the_breaker_probes_once_a_second_until_it_hears_an_answer():
-    breaker = Breaker()
-    for answered in (False, False, True, False, False):
-        breaker.record(answered, now=0)
-        assert breaker.admits(now=0)
-    breaker.record(False, now=0)
-    assert [breaker.admits(now) for now in (0.9, 1.0, 1.1, 2.0)] == [False, True, False, True]
-    breaker.record(True, now=2)
-    assert breaker.admits(now=2) and breaker.admits(now=2)
 
 
 def test_a_key_that_exists_counts_as_saved(shared_pool, namespace):

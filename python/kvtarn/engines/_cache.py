@@ -2,9 +2,9 @@
 
 import collections
 import dataclasses
+import functools
 import logging
 import os
-import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Self
@@ -12,11 +12,13 @@ from typing import Any, Self
 from kvtarn import MAX_KEYS_PER_CALL, Buffer, Call, Client, Completions, Key, Layout, ReadResult, Rejected
 from kvtarn._keys import check_tenant
 from kvtarn.engines import _weights
+from kvtarn.engines._breaker import Breaker, Read
 from kvtarn.engines._metrics import Tally
 
 log = logging.getLogger("kvtarn")
 
 _SUCCESSES = ("found", "stored", "exists")
+_SILENCES = ("timeout", "unavailable")
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -55,41 +57,6 @@ class Settings:
         if missing := [f.name for f in fields if f.default is dataclasses.MISSING and not given.get(f.name)]:
             raise ValueError(f"kvtarn: the settings {missing} are required; see docs/engines.md")
         return cls(**given)
-
-
-class Breaker:
-    """Spares requests the wait for a pool that is not answering.
-
-    After a few silent reads in a row it admits one a second, until one is answered. Saves have no say, since
-    a pool that refuses them may still serve every read, and no request waits for one.
-    """
-
-    SILENCES = 3
-    PROBE_INTERVAL_S = 1.0
-
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._silences = 0
-        self._next_probe = 0.0
-
-    def admits(self, now: float) -> bool:
-        with self._lock:
-            if self._silences < self.SILENCES:
-                return True
-            if now < self._next_probe:
-                return False
-            self._next_probe = now + self.PROBE_INTERVAL_S
-            return True
-
-    def record(self, answered: bool, now: float) -> None:
-        with self._lock:
-            if answered and self._silences >= self.SILENCES:
-                log.warning("kvtarn: the pool is answering again")
-            self._silences = 0 if answered else self._silences + 1
-            if self._silences == self.SILENCES:
-                log.warning("kvtarn: the pool is not answering; recomputing until it does")
-            if self._silences >= self.SILENCES:
-                self._next_probe = now + self.PROBE_INTERVAL_S
 
 
 @dataclasses.dataclass(eq=False)
@@ -177,16 +144,16 @@ class Cache:
         )
         self._lookup_timeout, self._packs = settings.lookup_timeout, settings.packing
         self._completions = completions
-        self._breaker = Breaker()
+        self._breaker = Breaker(functools.partial(_is_answered, self._client, settings.lookup_timeout))
         self._complaints: set[type] = set()
         self.namespace = namespace
 
     def lookup(self, keys: Sequence[Key]) -> Transfer:
-        return self._start(self._client.start_lookup, [keys], timeout=self._lookup_timeout)
+        return self._start(self._client.start_lookup, [keys], "lookup", timeout=self._lookup_timeout)
 
     def load(self, keys: Sequence[Key], buffers: Sequence[Buffer], **options: Any) -> Transfer:
         """The options are those of the client's restore()."""
-        return self._start(self._client.start_restore, [keys, buffers], **options)
+        return self._start(self._client.start_restore, [keys, buffers], "load", **options)
 
     def save(
         self,
@@ -200,7 +167,7 @@ class Cache:
         return self._start(
             self._client.start_publish,
             [keys, buffers],
-            guarded=False,
+            None,
             prefix=prefix[-MAX_KEYS_PER_CALL:],
             layout=layout if self._packs else None,
         )
@@ -226,25 +193,27 @@ class Cache:
         )
 
     def close(self) -> None:
+        self._breaker.close()
         self._client.close()
 
     def _start(
         self,
         start: Callable[..., Call[Any]],
         columns: list[Sequence[Any]],
-        guarded: bool = True,
+        read: Read | None,
         **options: Any,
     ) -> Transfer:
         size = len(columns[0])
         if (
             size > 0
             and not _weights.have_changed()
-            and (not guarded or self._breaker.admits(time.monotonic()))
+            and (not read or self._breaker.admits(read, columns[0][0]))
         ):
             try:
                 # Keys beyond what one call takes are misses.
                 batch = (column[:MAX_KEYS_PER_CALL] for column in columns)
-                return Transfer(start(*batch, completions=self._completions, **options), size, self._judge)
+                call = start(*batch, completions=self._completions, **options)
+                return Transfer(call, size, functools.partial(self._judge, read))
             except (ValueError, OSError) as error:  # An object too large, or a token that may only read.
                 self._complain(error)
         return self._misses(size)
@@ -253,21 +222,31 @@ class Cache:
         # A call for no keys ends at once, and reaches the engine by the usual route.
         return Transfer(self._client.start_lookup([], completions=self._completions), size, lambda _: [])
 
-    def _judge(self, transfer: Transfer) -> list[str]:
+    def _judge(self, read: Read | None, transfer: Transfer) -> list[str]:
         try:
             result = transfer.call.result()
         except Rejected as error:
             self._complain(error)
             return []
-        if not isinstance(result, ReadResult):
+        if read is None:
             return [put.value for put in result]
         transfer._read = result
-        answered = any(result.found) or result.stopped_by not in ("timeout", "unavailable")
+        answered = any(result.found) or result.stopped_by not in _SILENCES
         if not transfer.cancelled:
-            self._breaker.record(answered, time.monotonic())
+            self._breaker.record(read, answered=answered)
         return ["found" if found else result.stopped_by or "miss" for found in result.found]
 
     def _complain(self, error: Exception) -> None:
         if type(error) not in self._complaints:
             self._complaints.add(type(error))
             log.error("kvtarn: %s. Such calls count as misses, and are not logged again.", error)
+
+
+def _is_answered(client: Client, lookup_timeout: float, read: Read, key: Key) -> bool:
+    try:
+        probed = client.probe([key], timeout=lookup_timeout)
+        if read == "load" and probed.count:
+            return client.get(key) is not None
+        return probed.stopped_by not in _SILENCES
+    except (ValueError, OSError):  # The client is closed, or its token refused. No request waits for that.
+        return True
