@@ -76,7 +76,7 @@ def vouch_for(given: dict, model: Path) -> None:
     given["adapter_params"]["trust_engine"] = True
     with contextlib.closing((adapter := Adapter(given)).l2), mock.patch.object(log, "error") as error:
         assert adapter.lookup([ObjectKey(chunk_hash=bytes(32), model_name=str(model), kv_rank=0)]) == [False]
-    given["adapter_params"]["trust_engine"] = re.findall(r'add "(\w+)"', str(error.call_args.args[1]))
+    given["adapter_params"]["trust_engine"] = re.findall(r'add "(\S+)"', str(error.call_args.args[1]))
 
 
 def objects(count: int, size: int = SIZE):

@@ -29,12 +29,14 @@ LMCACHES_OWN = "lmcache.integration.vllm.lmcache_mp_connector"
 
 
 class LMCacheServer(contextlib.AbstractContextManager):
-    def __init__(self, log, adapter: dict, *flags: str, port: str | None = None) -> None:
+    def __init__(self, log, adapter: dict | list[str], *flags: str, port: str | None = None) -> None:
+        """In place of the adapter's settings, a whole command may be given."""
         self.log, self.port, http = log, port or free_address().split(":")[1], free_address().split(":")[1]
         self.url = f"http://127.0.0.1:{http}"
-        command = ["lmcache", "server", "--host=127.0.0.1", f"--port={self.port}", f"--http-port={http}"]
-        command += ["--http-host=127.0.0.1", "--l1-size-gb=0.25", "--eviction-policy=LRU"]
-        command += ["--supported-transfer-mode=auto", f"--l2-adapter={json.dumps(adapter)}", *flags]
+        command = ["lmcache", "server", "--l1-size-gb=0.25", "--eviction-policy=LRU"]
+        command += ["--supported-transfer-mode=auto", f"--l2-adapter={json.dumps(adapter)}"]
+        command = [*(adapter if isinstance(adapter, list) else command), "--host=127.0.0.1"]
+        command += [f"--port={self.port}", "--http-host=127.0.0.1", f"--http-port={http}", *flags]
         with log.open("w") as output:
             self.process = subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
 
@@ -625,3 +627,19 @@ def test_an_engine_goes_on_when_its_lmcache_server_is_killed_and_started_again(t
                     return again.cached_tokens == 2 * CHUNK
 
                 wait_until(restores, "it uses the pool again", timeout=300)
+
+
+def test_two_requests_that_draw_the_same_id_are_answered_from_their_own_state(tmp_path, shared_pool):
+    model = tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    first, second = new_prompt(600, "first"), new_prompt(600, "second")
+    with LMCacheServer(tmp_path / "cache.log", kvtarn_adapter(shared_pool, timeout=60)) as cache:
+        wait_until(lambda: cache.metrics() is not None, "LMCache is up", timeout=600)
+        settings = cache.connector() | {"kv_connector_module_path": "sessions_never_end"}
+        settings["kv_connector_extra_config"]["lmcache.mp.heartbeat_interval"] = 120
+        variables = AS_ON_A_GPU | plug_in("ids_collide", tmp_path)
+        with running(Server(model, tmp_path / "log", settings, "--dtype=float32", **variables)) as (server,):
+            computed = server.ask(first, request_id="the same", cache_salt="another user")
+            server.ask(second, request_id="the same")
+            assert agree(server.ask(first, request_id="another"), computed)
+            server.forget()
+            assert server.ask(second, request_id="a third").cached_tokens == 2 * CHUNK

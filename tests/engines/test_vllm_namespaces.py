@@ -1,5 +1,6 @@
 """What separates vLLM's servers, and an answer from the pool. `./dev test` runs this file."""
 
+import importlib
 import shutil
 from collections.abc import Callable
 from pathlib import Path
@@ -8,6 +9,7 @@ from typing import Any
 import pytest
 import tiny_models
 import torch
+import vllm
 from edits import add_yarn, edit, edit_later, new_llama, swap_two_words
 from harness import Pool
 from kvtarn.engines._parts import Group, Keeps, Layout
@@ -115,6 +117,12 @@ def test_a_model_that_the_cpus_rope_kernel_gets_wrong_is_refused_with_it(tmp_pat
         check_model(configured(model, enable_prefix_caching=True), [])
     plain = {"custom_ops": ["none"]}
     check_model(configured(model, enable_prefix_caching=True, compilation_config=plain), [])
+
+
+@pytest.mark.skipif(vllm.__version__.startswith("0.32."), reason="LMCache runs in this version")
+def test_the_guard_refuses_a_vllm_in_which_lmcache_cannot_start() -> None:
+    with pytest.raises(ValueError, match="kvtarn.*Install vLLM 0.32.0"):
+        importlib.import_module("kvtarn.engines.lmcache_vllm")
 
 
 def test_a_server_restores_a_prompt_until_its_model_is_edited(tmp_path: Path, shared_pool: Pool) -> None:

@@ -1,6 +1,7 @@
 """What the engine adapters share, which needs no engine."""
 
 import dataclasses
+import os
 import subprocess
 import sys
 from types import SimpleNamespace
@@ -12,6 +13,7 @@ from kvtarn.engines import _identity
 from kvtarn.engines._accounts import account_of
 from kvtarn.engines._breaker import Breaker
 from kvtarn.engines._cache import Cache, Settings
+from kvtarn.engines._metrics import Tally
 from kvtarn.engines._steps import Steps
 
 
@@ -96,6 +98,22 @@ def test_a_setting_that_cannot_be_compared_separates_servers(caplog):
     section = Section(novelty=lambda: None)
     assert name_of(section) != name_of(section)
     assert "section.novelty cannot be compared" in caplog.text
+
+
+def test_a_server_that_can_share_with_no_other_stays_out_of_the_pool_and_counts_that(shared_pool):
+    cache = cache_of(shared_pool, name_of(Section(novelty=lambda: None)))
+    for transfer in (cache.save(["a"], [b"A"]), cache.lookup(["a"]), cache.load(["a"], [bytearray(1)])):
+        assert transfer.outcomes() == ["unshared"]
+    assert cache_of(shared_pool, name_of(Section(novelty="unique:"))).lookup(["a"]).outcomes() == ["miss"]
+
+
+def test_packing_is_counted(shared_pool, namespace):
+    cache, tally = cache_of(shared_pool, namespace), Tally()
+    layout = kvtarn.Layout("bfloat16", planes=4, block_tokens=256, row=64)
+    for key, state in (("even", bytes(layout.block_bytes)), ("noise", os.urandom(layout.block_bytes))):
+        assert cache.save([key], [state], layout=layout).result() == [True]
+        cache.count_packing(tally)
+    assert tally.take() == {f"packing_bytes:{how}": [layout.block_bytes] for how in ("packed", "overflowed")}
 
 
 def test_a_namespace_begins_with_its_tenant():

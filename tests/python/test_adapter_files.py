@@ -33,10 +33,10 @@ def test_a_file_counts_by_its_contents(tmp_path: Path, name: str) -> None:
     assert files_of(tmp_path / "model") not in (first, absent)
 
 
-def test_weights_and_what_reaches_no_model_do_not_count(tmp_path: Path) -> None:
+def test_what_reaches_no_model_does_not_count(tmp_path: Path) -> None:
     before = files_of(write(tmp_path / "config.json", "{}").parent)
     for name in (
-        "model.safetensors",
+        "checkpoint-500/optimizer.pt",
         "README.md",
         "LICENSE",
         ".cache/etag",
@@ -47,6 +47,16 @@ def test_weights_and_what_reaches_no_model_do_not_count(tmp_path: Path) -> None:
     (tmp_path / "broken").symlink_to("nowhere")
     os.mkfifo(tmp_path / "pipe")
     assert files_of(tmp_path) == before
+
+
+def test_a_fine_tuning_of_a_tenth_of_the_weights_separates_models_but_not_tokenizers(tmp_path: Path) -> None:
+    def files(role: str) -> dict[str, str]:
+        return _files.of_models({role: _files.Source(str(tmp_path))})[role]
+
+    weights = write(tmp_path / "model.safetensors", "1" * 5_000_000)
+    model, tokenizer = files("model"), files("tokenizer")
+    write(weights, ("1" * 450_000 + "2" * 50_000) * 10)
+    assert files("model") != model and files("tokenizer") == tokenizer
 
 
 def download(cache: Path, commit: str, name: str, text: str) -> Path:
@@ -62,6 +72,27 @@ def test_a_snapshot_counts_by_its_commit_and_its_edits_and_not_by_what_was_downl
     assert files_of(download(tmp_path, "b" * 40, "config.json", "{}")) != before
     write(snapshot / "config.json", '{"edited": "through its link"}')
     assert files_of(snapshot) != before
+
+
+def test_a_file_from_xet_counts_by_its_commit_too(tmp_path: Path) -> None:
+    """Its blob is a link into a store that names files by another hash."""
+    cache, began = tmp_path / "models--org--model", moment(tmp_path)
+    before = files_of(snapshot := download(cache, "a" * 40, "config.json", "{}"))
+    blob = cache / "blobs" / hashlib.sha256(b"[]").hexdigest()
+    blob.symlink_to(write(tmp_path / "blobs/ee" / ("e" * 64), "[]"))
+    (snapshot / "tokenizer.json").symlink_to(blob)
+    assert files_of(snapshot) == before and facts_since(snapshot, began) == facts_since(snapshot, began)
+    write(snapshot / "tokenizer.json", '["edited"]')
+    assert files_of(snapshot) != before
+
+
+def test_a_branch_may_not_go_back_to_an_older_snapshot_as_a_server_starts(tmp_path: Path) -> None:
+    older = download(tmp_path, "a" * 40, "config.json", "{}")
+    download(tmp_path, "b" * 40, "config.json", "{ }")
+    branch, began = write(tmp_path / "refs/main", "b" * 40), moment(tmp_path)
+    before = facts_since(older, began)
+    write(branch, "a" * 40)
+    assert facts_since(older, began) != before == facts_since(older, moment(tmp_path))
 
 
 def test_a_setting_that_names_a_file_has_its_contents(tmp_path: Path) -> None:

@@ -10,7 +10,7 @@ import collections
 import logging
 import threading
 from collections.abc import Callable
-from typing import Literal
+from typing import Literal, get_args
 
 from kvtarn import Key
 
@@ -68,7 +68,7 @@ class Breaker:
                 self._is_retrying = self._is_tripped()
                 if not self._is_retrying:
                     return
-                reads = [(read, self._newest[read]) for read in ("lookup", "load") if self._silences[read]]
+                reads = [(read, self._newest[read]) for read in get_args(Read) if self._silences[read]]
             for read, key in reads:
                 if not self._is_answered(read, key):
                     break

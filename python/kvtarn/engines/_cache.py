@@ -17,6 +17,9 @@ from kvtarn.engines._metrics import Tally
 
 log = logging.getLogger("kvtarn")
 
+# The outcome of a call that must not reach the pool, and the mark of a namespace that must not be used.
+UNSHARED = "unshared"
+
 _SUCCESSES = ("found", "stored", "exists")
 _SILENCES = ("timeout", "unavailable")
 
@@ -121,7 +124,7 @@ def leading(succeeded: Sequence[bool]) -> int:
 class Cache:
     """One namespace of a pool. Thread-safe. Only the constructor raises.
 
-    Every call is a miss once the process's weights have changed.
+    Every call is a miss once the process's weights have changed, or if the namespace is not to be shared.
     """
 
     def __init__(
@@ -145,7 +148,9 @@ class Cache:
         self._lookup_timeout, self._packs = settings.lookup_timeout, settings.packing
         self._completions = completions
         self._breaker = Breaker(functools.partial(_is_answered, self._client, settings.lookup_timeout))
-        self._complaints: set[type] = set()
+        self._complaints: set[object] = set()
+        self._packing: collections.Counter[str] = collections.Counter()
+        self._is_shared = not namespace.rpartition("/")[2].startswith(UNSHARED)
         self.namespace = namespace
 
     def lookup(self, keys: Sequence[Key]) -> Transfer:
@@ -181,8 +186,16 @@ class Cache:
 
     def refuse(self, size: int, reason: Exception) -> Transfer:
         """Stands for a call with so many keys, which must not reach the pool."""
-        self._complain(reason)
-        return self._misses(size)
+        self._complain(reason, about=str(reason))
+        return self._misses(size, UNSHARED)
+
+    def count_packing(self, tally: Tally) -> None:
+        """Since the last call. For one thread."""
+        counters = self._client.counters()
+        for outcome in ("packed", "overflowed"):
+            if new := counters[f"bytes_{outcome}"] - self._packing[outcome]:
+                self._packing[outcome] += new
+                tally.add("packing_bytes", outcome, new)
 
     def decline_to_clear(self) -> None:
         """Engines ask to clear their store when they sleep, pause or change role. This one is the fleet's."""
@@ -204,11 +217,9 @@ class Cache:
         **options: Any,
     ) -> Transfer:
         size = len(columns[0])
-        if (
-            size > 0
-            and not _weights.have_changed()
-            and (not read or self._breaker.admits(read, columns[0][0]))
-        ):
+        if _weights.have_changed() or not self._is_shared:
+            return self._misses(size, UNSHARED)
+        if size > 0 and (not read or self._breaker.admits(read, columns[0][0])):
             try:
                 # Keys beyond what one call takes are misses.
                 batch = (column[:MAX_KEYS_PER_CALL] for column in columns)
@@ -216,11 +227,12 @@ class Cache:
                 return Transfer(call, size, functools.partial(self._judge, read))
             except (ValueError, OSError) as error:  # An object too large, or a token that may only read.
                 self._complain(error)
-        return self._misses(size)
+        return self._misses(size, "unavailable")
 
-    def _misses(self, size: int) -> Transfer:
+    def _misses(self, size: int, outcome: str) -> Transfer:
         # A call for no keys ends at once, and reaches the engine by the usual route.
-        return Transfer(self._client.start_lookup([], completions=self._completions), size, lambda _: [])
+        call = self._client.start_lookup([], completions=self._completions)
+        return Transfer(call, size, lambda _: [outcome] * size)
 
     def _judge(self, read: Read | None, transfer: Transfer) -> list[str]:
         try:
@@ -236,9 +248,9 @@ class Cache:
             self._breaker.record(read, answered=answered)
         return ["found" if found else result.stopped_by or "miss" for found in result.found]
 
-    def _complain(self, error: Exception) -> None:
-        if type(error) not in self._complaints:
-            self._complaints.add(type(error))
+    def _complain(self, error: Exception, about: str = "") -> None:
+        if (kind := (type(error), about)) not in self._complaints:
+            self._complaints.add(kind)
             log.error("kvtarn: %s. Such calls count as misses, and are not logged again.", error)
 
 

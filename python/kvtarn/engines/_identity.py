@@ -25,7 +25,7 @@ from typing import Any
 
 from kvtarn._keys import readable
 from kvtarn.engines import _files
-from kvtarn.engines._cache import Settings, log
+from kvtarn.engines._cache import UNSHARED, Settings, log
 
 Facts = dict[str, str]
 
@@ -33,7 +33,10 @@ _LOGGED = re.compile(r"kvtarn: the (?:namespace|seal) (\S+) stands for (\{.*\})"
 _SECRET = re.compile(r"(key|token|secret|password|credentials?)$", re.IGNORECASE)
 # Behind LMCache, this parts a model's name from the seal of the engine that runs it.
 SEAL_MARK = "##kvtarn-"
-NO_SEAL = "unshared"
+NO_SEAL = UNSHARED
+# Facts that no other server can have. A string's text begins with a quote, and merged() joins with a bar.
+_CHANGED, _UNIQUE = "changed:", "unique:"
+_IN_DOUBT = re.compile(rf"(^|\| )({_CHANGED}|{_UNIQUE})")
 _LONGEST_SHOWN = 120
 _DEEPEST = 12
 
@@ -56,12 +59,7 @@ def facts_of(
         if aliases and isinstance(value, str):
             value = aliases.get(value, value)
         if isinstance(value, str) and _files.CHANGED in value:
-            log.error(
-                "kvtarn: %s changed while this server was starting, so it shares nothing until it restarts. "
-                "See docs/engines.md",
-                name,
-            )
-            yield name, f"changed:{uuid.uuid4().hex}"
+            yield name, _CHANGED + uuid.uuid4().hex
         elif (text := _as_text(value)) is not None:
             hidden = len(text) > _LONGEST_SHOWN or _SECRET.search(name)
             yield name, f"sha256:{_digest(text)}" if hidden else text
@@ -72,8 +70,7 @@ def facts_of(
             for part, inner in parts.items():
                 yield from walk(f"{name}.{part}", inner, depth + 1)
         else:
-            log.warning("kvtarn: %s cannot be compared between servers, so this one shares nothing", name)
-            yield name, f"unique:{uuid.uuid4().hex}"
+            yield name, _UNIQUE + uuid.uuid4().hex
 
     return {name: text for top, value in settings.items() for name, text in walk(top, value, 0)}
 
@@ -109,7 +106,7 @@ def environment(*prefixes: str) -> dict[str, str]:
 def namespace(settings: Settings, engine: str, model: str, facts: Facts) -> str:
     """Reads like "chat/Llama-3.1-8B/vllm/3f9c...". Only the tenant's part stays the same through upgrades."""
     text = json.dumps(facts | {"model": model, "revision": str(settings.revision)}, sort_keys=True)
-    name = "/".join([settings.tenant, readable(model), engine, _digest(text)])
+    name = "/".join([settings.tenant, readable(model), engine, _mark(facts) + _digest(text)])
     # A warning, because engines show nothing less from a logger that is not their own.
     log.warning("kvtarn: the namespace %s stands for %s", name, text)
     return name
@@ -118,9 +115,20 @@ def namespace(settings: Settings, engine: str, model: str, facts: Facts) -> str:
 def seal(engine: str, model: str, facts: Facts) -> str:
     """Stands for an engine's facts in the keys of a cache that lies between it and the pool."""
     text = json.dumps(facts, sort_keys=True)
-    name = "/".join(["lmcache", readable(model), engine, _digest(text)])
-    log.warning("kvtarn: the seal %s stands for %s", name, text)
-    return _digest(text)
+    digest = _mark(facts) + _digest(text)
+    log.warning(
+        "kvtarn: the seal %s stands for %s", "/".join(["lmcache", readable(model), engine, digest]), text
+    )
+    return digest
+
+
+def _mark(facts: Facts) -> str:
+    """What keeps a server out of the pool, if no other could ever read its state. It logs why."""
+    doubts = {name: found[2] for name, text in facts.items() if (found := _IN_DOUBT.search(text))}
+    for name, doubt in doubts.items():
+        why = "changed while this server was starting" if doubt == _CHANGED else "cannot be compared"
+        log.error("kvtarn: %s %s, so it shares nothing until it restarts. See docs/engines.md", name, why)
+    return f"{UNSHARED}-" if doubts else ""
 
 
 def logged_facts(log_text: str) -> Facts:

@@ -11,6 +11,7 @@ COUNTERS = {
     "loads": ("outcome", "Loads from the kvtarn pool, by how they ended."),
     "saved_objects": ("outcome", "Objects offered to the kvtarn pool, by what became of them."),
     "bytes": ("direction", "Bytes loaded from the kvtarn pool, and stored in it."),
+    "packing_bytes": ("outcome", "Raw bytes sent to the kvtarn pool with a layout, by whether they packed."),
 }
 WAITS = ("call", "Seconds spent waiting for a lookup, load or save in the kvtarn pool.")
 _BUCKETS = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10]

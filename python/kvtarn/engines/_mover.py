@@ -391,6 +391,7 @@ class Saver(_Thread[Save, Save]):
             self._calls.remove(call)
             self._ring.free += slots
             transfer.count_saves(self._tally, sizes)
+            self._cache.count_packing(self._tally)
             save.calls -= 1
             self._end_if_stored(save)
 

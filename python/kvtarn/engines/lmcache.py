@@ -11,17 +11,14 @@ import hashlib
 import importlib.metadata
 import itertools
 import json
-import math
 import platform
 import re
 import threading
 import time
 from collections.abc import Callable, Sequence
 from fnmatch import fnmatchcase
-from pathlib import Path
 from typing import Any
 
-import huggingface_hub
 import torch
 from lmcache.v1.distributed.l2_adapters.config import L2AdapterConfigBase
 from lmcache.v1.distributed.l2_adapters.native_connector_l2_adapter import NativeConnectorL2Adapter
@@ -33,6 +30,8 @@ from kvtarn import Call, Completions, Layout, group_keys
 from kvtarn.engines import _files, _identity, _rope
 from kvtarn.engines._cache import Cache, Settings, Transfer
 from kvtarn.engines._callers import held_by_callers
+from kvtarn.engines._lmcache_hashes import hash_every_call
+from kvtarn.engines._lmcache_trust import ENTRY, Trust
 from kvtarn.engines._metrics import Exported
 from kvtarn.engines._packing import commonest, layout_of
 
@@ -95,10 +94,6 @@ _NOT_CAUSAL = (
 )
 # Fewer bytes of hash than this can be made to collide, as can the eight of `--hash-algorithm builtin`.
 _SHORTEST_HASH_BYTES = 16
-_CHANGED = "changed"
-_WEAK_HASH = RuntimeError(
-    "a collision of LMCache's hashes would be a wrong answer; use --hash-algorithm blake3"
-)
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -111,8 +106,8 @@ class LMCacheSettings(Settings):
     # lets an engine with no guard, such as SGLang, use the pool; the gain was not measured. Off, since other
     # servers answer wrongly if that word is untrue. Turn it on only for such an engine, whose weights never
     # change while it runs. See journal/bugs/lmcache-believes-engine.md.
-    # Nothing here can tell which files such an engine has read. So that word is a list of their digests, one
-    # for each model, and any other files share nothing. True vouches for none, and has the digests logged.
+    # Nothing here can tell which files such an engine has read. So that word is a list with an entry for each
+    # model: see _lmcache_trust.py. True vouches for none, and has the entries logged.
     trust_engine: bool | Sequence[str] = False
 
     def __post_init__(self) -> None:
@@ -122,9 +117,9 @@ class LMCacheSettings(Settings):
                 "kvtarn: engine must be the version and the whole command line of vLLM or SGLang"
             )
         trusted = self.trust_engine
-        is_list = isinstance(trusted, list | tuple) and all(isinstance(digest, str) for digest in trusted)
+        is_list = isinstance(trusted, list | tuple) and all(ENTRY.fullmatch(str(one)) for one in trusted)
         if type(trusted) is not bool and not is_list:
-            raise ValueError("kvtarn: trust_engine must be true, false or a list of digests")
+            raise ValueError("kvtarn: trust_engine must be true, false or a list of DIGEST@TIME, as logged")
         if re.search(r"[$`]", self.engine):
             raise ValueError("kvtarn: the flags in a variable cannot be seen. Give them in engine instead")
         if re.search(r"is.causal|non.causal|bidirectional|\bdllm", self.engine):
@@ -172,13 +167,14 @@ class KvtarnConnector:
         own = {"engine_settings": settings.engine, **_settings_of_lmcache()}
         facts = _identity.facts_of(own, [*_HARMLESS, *settings.harmless])
         namespace = _identity.namespace(settings, "lmcache", "any", facts)
+        hash_every_call()
         self._settings, self._has_engine = settings, own["server"] is not None
         self._completions = Completions()
         self._cache = Cache(settings, namespace, self._completions)
         self._lock = threading.Lock()
         self._ids = itertools.count()
-        self._first_files: dict[str, str] = {}  # The digest for each model that has no seal.
-        self._started_at = time.time()
+        entries = () if isinstance(settings.trust_engine, bool) else settings.trust_engine
+        self._trust = Trust(entries, settings.engine, settings.harmless)
         self._batches: dict[Call[Any], _Batch] = {}
         self._tally = Exported("lmcache_kvtarn_")
         # LMCache wraps this in an adapter of its own, once it is made.
@@ -223,65 +219,43 @@ class KvtarnConnector:
         self, call: str, keys: list[str], buffers: list[memoryview], start: Callable[[list[bytes]], Transfer]
     ) -> int:
         with self._lock:
-            doubt = self._doubt(keys)
-            transfer = (
-                start([pool_key(key, self._first_files.get(key.split("@")[0], "")) for key in keys])
-                if doubt is None
-                else self._cache.refuse(len(keys), doubt)
-            )
+            try:
+                transfer = start(self._pool_keys(keys))
+            except LookupError as doubt:
+                transfer = self._cache.refuse(len(keys), doubt)
             batch = _Batch(next(self._ids), call, [buffer.nbytes for buffer in buffers], transfer)
             self._batches[batch.transfer.call] = batch
         return batch.number
 
-    def _doubt(self, keys: list[str]) -> Exception | None:
-        """Why these keys may not name their state. Only the keys say which model is served."""
+    def _pool_keys(self, keys: list[str]) -> list[bytes]:
+        """Raises if these keys may not name their state. Only the keys say which model is served."""
         if not all(map(_has_a_strong_hash, keys)):
-            return _WEAK_HASH
-        for name in {key.split("@")[0] for key in keys} if self._has_engine else ():
-            model, _, seal = name.partition(_identity.SEAL_MARK)
-            if seal.startswith(_identity.NO_SEAL):
-                return LookupError(f"the state of {model} is not shared. Its engine's log says why")
-            if not seal and not self._settings.trust_engine:
-                return LookupError(
-                    f"the engine that runs {model} does not use GuardedLMCacheConnector, so its settings and "
-                    "weights cannot be seen, and its state is not shared. See docs/lmcache.md"
-                )
-            if not seal and self._files_have_changed(model):
-                return LookupError(
-                    f"the files of {model} have changed, and it is not known which its engine has read, so "
-                    "its state is not shared. Restart the engine and LMCache's server"
-                )
-            trusted = self._settings.trust_engine
-            if not seal and (isinstance(trusted, bool) or self._first_files[model] not in trusted):
-                return LookupError(
-                    f"it is not known which files of {model} its engine has read, so its state is not "
-                    "shared. If the engine has started since their last edit, "
-                    f'add "{self._first_files[model]}" to the list in trust_engine'
-                )
-            is_guarded = bool(seal) and "sglang" not in self._settings.engine.lower()
-            is_vouched_for = any(fnmatchcase(f"model.{model}", one) for one in self._settings.harmless)
-            if not is_vouched_for and (reason := _doubt_about(model, is_guarded=is_guarded)):
-                return LookupError(
-                    f"{model} {reason}, so its state is not shared. If its state depends only on the tokens "
-                    f'before it, add "model.{model}" to "harmless"'
-                )
-        return None
+            raise LookupError(
+                "a collision of LMCache's hashes would be a wrong answer; use --hash-algorithm blake3"
+            )
+        names = [key.split("@")[0] for key in keys]
+        files = {name: self._files_of(name) if self._has_engine else "" for name in set(names)}
+        return [pool_key(key, files[name]) for key, name in zip(keys, names, strict=True)]
 
-    def _files_have_changed(self, model: str) -> bool:
-        """With no seal, the keys get the contents of the files that the model and the command line name.
-        This server may outlive an engine, and is not told. So a change ends the sharing for good."""
-        words = [model, *re.findall(r"""[^\s=,'"{}\[\]]+""", self._settings.engine)]
-
-        def files(since: float) -> str:
-            named = {"files": _files.of_words(words, since)}
-            facts = json.dumps(_identity.facts_of(named, self._settings.harmless), sort_keys=True)
-            return hashlib.sha256(facts.encode()).hexdigest()[:32]
-
-        if model not in self._first_files:  # Its engine has been starting since this server did, at most.
-            self._first_files[model] = files(self._started_at)
-        if self._first_files[model] != files(math.inf):
-            self._first_files[model] = _CHANGED
-        return self._first_files[model] == _CHANGED
+    def _files_of(self, name: str) -> str:
+        """What a key must say of its model's files, which is nothing if a seal names them."""
+        model, _, seal = name.partition(_identity.SEAL_MARK)
+        if seal.startswith(_identity.NO_SEAL):
+            raise LookupError(f"the state of {model} is not shared. Its engine's log says why")
+        if not seal and not self._settings.trust_engine:
+            raise LookupError(
+                f"the engine that runs {model} does not use GuardedLMCacheConnector, so its settings and "
+                "weights cannot be seen, and its state is not shared. See docs/lmcache.md"
+            )
+        files = "" if seal else self._trust.digest_of(model)
+        is_guarded = bool(seal) and "sglang" not in self._settings.engine.lower()
+        is_vouched_for = any(fnmatchcase(f"model.{model}", one) for one in self._settings.harmless)
+        if not is_vouched_for and (reason := _doubt_about(name, is_guarded=is_guarded)):
+            raise LookupError(
+                f"{model} {reason}, so its state is not shared. If its state depends only on the tokens "
+                f'before it, add "model.{model}" to "harmless"'
+            )
+        return files
 
     def _count(self, batch: _Batch) -> None:
         self._tally.add("wait_seconds", batch.call, time.monotonic() - batch.began)
@@ -291,6 +265,7 @@ class KvtarnConnector:
             batch.transfer.count_load(self._tally, batch.sizes)
         else:
             batch.transfer.count_saves(self._tally, batch.sizes)
+            self._cache.count_packing(self._tally)
 
 
 def _layout_of_batch() -> Layout | None:
@@ -340,19 +315,19 @@ def _settings_of_lmcache() -> dict[str, Any]:
 
 
 @functools.lru_cache
-def _doubt_about(model: str, *, is_guarded: bool) -> str | None:
-    """From the model's configuration, where the engine left it: in its folder, or in Hugging Face's cache."""
+def _doubt_about(name: str, *, is_guarded: bool) -> str | None:
+    """From the model's configuration. A key does not say which commit its engine runs, so all must pass."""
     try:
-        file = Path(model, "config.json")
-        if not file.is_file():
-            file = Path(huggingface_hub.try_to_load_from_cache(model, "config.json"))
-        config = json.loads(file.read_text())
-        generates = re.search(_GENERATIVE, config["architectures"][0])
+        files = _files.configurations(name.partition(_identity.SEAL_MARK)[0])
+        configs = [json.loads(file.read_text()) for file in files]
+        generates = all(re.search(_GENERATIVE, config["architectures"][0]) for config in configs)
     except (OSError, ValueError, TypeError, LookupError):
+        configs = []
+    if not configs:
         return "has no config.json that LMCache's server can read"
-    if not generates or re.search(_NOT_CAUSAL, json.dumps(config)):
+    if not generates or re.search(_NOT_CAUSAL, json.dumps(configs)):
         return "is not plainly a causal model that generates text"
-    if not is_guarded and (kinds := dict(_rope.scalings(config))):
+    if not is_guarded and (kinds := [kind for config in configs for kind, _ in _rope.scalings(config)]):
         return f"has {min(kinds)}, which its engine may scale by the longest sequence in each batch"
     return None
 

@@ -11,6 +11,10 @@ import kvtarn.engines._lmcache_version  # noqa: F401
 
 # isort: split
 
+import kvtarn.engines._vllm_behind_lmcache  # noqa: F401
+
+# isort: split
+
 import functools
 import itertools
 import secrets
@@ -297,6 +301,9 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
     def bind_connector_metadata(self, connector_metadata: Any) -> None:
         super().bind_connector_metadata(connector_metadata)
         self._steps.begin()
+        # LMCache keeps every id that has ended, and would never free the blocks of a later request with that
+        # id. vLLM tells of a request's end in only one step.
+        self.worker_adapter._returned_finished.clear()
 
     def wait_for_save(self) -> None:
         """LMCache's own stores a failed step's blocks too, and its server outlives the engine."""
@@ -306,7 +313,7 @@ class GuardedLMCacheConnector(lmcache_mp_connector.LMCacheMPConnector):
 
 
 def _may_repeat_ids() -> bool:
-    """LMCache's server keeps a request's hashes under its id, and would give them to another with that id."""
+    """LMCache keeps a request's lookup, loads and stores under its id, in the engine and in its server."""
     if envs.VLLM_DISABLE_REQUEST_ID_RANDOMIZATION:
         log.error("kvtarn: this server goes without LMCache. Unset VLLM_DISABLE_REQUEST_ID_RANDOMIZATION")
     return bool(envs.VLLM_DISABLE_REQUEST_ID_RANDOMIZATION)
