@@ -33,6 +33,23 @@ def test_an_edit_in_the_models_folder_separates_servers(extra: Extra, tmp_path: 
     assert namespace(extra, model_path=model) != before
 
 
+def test_the_served_name_does_not_separate_servers_but_the_weights_and_the_pages_format_do(
+    extra: Extra, tmp_path: Path
+) -> None:
+    def served_as(name: str, format_: str = "dtype_bfloat16") -> str:
+        arguments = {"model_path": str(model), "served_model_name": name}
+        storage = backend(host_pool(device_pool()), extra, arguments, model_name=f"{name}-{format_}")
+        storage.close()
+        return storage._cache.namespace
+
+    model = new_llama(tmp_path / "model")
+    before = served_as("chat")
+    assert served_as("chat-eu") == before != served_as("chat", "dtype_float8_e5m2")
+    weights = model / "model.safetensors"
+    weights.write_bytes(weights.read_bytes()[::-1])
+    assert served_as("tuned") != before
+
+
 def test_an_edit_of_a_drafts_configuration_separates_servers(extra: Extra, tmp_path: Path) -> None:
     draft = new_llama(tmp_path / "draft")
     before = namespace(extra, speculative_draft_model_path=draft)

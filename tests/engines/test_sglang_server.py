@@ -201,3 +201,28 @@ def test_more_hits_at_once_than_host_memory_holds_are_all_restored(
             restored = list(threads.map(server.ask, prompts))
         assert [answer.cached_tokens for answer in restored] == [2048] * len(prompts)
         assert all(map(agree, restored, computed))
+
+
+def restores_in_the_end(server: Server, prompt: list[int], tokens: int) -> None:
+    """It refuses to empty its caches while it saves, so whatever it will offer has been by then."""
+    server.forget()
+    restored = server.ask(prompt)
+    assert restored.cached_tokens == tokens
+    assert agree(restored, server.ask(prompt, cache_salt="computed afresh"))
+
+
+@pytest.mark.parametrize(("kind", "ranks"), [("llama", 1), ("llama", 2), ("deepseek_v32", 2)])
+def test_the_very_next_turn_makes_up_for_pages_that_were_refused_or_evicted(
+    kind: str, ranks: int, tmp_path: Path, shared_pool: Pool
+) -> None:
+    model = tiny_models.save(tiny_models.build(kind, **MODELS[kind]), tmp_path / "model")
+    options = {"ranks": ranks, "patience_s": 60, "module": "losing_sglang"}
+    with Server(model, tmp_path / "log", shared_pool, **options) as server:
+        wait_until(server.is_up, "SGLang is up", timeout=600)
+        for fault in ("refuse", "evict"):
+            server.forget()
+            (tmp_path / fault).touch()
+            server.ask(prompt := new_prompt(300, f"{kind} {ranks} {fault}"))
+            wait_until(lambda fault=fault: not (tmp_path / fault).exists(), "the first turn has lost pages")
+            server.ask(prompt := prompt + new_prompt(4 * PAGE, "second turn"))
+            restores_in_the_end(server, prompt, 8 * PAGE)

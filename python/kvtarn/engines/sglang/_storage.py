@@ -5,7 +5,7 @@ import logging
 import os
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, NoReturn
 
 import psutil
@@ -110,11 +110,7 @@ class KvtarnStorage(HiCacheStorage):
         """The lengths of prefix, in pages, after which every pool has what it needs."""
         transfers, began = pool_transfers or [], time.monotonic()
         self._check_weights()
-        lookups, names = {}, self._names.to_look_up(keys, _prefix_in(extra_info))
-        for name in dict.fromkeys([PoolName.KV, *(transfer.name for transfer in transfers)]):
-            all_keys = self._pages[name].keys(names)
-            batches = range(0, len(all_keys), MAX_KEYS_PER_CALL)
-            lookups[name] = [self._cache.lookup(all_keys[n : n + MAX_KEYS_PER_CALL]) for n in batches]
+        lookups = self._look_up(self._names.to_look_up(keys, _prefix_in(extra_info)), transfers)
         found = {
             name: self._pages[name].by_page([key for lookup in some for key in lookup.result()])
             for name, some in lookups.items()
@@ -137,6 +133,23 @@ class KvtarnStorage(HiCacheStorage):
         ending = "" if hit == len(keys) else f", stopped by {reason}"
         _explain(extra_info, f"{hit} of {len(keys)} pages in the pool{ending}; lookup {1e3 * seconds:.1f} ms")
         return PoolTransferResult(hit, hits, list(restorable))
+
+    def pages_before_a_hole(self, hashes: list[str], transfers: Iterable[PoolTransfer]) -> int:
+        """How many of a prompt's pages come before the first that is known to be missing."""
+        whole = [transfer for transfer in transfers if transfer.hit_policy == PoolHitPolicy.ALL_PAGES]
+        counts = []
+        for name, some in self._look_up(self._names.of(hashes), whole).items():
+            may_be_there = [outcome != "miss" for lookup in some for outcome in lookup.outcomes()]
+            counts.append(leading(self._pages[name].by_page(may_be_there)))
+        return min(counts)
+
+    def _look_up(self, names: list[bytes], transfers: list[PoolTransfer]) -> dict[str, list[Transfer]]:
+        lookups = {}
+        for name in dict.fromkeys([PoolName.KV, *(transfer.name for transfer in transfers)]):
+            keys = self._pages[name].keys(names)
+            batches = range(0, len(keys), MAX_KEYS_PER_CALL)
+            lookups[name] = [self._cache.lookup(keys[n : n + MAX_KEYS_PER_CALL]) for n in batches]
+        return lookups
 
     # Loads and saves. The first version of the interface is for the main pool, and the second for the others.
 
@@ -163,7 +176,9 @@ class KvtarnStorage(HiCacheStorage):
         def save(pages: Pages, hashes: list[str], objects: list[Buffer]) -> Transfer:
             return self._cache.save(pages.keys(self._names.of(hashes, prefix)), objects, before, pages.layout)
 
-        return self._move(transfers, save, "save")
+        results = self._move(transfers, save, "save")
+        self._cache.count_packing(self._tally)
+        return results
 
     def _move(
         self, transfers: list[PoolTransfer], start: Callable[..., Transfer], call: str, extra_info: Any = None
@@ -243,11 +258,15 @@ class KvtarnStorage(HiCacheStorage):
         if server["load_format"] == "dummy":
             settings["weights_seed"] = [server["random_seed"], config.tp_size]
         path = server["model_path"]
-        aliases = {path: _identity.model_name(self._settings, path, server["served_model_name"] or path)}
+        served_name = server["served_model_name"] or path
+        # SGLang's name for the model is its served name, and then the format and type of its pages.
+        settings["format"] = (config.model_name or "").removeprefix(served_name)
+        model = _identity.model_name(self._settings, path, served_name)
+        aliases = {path: model}
         facts = _identity.facts_of(
             settings, _identity.harmless(__package__, self._settings.harmless), aliases, _launched_at()
         )
-        return _identity.namespace(self._settings, "sglang", config.model_name or "", facts)
+        return _identity.namespace(self._settings, "sglang", model, facts)
 
 
 def _model_files(server: dict[str, Any]) -> dict[str, dict[str, str]]:
