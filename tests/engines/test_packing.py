@@ -83,7 +83,6 @@ def test_a_pretrained_models_state_takes_under_092_bytes_a_byte_with_parity(
     assert 0.89 < pool.total("memory_used_bytes") / raw_bytes <= 0.92
 
 
-@pytest.mark.skipif(not torch.cpu._is_amx_tile_supported(), reason="other CPUs' kernels have no one layout")
 @pytest.mark.parametrize(("block_tokens", "length", "hit"), [(128, 1100, 1024), (32, 490, 480)])
 def test_vllm_packs_by_default_and_answers_as_it_did(
     block_tokens: int, length: int, hit: int, make_pool: Callable[..., Pool], tmp_path: Path
@@ -100,4 +99,5 @@ def test_vllm_packs_by_default_and_answers_as_it_did(
         assert server.ask(prompt) == from_its_own_cache
         assert from_its_own_cache.cached_tokens == hit
         raw_bytes = server.metric("kvtarn_bytes_total", "loaded")
+        assert server.metric("kvtarn_packing_bytes_total", "packed") >= raw_bytes
     assert 0.89 < pool.total("memory_used_bytes") / raw_bytes < 0.95

@@ -89,7 +89,8 @@ class Worker:
             if not layers:
                 continue
             made = self._groups[-1]
-            made.layout, made.layout_of_one_block = as_kernels_keep_it(made.layout)
+            if made.layout and all(modules[n].get_attn_backend().get_name() == "CPU_ATTN" for n in layers):
+                made.layout, made.layout_of_one_block = as_cpu_kernels_keep_it(made.layout)
             chunk_blocks = self._chunk_tokens // group.block_tokens
             size = self._groups[-1].block_bytes * (1 if group.keeps is Keeps.STATE else chunk_blocks)
             if size // len(tags) > MAX_OBJECT_BYTES:
@@ -306,15 +307,16 @@ def watched_steps(config: VllmConfig) -> Steps:
     return steps
 
 
-def as_kernels_keep_it(layout: Layout | None) -> tuple[Layout | None, Layout | None]:
-    """With AMX, a head's page has its keys and then its values, and the keys of 16 tokens are interleaved.
+def as_cpu_kernels_keep_it(layout: Layout) -> tuple[Layout, Layout]:
+    """A head's page has its keys and then its values. With AMX the keys of 16 tokens are interleaved, and
+    without it those of the whole block.
 
     The second layout is for a block by itself. If that has only two such rows, their bases would take all
     that packing saves. So it goes by the tiles of its values, which suits the keys less well.
     """
-    has_amx = current_platform.is_cpu() and torch.cpu._is_amx_tile_supported()
-    if layout is None or not has_amx or layout.block_tokens % 32 != 0:
-        return layout, layout
+    if not torch.cpu._is_amx_tile_supported() or layout.block_tokens % 32 != 0:
+        by_channels = dataclasses.replace(layout, planes=layout.planes * layout.row, row=1)
+        return by_channels, by_channels
     by_keys = dataclasses.replace(
         layout, planes=2 * layout.planes, block_tokens=layout.block_tokens // 16, row=8 * layout.row
     )
