@@ -11,6 +11,7 @@ vLLM 0.36 ignores a connector's answer for a request whose load has failed, so t
 
 Passing it over in every second step lost on paper: a queue of n such requests would take 2^n steps.
 
-**Test.** `tests/engines/test_vllm_failed_loads.py`, on both versions.
+**Test.** `tests/engines/test_vllm_failed_loads.py`, on both versions. `test_vllm_full_of_loads.py` forces it for four more models, with room for one to two prompts and with all or half of the loads failing.
+Without the fix, Llama 4 and Gemma 3 stop. LFM2 and Qwen3-Next did not, at those sizes.
 
 **Cost.** None while anything runs. Otherwise a step for each request that finds no room.
