@@ -139,6 +139,18 @@ def test_with_recurrent_layers_only_a_server_that_does_not_save_may_schedule_by_
     check_supported(config, groups)
 
 
+@pytest.mark.skipif(not vllm.__version__.startswith("0.32."), reason="later versions have no such runner")
+def test_on_the_first_runner_only_a_pipeline_that_does_not_save_may_speculate(llama, monkeypatch):
+    config, groups = configured(llama, pipeline_parallel_size=2), [Group(Keeps.ALL, 128, {})]
+    monkeypatch.setattr(vllm.envs, "VLLM_USE_V2_MODEL_RUNNER", False)
+    check_supported(config, groups)
+    config.speculative_config = SimpleNamespace(method="ngram")
+    with pytest.raises(ValueError, match="kvtarn.*a pipeline that speculates"):
+        check_supported(config, groups)
+    config.kv_transfer_config.kv_role = "kv_consumer"
+    check_supported(config, groups)
+
+
 @pytest.mark.skipif(not vllm.__version__.startswith("0.32."), reason="later versions have no such executor")
 def test_rays_compiled_graphs_are_refused(running_engine, llama, monkeypatch):
     config = configured(llama)

@@ -77,7 +77,19 @@ def check_supported(config: VllmConfig, groups: list[Group]) -> None:
             "kvtarn cannot save the recurrent states of a server that schedules by priority. vLLM may take "
             'those of a preempted request for computed when they are not. Use "kv_role": "kv_consumer"'
         )
+    _check_stages(config)
     check_running(config)
+
+
+def _check_stages(config: VllmConfig) -> None:
+    """With speculation, 0.32's first runner ends a step only in the last stage. Saves would never let go."""
+    is_at_risk = config.parallel_config.pipeline_parallel_size > 1 and config.speculative_config is not None
+    is_old = vllm.__version__.startswith("0.32.")
+    if is_at_risk and is_old and config.kv_transfer_config.is_kv_producer and not config.use_v2_model_runner:
+        raise ValueError(
+            "kvtarn cannot save the state of a pipeline that speculates on this model runner, whose earlier "
+            'stages never say that a step has ended. Use vLLM 0.36, or "kv_role": "kv_consumer"'
+        )
 
 
 def check_running(config: VllmConfig) -> None:
