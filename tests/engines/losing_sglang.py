@@ -1,8 +1,10 @@
 """A backend that loses pages of its next save, if there is a file `refuse` or `evict` beside the model.
 
-Only the first rank does, and it then removes the file.
+Only the first rank does, and it then removes the file. Loads wait for as long as there is a file `stall`, and
+make a file `stalled`.
 """
 
+import time
 from pathlib import Path
 from typing import Any
 
@@ -23,3 +25,9 @@ class KvtarnStorage(sglang.KvtarnStorage):
             assert self._cache and self._cache._client.remove(second_page)
             evict.unlink()
         return saved
+
+    def batch_get_v1(self, keys: list[str], host_indices: Any, extra_info: Any = None) -> list[bool]:
+        while (stall := Path(get_model().model_path).with_name("stall")).exists():
+            stall.with_name("stalled").touch()
+            time.sleep(0.01)
+        return super().batch_get_v1(keys, host_indices, extra_info)

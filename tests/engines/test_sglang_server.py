@@ -226,3 +226,23 @@ def test_the_very_next_turn_makes_up_for_pages_that_were_refused_or_evicted(
             wait_until(lambda fault=fault: not (tmp_path / fault).exists(), "the first turn has lost pages")
             server.ask(prompt := prompt + new_prompt(4 * PAGE, "second turn"))
             restores_in_the_end(server, prompt, 8 * PAGE)
+
+
+def test_a_short_prompt_does_not_wait_for_the_restores_of_others(tmp_path: Path, shared_pool: Pool) -> None:
+    model = tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    options = {"patience_s": 60, "module": "losing_sglang"}
+    with (
+        ThreadPoolExecutor(4) as threads,
+        Server(model, tmp_path / "log", shared_pool, **options) as server,
+    ):
+        wait_until(server.is_up, "SGLang is up", timeout=600)
+        prompts = [new_prompt(2060, f"stalled {n}") for n in range(3)]
+        for prompt in prompts:
+            server.ask(prompt)
+            server.forget()
+        (tmp_path / "stall").touch()
+        long = [threads.submit(server.ask, prompt) for prompt in prompts]
+        wait_until((tmp_path / "stalled").exists, "a restore has begun")
+        assert threads.submit(server.ask, [5, 6, 7]).result(timeout=60).tokens
+        (tmp_path / "stall").unlink()
+        assert [one.result().cached_tokens for one in long] == [2048] * len(prompts)

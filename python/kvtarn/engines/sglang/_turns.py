@@ -26,7 +26,7 @@ def watch_queue() -> None:
 
     @functools.wraps(prefetch)
     def hold(scheduler: Any, request: Any, *arguments: Any, **options: Any) -> Any:
-        if request.storage_prefetch_retry_attempts > 0 or not _takes_turns(scheduler):
+        if request.storage_prefetch_retry_attempts > 0 or not _takes_turns(scheduler, request):
             return prefetch(scheduler, request, *arguments, **options)
         _held.setdefault(scheduler.tree_cache, set()).add(request.cache_request_handle)
         return None
@@ -55,15 +55,16 @@ def watch_queue() -> None:
     UnifiedRadixCache.check_prefetch_progress = is_released_and_ready
 
 
-def _takes_turns(scheduler: Any) -> bool:
+def _takes_turns(scheduler: Any, request: Any) -> bool:
     """A buffer has turns of its own, and best_effort waits for no restore. A pipeline and a prefill server
-    begin theirs before a request is in this queue."""
+    begin theirs before a request is in this queue. SGLang restores no prompt that is under its threshold."""
     tree = scheduler.tree_cache
     return (
         scheduler.enable_hicache_storage
         and isinstance(tree, UnifiedRadixCache)
         and tree.buffer_pipeline is None
         and tree.prefetch_stop_policy != "best_effort"
+        and len(request.origin_input_ids) >= tree.prefetch_threshold
         and tree.pp_size == 1
         and scheduler.disaggregation_mode == DisaggregationMode.NULL
     )
