@@ -2,6 +2,9 @@
 
 import contextlib
 import hashlib
+import os
+import subprocess
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -107,6 +110,14 @@ def test_a_model_at_a_pinned_revision_is_shared_and_its_files_count(
         assert adapter.store(keys, objects(1))
         edit(snapshot / "config.json", rms_norm_eps=1e-3)
         assert adapter.lookup(keys) == [bool(seal)]  # A seal names the files that its engine has read.
+
+
+def test_a_process_that_has_downloaded_nothing_finds_a_model_in_the_cache(tmp_path: Path) -> None:
+    """huggingface_hub imports its modules late, and LMCache's server has no use for most."""
+    (snapshot := tmp_path / "models--org--model/snapshots" / ("1" * 40)).mkdir(parents=True)
+    edit(snapshot / "config.json")
+    code = "from kvtarn.engines import _files; assert _files.configurations('org/model')"
+    subprocess.run([sys.executable, "-c", code], env=os.environ | {"HF_HUB_CACHE": str(tmp_path)}, check=True)
 
 
 def test_each_model_that_is_not_shared_is_logged_once_and_counted(

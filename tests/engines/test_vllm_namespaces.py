@@ -121,7 +121,7 @@ def test_a_model_that_the_cpus_rope_kernel_gets_wrong_is_refused_with_it(tmp_pat
 
 @pytest.mark.skipif(vllm.__version__.startswith("0.32."), reason="LMCache runs in this version")
 def test_the_guard_refuses_a_vllm_in_which_lmcache_cannot_start() -> None:
-    with pytest.raises(ValueError, match="kvtarn.*Install vLLM 0.32.0"):
+    with pytest.raises(ImportError, match="kvtarn.*Install vLLM 0.32.0"):
         importlib.import_module("kvtarn.engines.lmcache_vllm")
 
 

@@ -65,12 +65,12 @@ def of_words(words: list[str], since: float = math.inf) -> dict[str, dict[str, s
 
 def configurations(model: str) -> list[Path]:
     """The config.json in a model's folder, or those of all its commits in Hugging Face's cache."""
-    import huggingface_hub  # Which every engine has, and this package does not.
+    from huggingface_hub import constants, file_download  # Every engine has it, and this package does not.
 
     if os.path.isdir(model):
         return [Path(model, "config.json")]
-    name = huggingface_hub.file_download.repo_folder_name(repo_id=model, repo_type="model")
-    return list(Path(huggingface_hub.constants.HF_HUB_CACHE, name).glob("snapshots/*/config.json"))
+    name = file_download.repo_folder_name(repo_id=model, repo_type="model")
+    return list(Path(constants.HF_HUB_CACHE, name).glob("snapshots/*/config.json"))
 
 
 def of_file(path: object, since: float = math.inf) -> str | None:

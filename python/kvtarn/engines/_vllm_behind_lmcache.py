@@ -3,7 +3,7 @@
 import vllm
 
 if vllm.__version__.startswith("0.36."):
-    raise ValueError(
+    raise ImportError(
         f"kvtarn cannot run behind LMCache in vLLM {vllm.__version__}, which LMCache does not support. "
         "Install vLLM 0.32.0, or use kvtarn's own connector: see docs/vllm.md"
     )
