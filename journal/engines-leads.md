@@ -8,7 +8,7 @@
 | A model that LMCache's adapter refuses counts as "unavailable" | [Fixed](bugs/first-download-shares-nothing.md): it is `unshared`. |
 | "unavailable" among saves, loads for each rank, and counters that wait for a step | No bug. Now documented. |
 | `--tokenizer` with the same files in another folder separates servers | Left, and costs only hits. A tokenizer's folder that has fewer files may be another tokenizer. Two servers that both give the flag do share, and `diff` names the files. |
-| `HF_HUB_OFFLINE` separates servers | vLLM then names the model by its folder. The guide now says how to vouch for that; it was not run. |
+| `HF_HUB_OFFLINE` separates servers | Left, and costs only hits. vLLM then names the model by its folder and has no revision, which `diff` shows. |
 | `SGLANG_CPU_OMP_THREADS_BIND` separates servers | [Fixed](bugs/sglang-harmless-separates.md). |
 | In an outage, one request a second waits | [Fixed](bugs/loads-wait-for-silent-nodes.md). |
 | In SGLang, short prompts wait behind slow loads | [Fixed](bugs/sglang-short-prompts-wait.md). |

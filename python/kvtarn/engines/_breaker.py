@@ -70,6 +70,6 @@ class Breaker:
                     return
                 reads = [(read, self._newest[read]) for read in get_args(Read) if self._silences[read]]
             for read, key in reads:
-                if not self._is_answered(read, key):
+                if not self._is_answered(read, key) or self._closed.is_set():
                     break
                 self.record(read, answered=True)
