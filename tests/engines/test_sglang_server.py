@@ -133,7 +133,8 @@ def test_a_second_server_restores_and_answers_as_one_without_the_pool(kind, tmp_
         for _ in range(4):
             wait_until(restores, "a whole prompt is restored", timeout=120)
         explained = (
-            r"kvtarn: request (\S+): \d+ of \d+ pages in the pool.*request \1: \d+ pages; load .*memory"
+            r"kvtarn: request (\S+): \d+ of \d+ pages in the pool.*request \1: \d+ pages; load "
+            r"[^\n]*(near|memory) [\d.]+ ms for [\d.]+ MB"
         )
         assert re.search(explained, second.log.read_text(), re.DOTALL)
         for outage in (all_paused, all_stopped):
