@@ -11,6 +11,6 @@ That lookup keeps warm a head that otherwise hits only in SGLang's own cache.
 
 SGLang's own vote lost: it must lie between nothing and the save's length, so it cannot say where a hole is. Ours follows it at once, and is left out when a rank detaches alone.
 
-**Test.** `test_the_very_next_turn_makes_up_for_pages_that_were_refused_or_evicted` in `tests/engines/test_sglang_server.py`, on one rank and on two, of which one fails. Pipelines have not been run.
+**Test.** `test_the_very_next_turn_makes_up_for_pages_that_were_refused_or_evicted` in `tests/engines/test_sglang_server.py`, on one rank and on two, of which one fails. A pipeline of two stages was run once, with an eviction, and restored every page.
 
 **Cost.** For each save, a lookup of its prefix and a vote. Without `hicache_storage_pass_prefix_keys` an evicted page is still not made up for.
