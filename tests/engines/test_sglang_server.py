@@ -133,7 +133,8 @@ def test_a_second_server_restores_and_answers_as_one_without_the_pool(kind, tmp_
         for _ in range(4):
             wait_until(restores, "a whole prompt is restored", timeout=120)
         explained = (
-            r"kvtarn: request (\S+): \d+ of \d+ pages in the pool.*request \1: \d+ pages; load .*memory"
+            r"kvtarn: request (\S+): \d+ of \d+ pages in the pool.*request \1: \d+ pages; load "
+            r"[^\n]*(near|memory) [\d.]+ ms for [\d.]+ MB"
         )
         assert re.search(explained, second.log.read_text(), re.DOTALL)
         for outage in (all_paused, all_stopped):
@@ -201,3 +202,48 @@ def test_more_hits_at_once_than_host_memory_holds_are_all_restored(
             restored = list(threads.map(server.ask, prompts))
         assert [answer.cached_tokens for answer in restored] == [2048] * len(prompts)
         assert all(map(agree, restored, computed))
+
+
+def restores_in_the_end(server: Server, prompt: list[int], tokens: int) -> None:
+    """It refuses to empty its caches while it saves, so whatever it will offer has been by then."""
+    server.forget()
+    restored = server.ask(prompt)
+    assert restored.cached_tokens == tokens
+    assert agree(restored, server.ask(prompt, cache_salt="computed afresh"))
+
+
+@pytest.mark.parametrize(("kind", "ranks"), [("llama", 1), ("llama", 2), ("deepseek_v32", 2)])
+def test_the_very_next_turn_makes_up_for_pages_that_were_refused_or_evicted(
+    kind: str, ranks: int, tmp_path: Path, shared_pool: Pool
+) -> None:
+    model = tiny_models.save(tiny_models.build(kind, **MODELS[kind]), tmp_path / "model")
+    options = {"ranks": ranks, "patience_s": 60, "module": "losing_sglang"}
+    with Server(model, tmp_path / "log", shared_pool, **options) as server:
+        wait_until(server.is_up, "SGLang is up", timeout=600)
+        for fault in ("refuse", "evict"):
+            server.forget()
+            (tmp_path / fault).touch()
+            server.ask(prompt := new_prompt(300, f"{kind} {ranks} {fault}"))
+            wait_until(lambda fault=fault: not (tmp_path / fault).exists(), "the first turn has lost pages")
+            server.ask(prompt := prompt + new_prompt(4 * PAGE, "second turn"))
+            restores_in_the_end(server, prompt, 8 * PAGE)
+
+
+def test_a_short_prompt_does_not_wait_for_the_restores_of_others(tmp_path: Path, shared_pool: Pool) -> None:
+    model = tiny_models.save(tiny_models.build("llama"), tmp_path / "model")
+    options = {"patience_s": 60, "module": "losing_sglang"}
+    with (
+        ThreadPoolExecutor(4) as threads,
+        Server(model, tmp_path / "log", shared_pool, **options) as server,
+    ):
+        wait_until(server.is_up, "SGLang is up", timeout=600)
+        prompts = [new_prompt(2060, f"stalled {n}") for n in range(3)]
+        for prompt in prompts:
+            server.ask(prompt)
+            server.forget()
+        (tmp_path / "stall").touch()
+        long = [threads.submit(server.ask, prompt) for prompt in prompts]
+        wait_until((tmp_path / "stalled").exists, "a restore has begun")
+        assert threads.submit(server.ask, [5, 6, 7]).result(timeout=60).tokens
+        (tmp_path / "stall").unlink()
+        assert [one.result().cached_tokens for one in long] == [2048] * len(prompts)
