@@ -1,11 +1,13 @@
 """What a router can ask (docs/routers.md): probes and prefetches of near copies, also over HTTP."""
 
 import argparse
+import asyncio
 import contextlib
 import dataclasses
 import http.client
 import json
 import os
+import resource
 import shutil
 import socket
 import subprocess
@@ -21,8 +23,8 @@ import kvtarn
 import numpy
 import pytest
 from harness import KIB, MIB, PATIENCE_S, Pool, wait_until
-from kvtarn import serve
 from kvtarn.engines.keys import VllmKeys
+from kvtarn.serve import _clients, _http, _questions
 
 TOKEN = "a-pool-token-for-the-tests-of-routers"
 KEYS = [f"chunk-{n}".encode() for n in range(6)]
@@ -52,7 +54,7 @@ def bring_near(pool: Pool, prefetch: Callable[[], object], count: int = len(KEYS
 
 
 @contextlib.contextmanager
-def serving(pool: Pool, token: str = "") -> Iterator[Callable[..., tuple[int, Any]]]:
+def serving(pool: Pool, token: str = "", most_files: int = 0) -> Iterator[Callable[..., tuple[int, Any]]]:
     command = [sys.executable, "-m", "kvtarn.serve", "--address", pool.address, "--listen=127.0.0.1:0"]
     command += ["--local-node=store-a", f"--timeout={min(60, PATIENCE_S)}"]
     variables = os.environ | {"KVTARN_TOKEN": token}
@@ -60,6 +62,8 @@ def serving(pool: Pool, token: str = "") -> Iterator[Callable[..., tuple[int, An
         try:
             assert server.stdout
             address = server.stdout.readline().split()[-1]
+            if most_files:
+                resource.prlimit(server.pid, resource.RLIMIT_NOFILE, (most_files, most_files))
 
             def post(path: str, body: Any, bearer: str | None = None) -> tuple[int, Any]:
                 with contextlib.closing(http.client.HTTPConnection(address)) as connection:
@@ -188,7 +192,7 @@ def test_http_takes_a_prompts_tokens_and_names_what_it_cannot_read(make_pool: Ma
 
 def test_a_client_that_is_slow_to_start_is_kept(make_pool: MakePool) -> None:
     pool, made = near_pool(make_pool), []
-    clients = serve._Clients()
+    clients = _clients.Clients()
 
     def probe(timeout: float) -> str | None:
         def make() -> kvtarn.Client:
@@ -207,7 +211,7 @@ def test_a_client_that_is_slow_to_start_is_kept(make_pool: MakePool) -> None:
 @pytest.mark.parametrize("scope", ["--read=*", "--read=other/*"])
 def test_slow_clients_get_ready_though_more_take_turns_than_are_kept(make_pool: MakePool, scope: str) -> None:
     pool = near_pool(make_pool, token=TOKEN)
-    clients, token, names = serve._Clients(), pool.token(scope), range(serve._MOST_UNTRIED_CLIENTS + 1)
+    clients, token, names = _clients.Clients(), pool.token(scope), range(_clients.MOST_UNTRIED_CLIENTS + 1)
     before = set(threading.enumerate())
     with pool.paused(*pool.names("meta")):
         for name in names:
@@ -219,29 +223,111 @@ def test_slow_clients_get_ready_though_more_take_turns_than_are_kept(make_pool: 
             clients.probe(name, lambda: pytest.fail("a client was dropped"), KEYS, PATIENCE_S)
 
 
+def test_more_namespaces_than_there_are_descriptors_for(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool)
+    namespaces = [f"tenant-{n}" for n in range(20)]
+    for namespace in namespaces:
+        publish_far(pool, KEYS[:1], [bytes(KIB)], namespace=namespace)
+    with serving(pool, most_files=256) as post:
+        for path in ("/prefetch", "/probe"):
+            assert [post(path, about(KEYS, each))[1]["count"] for each in namespaces] == [1] * len(namespaces)
+
+
+def flags_for(pool: Pool, timeout: float = min(60, PATIENCE_S)) -> argparse.Namespace:
+    return argparse.Namespace(
+        address=pool.address, listen="127.0.0.1:0", local_node=None, prefetch_timeout=30, timeout=timeout
+    )
+
+
+def test_the_probes_of_a_prefetch_share_one_timeout(
+    make_pool: MakePool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    pool, timeouts, probe = make_pool(meta=1, nodes=2), [], kvtarn.Client.probe
+    publish_far(pool, KEYS[:1], [bytes(KIB)])
+
+    def slow_probe(client: kvtarn.Client, keys: list[bytes], timeout: float) -> kvtarn.ReadResult:
+        timeouts.append(timeout)
+        time.sleep(0.2)
+        return probe(client, keys, timeout=PATIENCE_S)
+
+    monkeypatch.setattr(kvtarn.Client, "probe", slow_probe)
+    question = _questions.Question("default", KEYS, [b""])
+    assert _clients.Asker(flags_for(pool)).answer("/prefetch", None, question, time.monotonic() + 60)["count"]
+    assert timeouts[1] <= timeouts[0] - 0.2
+
+
+@contextlib.contextmanager
+def serving_here(flags: argparse.Namespace) -> Iterator[tuple[_http.Server, Callable[..., socket.socket]]]:
+    """Also gives a function that begins a request, of which it sends the headers and a part of the body."""
+    with asyncio.Runner() as runner, contextlib.ExitStack() as stack:
+        server, over = _http.Server(flags), threading.Event()
+        address = (
+            stack.enter_context(contextlib.closing(runner.run(server.listen()))).sockets[0].getsockname()
+        )
+        (thread := threading.Thread(target=runner.run, args=[asyncio.to_thread(over.wait)])).start()
+        stack.callback(thread.join)
+        stack.callback(over.set)
+
+        def begin(length: int, part: bytes, end: str = "\r\n") -> socket.socket:
+            caller = stack.enter_context(socket.create_connection(address, 120))
+            caller.sendall(
+                f"POST /probe HTTP/1.1\r\nHost: a\r\nContent-Length: {length}\r\n{end}".encode() + part
+            )
+            return caller
+
+        yield server, begin
+
+
+def status(caller: socket.socket) -> int:
+    with http.client.HTTPResponse(caller) as reply:
+        reply.begin()
+        reply.read()
+        return reply.status
+
+
+def test_slow_callers_cannot_hold_all_connections(make_pool: MakePool) -> None:
+    pool, small = make_pool(meta=1, nodes=2, token=TOKEN), json.dumps(about(KEYS)).encode()
+    token = f"Authorization: Bearer {TOKEN}\r\nExpect: 100-continue\r\n\r\n"
+    with serving_here(flags_for(pool)) as (_, begin):
+
+        def begin_with_token() -> socket.socket:
+            caller: socket.socket = begin(len(small), b"", token)
+            assert caller.recv(100).startswith(b"HTTP/1.1 100 ")
+            return caller
+
+        router = begin_with_token()
+        strangers = [begin(1, b"", "X-Slow: ") for _ in range(_http._MOST_CONNECTIONS + 1)]
+        with contextlib.suppress(ConnectionResetError):
+            assert strangers[0].recv(1) == b""
+        router.sendall(small)
+        assert status(router) == 200
+        for caller in strangers:
+            caller.close()
+
+        *_, latest = [begin_with_token() for _ in range(_http._MOST_CONNECTIONS + 1)]
+        latest.sendall(small)
+        assert status(latest) == 200
+
+
+def test_a_slow_body_gives_up_its_room_to_one_that_waits(
+    make_pool: MakePool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(_http, "_LARGE_BODY_S", 600)
+    with serving_here(flags_for(make_pool(meta=1, nodes=2), timeout=30)) as (server, begin):
+        slowest = begin(20 * MIB, b" " * MIB)
+        wait_until(lambda: server.room.free == 20 * MIB, "it to take room")
+        begin(20 * MIB, b" " * MIB)
+        wait_until(lambda: server.room.free == 0, "the room to fill")
+        assert status(begin(MIB, json.dumps(about(KEYS)).encode().ljust(MIB))) == 200
+        assert status(slowest) == 408
+
+
 def test_bodies_that_stall_hold_up_no_other_request(
     make_pool: MakePool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    pool = make_pool(meta=1, nodes=2)
-    flags = {"address": pool.address, "listen": "127.0.0.1:0", "local_node": None, "prefetch_timeout": 30}
-    server = serve._Server(argparse.Namespace(**flags, timeout=min(60, PATIENCE_S)))
     small = json.dumps(about(KEYS)).encode()
-
-    def begin(length: int, part: bytes) -> socket.socket:
-        caller = stack.enter_context(socket.create_connection(("127.0.0.1", server.server_port), 120))
-        caller.sendall(f"POST /probe HTTP/1.1\r\nContent-Length: {length}\r\n\r\n".encode() + part)
-        return caller
-
-    def status(caller: socket.socket) -> int:
-        with http.client.HTTPResponse(caller) as reply:
-            reply.begin()
-            reply.read()
-            return reply.status
-
-    with server, contextlib.ExitStack() as stack:
-        threading.Thread(target=server.serve_forever).start()
-        stack.callback(server.shutdown)
-        monkeypatch.setattr(serve, "_LARGE_BODY_S", 600)
+    with serving_here(flags_for(make_pool(meta=1, nodes=2))) as (server, begin):
+        monkeypatch.setattr(_http, "_LARGE_BODY_S", 600)
         for _ in range(3):
             begin(20 * MIB, b"")
         assert status(begin(20 * MIB, small.ljust(20 * MIB))) == 200
@@ -256,11 +342,11 @@ def test_bodies_that_stall_hold_up_no_other_request(
             assert set(routers.map(in_two_parts, range(4))) == {200}
 
         stalled = [begin(20 * MIB, b" " * (20 * MIB - 1)) for _ in range(2)]
-        wait_until(lambda: server.room._free <= 2 * serve._OWN_BODY_BYTES + 2, "the room to fill")
-        assert status(begin(serve._OWN_BODY_BYTES, small.ljust(serve._OWN_BODY_BYTES))) == 200
+        wait_until(lambda: server.room.free <= 2 * _http._OWN_BODY_BYTES + 2, "the room to fill")
+        assert status(begin(_http._OWN_BODY_BYTES, small.ljust(_http._OWN_BODY_BYTES))) == 200
         for caller in stalled:
             caller.close()
 
-        monkeypatch.setattr(serve, "_LARGE_BODY_S", 0.1)
-        assert status(begin(MIB, b" " * (serve._OWN_BODY_BYTES + 1))) == 408
-        wait_until(lambda: server.room._free == 40 * MIB, "all room to be given back")
+        monkeypatch.setattr(_http, "_LARGE_BODY_S", 0.1)
+        assert status(begin(MIB, b" " * (_http._OWN_BODY_BYTES + 1))) == 408
+        wait_until(lambda: server.room.free == 40 * MIB, "all room to be given back")
