@@ -4,6 +4,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
 
 #include <condition_variable>
 #include <mutex>
@@ -73,7 +74,7 @@ class Deadline {
                     FormatDuration(within_), obstacle_);
     }
     std::fflush(stdout);
-    std::_Exit(ordered_ ? 0 : 3);
+    std::_Exit(3);  // Objects may still need the node.
   }
 
   const std::string node_;
@@ -152,14 +153,53 @@ absl::Status CancelDrain(const AdminFlags& flags, const Survey& survey, Term ter
   return absl::OkStatus();
 }
 
+// Tells when a node that keeps only what no other can take has nothing more to wait for. Its counts are of
+// the leaders' past answers. So they hold only once it has asked again, with the same nodes staying.
+class Standstill {
+ public:
+  bool IsFinal(const AdminFlags& flags, const wire::NodeStatus& node) {
+    const uint64_t replicas = node.stats().replicas();
+    const Survey survey =
+        node.replicas_without_node() < replicas
+            ? Survey()
+            : launch::SurveyMeta(flags.pool.address, flags.pool.identity()).value_or(Survey());
+    std::set<std::string> staying;
+    awaited_.clear();
+    for (const wire::NodeStatus& other : survey.nodes) {
+      if (!other.draining()) (other.up() ? staying : awaited_).insert(other.name());
+    }
+    if (node.replicas_needed() == 0) awaited_.clear();
+    const auto stays = [&](const std::string& name) { return staying.contains(name); };
+    const bool settled = survey.shards > 0 &&
+                         survey.unserved_shards() + survey.rebuilding_shards + survey.attaching_shards == 0 &&
+                         std::ranges::none_of(survey.unreachable_holders, stays);
+    if (std::exchange(staying_, staying) != staying || !settled) since_ = Now();
+    // A node with many replicas asks about each less often. That matters only if objects may need it.
+    const bool degraded =
+        node.replicas_needed() + survey.awaiting_repair > 0 || !survey.unreachable_holders.empty();
+    const Duration round = degraded ? static_cast<int64_t>(replicas) * 1ms : 0ms;
+    return awaited_.empty() &&
+           Now() > since_ + std::max(round, Timing().DrainReminder()) + Timing().claim_term;
+  }
+
+  // Nodes that are down, and for lack of which objects need this one. They may only be late.
+  const std::set<std::string>& awaited() const { return awaited_; }
+
+ private:
+  std::set<std::string> staying_;
+  std::set<std::string> awaited_;
+  Instant since_ = Now();
+};
+
 // For a node that keeps only what no other node can take.
-absl::Status TellOfTooFewNodes(const wire::NodeStatus& node) {
+absl::Status TellOfTooFewNodes(const wire::NodeStatus& node, const std::set<std::string>& down) {
   const std::string kept = absl::StrCat(node.name(), " keeps ", Count(node.stats().replicas(), "replica"),
                                         ", since every node that stays has a piece of those objects already");
   if (node.replicas_needed() > 0) {
-    return absl::FailedPreconditionError(
-        absl::StrCat(kept, ". Without the draining nodes, ", Count(node.replicas_needed(), "object"),
-                     " would be lost. Add a node, or run `kvtarn drain --cancel NODE`"));
+    return absl::FailedPreconditionError(absl::StrCat(
+        kept, ". Without the draining nodes, ", Count(node.replicas_needed(), "object"), " would be lost. ",
+        down.empty() ? "Add" : "Bring back " + absl::StrJoin(down, ", ") + ", add",
+        " a node, or run `kvtarn drain --cancel NODE`"));
   }
   absl::PrintF(
       "%s.\nThey can be read without it, so it can be stopped. They are then short of a replica until a node "
@@ -173,7 +213,7 @@ absl::Status AwaitEnd(const AdminFlags& flags, Address address, std::optional<In
                       Deadline& deadline) {
   wire::NodeStatus node;
   bool is_back = false;
-  Instant could_move_at = Now();
+  Standstill standstill;
   const absl::Status ended = CountDown(flags, "replicas", [&]() -> std::optional<uint64_t> {
     const absl::StatusOr<wire::NodeStatus> answer = AskNodeItself(flags, address);
     if (!answer.ok()) {  // It may have restarted, at another address.
@@ -188,21 +228,21 @@ absl::Status AwaitEnd(const AdminFlags& flags, Address address, std::optional<In
     if (is_back) return 0;
     deadline.NoteLeft(node.stats());
     const uint64_t replicas = node.stats().replicas();
-    if (replicas == 0 || node.replicas_without_node() < replicas) could_move_at = Now();
+    const bool is_final = replicas > 0 && standstill.IsFinal(flags, node);
     // A node that has just started counts nothing until it has read its SSD, which it does before it
     // attaches.
     if (node.unattached_shards() > 0 || (replicas == 0 && !IsEmptyInTheIndex(flags))) return std::nullopt;
-    // By then it has asked about them again, and so would know of a node that has just been added.
-    return Now() > could_move_at + Timing().DrainReminder() + Timing().claim_term ? 0 : replicas;
+    return is_final ? 0 : replicas;
   });
   deadline.Cancel();
+  if (!ended.ok() && node.replicas_needed() > 0) return TellOfTooFewNodes(node, standstill.awaited());
   KVTARN_TRY(ended);
   if (is_back) {
     return absl::FailedPreconditionError(
         absl::StrCat(flags.name, " has started again, which has ended its drain. It has ",
                      Count(node.stats().replicas(), "replica")));
   }
-  if (node.stats().replicas() > 0) return TellOfTooFewNodes(node);
+  if (node.stats().replicas() > 0) return TellOfTooFewNodes(node, {});
   absl::PrintF("%s is empty, and can be stopped\n", flags.name);
   return absl::OkStatus();
 }
@@ -268,7 +308,7 @@ absl::Status Run(AdminFlags& flags, Term term, Duration within, bool cancel) {
 
 Duration& AddWithin(Command& command) {
   auto& within = command.Keep<Duration>();
-  command.Add("--within", within, "End by then, and say what is left; 0 for no limit", 0s);
+  command.Add("--within", within, "End by then; exits 3 if replicas are left. 0 for no limit", 0s);
   return within;
 }
 

@@ -37,7 +37,7 @@ def test_a_drain_ends_in_its_time_and_says_what_it_left(make_pool: Callable[...,
     save(pool.client(), "key", 3, MIB)
     pool.kill("store-b", number=signal.SIGTERM)
     pool.add_node("full", "--max-rate", "1KB")
-    said = pool.run("drain", "store-a", "--within", "15s").stdout
+    said = pool.run("drain", "store-a", "--within", "15s", code=3).stdout
     assert re.match(r"Time is up\. store-a still has 3 replicas, of 3(\.\d+)? MiB", said), said
     assert pool.node_status("store-a")["draining"]
     assert "--within" in pool.run("drain", "store-a", "--within", "1s", "--cancel", code=2).stderr
@@ -56,6 +56,32 @@ def test_a_drain_from_six_nodes_to_four_ends_and_one_to_three_is_refused(
     assert "would be lost" in pool.run("retire", third, code=3).stderr
     pool.run("drain", "--cancel", third)
     pool.kill(second)
+    assert not missing(client, objects)
+
+
+def test_a_drain_does_not_end_on_what_was_true_before_a_node_died(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=1, nodes=6)
+    pool.wait_healthy()
+    save(pool.client(), "key", 12, MIB)
+    pool.run("retire", "store-f")
+    assert "it can be stopped" in pool.run("drain", "store-a").stdout
+    again = pool.start("drain", "store-a", "--timeout=10s")
+    assert again.stderr is not None and "replicas to move" in again.stderr.readline()
+    with pool.paused("meta-a"):  # So the node hears of no change.
+        pool.kill("store-b")
+        assert again.wait(timeout=90) == 3
+
+
+def test_a_drain_that_needs_a_node_waits_for_one_that_is_late(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=1, nodes=2, replicas=1)
+    pool.wait_healthy()
+    objects = save(client := pool.client(), "key", 24, MIB // 16)
+    with pool.paused("store-b"):
+        drain = pool.start("drain", "store-a", "--timeout=9m")
+        wait_until(lambda: "node is gone" in (pool["meta-a"].dir / "log").read_text(), "its end", 120)
+        assert "Bring back store-b" in pool.run("drain", "store-a", "--timeout=10s", code=3).stderr
+    assert drain.wait(timeout=120) == 0
+    pool.kill("store-a")
     assert not missing(client, objects)
 
 
