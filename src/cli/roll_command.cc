@@ -146,14 +146,25 @@ std::string ChooseBatch(const Survey& survey, const Group& group, launch::Restar
   return batch.empty() ? objection : text(gate.Ask(batch, nodes_only));
 }
 
-// Restarts as many of the group as the pool can spare, at least one, and takes them out of it.
-absl::Status RestartSome(const RollFlags& flags, net::KeptConnections& kept, Group& group) {
+// Whether the node has been drained and stopped, or forgotten, since the roll began.
+bool HasLeft(const Survey& survey, const std::string& name) {
+  const auto node = std::ranges::find(survey.nodes, name, &wire::NodeStatus::name);
+  return survey.ready() && (node == survey.nodes.end() || (!node->up() && node->draining()));
+}
+
+// Restarts as many of the group as the pool can spare, and takes them out of it. Those that have left the
+// pool go to `left_out`.
+absl::Status RestartSome(const RollFlags& flags, net::KeptConnections& kept, Group& group, Names& left_out) {
   Group batch = {group.role};
   launch::RestartGate gate(flags.pool.address, flags.pool.identity(), launch::RestartGate::Asker::kRoll,
                            kPatience, &kept);
   KVTARN_TRY(Await(flags, kept, [&](const Survey& survey) {
-               return ChooseBatch(survey, group, gate, batch.names);
+               std::erase_if(group.names, [&](const std::string& name) {
+                 return group.role == "node" && HasLeft(survey, name) && left_out.insert(name).second;
+               });
+               return group.names.empty() ? "" : ChooseBatch(survey, group, gate, batch.names);
              }).status());
+  if (group.names.empty()) return absl::OkStatus();
 
   absl::PrintF("Restarting %s\n", absl::StrJoin(batch.names, ", "));
   std::fflush(stdout);
@@ -197,8 +208,9 @@ absl::Status Roll(RollFlags& flags) {
     if (flags.nodes_only && group.role != "node") continue;
     std::erase_if(group.names,
                   [&](const std::string& name) { return group.role == "node" && down.contains(name); });
-    restarted += group.names.size();
-    while (!group.names.empty()) KVTARN_TRY(RestartSome(flags, kept, group));
+    const size_t listed = group.names.size() + down.size();
+    while (!group.names.empty()) KVTARN_TRY(RestartSome(flags, kept, group, down));
+    restarted += listed - down.size();
   }
   absl::PrintF("Restarted %s in %s\n", launch::Count(restarted, "server"), FormatDuration(Now() - began));
   if (!down.empty()) absl::PrintF("These were down, and were left out: %s\n", absl::StrJoin(down, " "));

@@ -1,8 +1,10 @@
 """kvtarn roll restarts a pool a rack at a time, and stops at the first sign of trouble."""
 
+import signal
 import socket
+from collections.abc import Callable
 
-from harness import BINARY, KIB, missing, repeatedly, run, save
+from harness import BINARY, KIB, Pool, missing, repeatedly, run, save, wait_until
 
 
 def restarter(pool) -> str:
@@ -43,6 +45,24 @@ def test_it_and_the_stop_hooks_do_not_dial_every_node_for_each_restart(pool):
     assert 1 <= asked.count(True) < 4 + others
     # The rest are of nodes that examine it, before and after their restarts.
     assert asked.count(False) <= 2 * others
+
+
+def test_it_leaves_out_a_node_that_departs_before_its_turn(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=1, nodes=3)
+    gone = pool.dir / "gone"
+    roll = pool.start(
+        "roll", "--nodes-only", "--timeout=60s", "--run", f"until [ -e {gone} ]; do sleep 0.1; done"
+    )
+    try:
+        assert roll.stdout is not None and roll.stdout.readline() == "Restarting store-a\n"
+        pool.run("depart", "store-b")
+        pool.kill("store-b", number=signal.SIGTERM)
+        wait_until(lambda: not pool.node_status("store-b")["up"], "the pool to notice")
+    finally:
+        gone.touch()
+    output = roll.stdout.read()
+    assert roll.wait() == 0 and batches(output) == ["store-c"]
+    assert "Restarted 2 servers" in output and "left out: store-b" in output
 
 
 def test_a_command_that_fails_stops_it(pool):
