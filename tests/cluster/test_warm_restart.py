@@ -137,9 +137,13 @@ def test_another_pools_image_is_not_offered(lone, make_pool):
     assert other.total("replicas") == 0
 
 
-def test_memory_that_nobody_comes_for_is_given_back(make_pool):
+@pytest.mark.parametrize("emptied", [False, True])
+def test_memory_that_nobody_comes_for_is_given_back(make_pool, emptied):
     pool = make_pool(meta=1, nodes=1, replicas=1, node_flag=["--keep-memory=1s"])
     save(pool.client(), "key", 5, MIB)
+    if emptied:
+        assert pool.client().clear()
+        wait_until(lambda: pool.total("replicas") == 0, "the node to be empty")
     stop(pool)
     assert "memory is kept" in (pool[NODE].dir / "log").read_text()
     wait_until(lambda: not image_of(pool).exists() and not watchers_of(image_of(pool)), "the release")

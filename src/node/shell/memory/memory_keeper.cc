@@ -247,8 +247,8 @@ bool MemoryKeeper::BeginKeeping() {
 void MemoryKeeper::Keep(KeptMemory kept) {
   if (!next_) return;
   if (renewed_) kept = *std::move(renewed_);
-  if (!kept.replicas.empty()) on_keeping_();
   if (kept.replicas.empty() && drives_ > 0) kept.notebook.clear();  // They have it, so no image is needed.
+  if (!kept.replicas.empty() || !kept.notebook.empty()) on_keeping_();
   std::move(*next_).Save({options_.name, signers_.Note(), options_.born}, std::move(kept), arena_->bytes(),
                          options_.keep_memory);
   next_.reset();
