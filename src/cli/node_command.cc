@@ -141,8 +141,13 @@ void AddNodeCommand(Command& kvtarn) {
   // shorter with it (on different machines and builds); the gain to an inference server was not measured.
   // Off, since the right cap depends on the link, and the crowd was slower. Set it where the node shares its
   // link, or a full link drops its heartbeats. See journal/fan-out.md.
-  node.AddSize("--max-rate", flags.options.max_bytes_per_s,
-               "The most that it sends, and receives, in a second; 0 is no cap");
+  Option& max_rate = node.AddSize("--max-rate", flags.options.max_bytes_per_s,
+                                  "The most bytes that it sends, and receives, in a second; 0 is no cap");
+  max_rate.set = [set = max_rate.set](const std::string& text) {
+    // Links are sold in bits, and a size's unit may be in any case.
+    const bool is_in_bits = text.ends_with('b') && text.find_first_of("KMGT") != std::string::npos;
+    return is_in_bits ? absl::InvalidArgumentError("expected bytes, not bits: 10Gb is 1.25GB") : set(text);
+  };
   // An SSD keeps what leaves memory, even through a power cut. In a model of chat traffic, one of four times
   // the memory raised hits from 7.9% to 27.9%, or to 11-22% on a tight write budget. Off, since it needs a
   // folder, takes its space at once and wears the drive. Turn it on when the prompts worth keeping outgrow

@@ -35,6 +35,7 @@ META = ["meta", "--etcd=127.0.0.1:1", "--listen=127.0.0.1:0"]
         (["node", "--memory=1MiB"], "--address"),
         ([*NODE, "--memroy=1MiB"], "--memroy"),
         ([*NODE, "--memory=1"], "--memory"),
+        ([*NODE, "--max-rate=10Gb"], "not bits"),
         ([*NODE, "--name=two words"], "--name"),
         ([*NODE, "--log-level=loud"], "--log-level"),
         ([*NODE, "--listen=127.0.0.1:7101"], "--listen: it takes one address"),
