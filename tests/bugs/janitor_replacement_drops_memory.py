@@ -15,7 +15,7 @@ from typing import Any
 
 import kvtarn
 from harness import MIB, missing, save, wait_until
-from harness.chart import render
+from harness.chart import render, roll_job
 from harness.chart_pool import NODE, address_of, healthy_status, new_cluster
 from harness.kubernetes import Cluster, Pod, Processes
 from verdict import verdict
@@ -45,7 +45,7 @@ def helm(cluster: Cluster, revision: int, stopped: bool, settings: dict[str, str
 
 
 def follow_roll(cluster: Cluster, revision: int) -> None:
-    job = cluster.pods[f"pool-roll-{revision}"]
+    job = cluster.pods[roll_job(cluster.objects)]
     assert job.process and job.process.wait(300) == 0, cluster.log(job.name)
 
 

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import kvtarn
 from harness import MIB, missing, save, wait_until
-from harness.chart import render
+from harness.chart import render, roll_job
 from harness.chart_pool import NODE, address_of, healthy_status, new_cluster
 from harness.kubernetes import Cluster, Pod, Processes
 from verdict import verdict
@@ -42,7 +42,7 @@ def images(cluster: Cluster) -> int:
 def helm(cluster: Cluster, revision: int, settings: dict[str, str]) -> None:
     node = NODE | {"settings": settings | {"keep-memory": "20s"}}
     cluster.apply(render({"node": node}, cluster.namespace, revision))
-    job = cluster.pods.pop(f"pool-roll-{revision}")
+    job = cluster.pods.pop(roll_job(cluster.objects))
     if revision == 2 and "control" not in sys.argv:
         assert job.process
         os.killpg(job.process.pid, signal.SIGSTOP)

@@ -7,7 +7,7 @@ import tomllib
 import kvtarn
 import pytest
 from harness import run
-from harness.chart import CHART, find, helm, kubernetes_validate, render, yaml
+from harness.chart import CHART, find, helm, kubernetes_validate, render, roll_job, yaml
 from harness.program import TREE
 from kvtarn.engines._cache import Settings
 
@@ -128,10 +128,26 @@ def test_the_janitor_watches_the_folder_that_the_nodes_are_given() -> None:
     assert moved["LOCK"] != janitor({})["LOCK"] == janitor({"keep-memory": "2h"})["LOCK"]
 
 
+@pytest.mark.parametrize(("kind", "role"), [("StatefulSet", "meta"), ("DaemonSet", "node")])
+def test_a_setting_takes_the_place_of_the_charts_own(kind: str, role: str) -> None:
+    settings = {"memory-dir": "/dev/shm/kept", "name": "on", "http": ":80", "threads": 2}
+    pod = pod_of(render({role: {"settings": settings}}), kind, f"pool-{role}")
+    variables = variables_of(pod)
+    assert len(variables) == len(pod["spec"]["containers"][0]["env"])
+    for name, value in settings.items():
+        assert variables["KVTARN_" + name.upper().replace("-", "_")] == str(value)
+
+
+def test_a_chart_that_is_only_rendered_has_a_new_job_for_each_change() -> None:
+    changes = [{}, {"node": {"memory": "1GB"}}, {"meta": {"stopped": True}}]
+    assert len({roll_job(render(values)) for values in changes * 2}) == len(changes)
+    assert roll_job(render({}, revision=2)) == "pool-roll-2"
+
+
 def test_no_template_reads_a_setting_by_one_spelling() -> None:
     for template in (CHART / "templates").iterdir():
         readers = re.findall(r"(\S+) \.Values\.\w+\.settings", template.read_text())
-        assert set(readers) <= {'"kvtarn.settings"', '"kvtarn.variables"'}, template.name
+        assert set(readers) <= {'"kvtarn.variables"'}, template.name
 
 
 @pytest.mark.parametrize(("kind", "role"), [("StatefulSet", "meta"), ("DaemonSet", "node")])

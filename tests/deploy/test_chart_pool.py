@@ -3,12 +3,13 @@
 import contextlib
 import json
 import os
+import signal
 from pathlib import Path
 
 import kvtarn
 import pytest
 from harness import BINARY, MIB, Valve, missing, run, save, wait_until
-from harness.chart import render
+from harness.chart import render, roll_job
 from harness.chart_pool import (
     NODE,
     RACKS,
@@ -32,7 +33,7 @@ def test_a_pool_is_installed_upgraded_and_rolled_back_under_load(tmp_path):
 def test_a_call_that_kubernetes_drops_is_not_taken_for_an_answer(tmp_path):
     with new_cluster(tmp_path, Processes()) as cluster:
         cluster.apply(render({"node": NODE}, cluster.namespace))
-        assert cluster.pods.pop("pool-roll-1").process.wait(60) == 0
+        assert cluster.pods.pop(roll_job(cluster.objects)).process.wait(60) == 0
         wait_until(
             lambda: all(name in cluster.log("pool-meta-0") for name in RACKS), "the nodes to join", 120
         )
@@ -68,7 +69,7 @@ def test_a_pool_that_is_stopped_and_started_keeps_what_is_only_in_memory(tmp_pat
     def upgrade(revision: int, values: dict) -> None:
         objects = json.dumps(render(values, cluster.namespace, revision))
         cluster.apply(json.loads(objects.replace("--wait 60s", "--wait 1s")))
-        job = f"pool-roll-{revision}"
+        job = roll_job(cluster.objects)
         assert cluster.pods[job].process.wait(300) == 0, cluster.log(job)
 
     old = NODE | {"ssdFolders": []}
@@ -101,6 +102,28 @@ def test_the_pods_of_a_chart_that_is_deleted_do_not_wait_for_each_other(tmp_path
         cluster.uninstall()
         assert "The pool is closed" in cluster.log("pool-close")
         wait_until(lambda: not servers(), "every server to stop", 120)
+
+
+def test_a_retired_metadata_server_stays_out_when_its_container_restarts(tmp_path: Path) -> None:
+    with new_cluster(tmp_path, Processes()) as cluster:
+        cluster.apply(render({"node": NODE, "meta": {"servers": 4}}, cluster.namespace))
+        wait_until(lambda: len((healthy_status(cluster) or {}).get("meta", ())) == 4, "a healthy pool", 120)
+        run(
+            "retire",
+            "pool-meta-3",
+            "--address",
+            address_of(cluster),
+            env={"KVTARN_TOKEN": cluster.secret["token"]},
+        )
+        retired, stopped = cluster.pods["pool-meta-3"], cluster.pods["pool-meta-2"]
+        assert retired.process and retired.process.wait(30) == 0
+        cluster.start(retired)
+        assert retired.process.wait(30) == 0 and "Lower meta.servers" in cluster.log(retired.name)
+
+        cluster.runtime.send_signal(stopped, signal.SIGTERM)
+        assert stopped.process and stopped.process.returncode == 0
+        cluster.start(stopped)
+        assert len(wait_until(lambda: healthy_status(cluster), "the other to return", 120)["meta"]) == 3
 
 
 def draining_nodes(cluster: Cluster) -> set[str]:

@@ -21,5 +21,10 @@ def render(values: dict, namespace: str = "cache", revision: int = 1) -> list[di
     return [each for text in manifests for each in yaml.safe_load_all(text) if each]
 
 
+def roll_job(objects: list[dict]) -> str:
+    jobs = (each["metadata"]["name"] for each in objects if each["kind"] == "Job")
+    return next(name for name in jobs if name.startswith("pool-roll-"))
+
+
 def find(objects: list[dict], kind: str, name: str) -> dict:
     return next(each for each in objects if (each["kind"], each["metadata"]["name"]) == (kind, name))

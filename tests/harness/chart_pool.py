@@ -9,7 +9,7 @@ from pathlib import Path
 
 import kvtarn
 
-from harness.chart import render
+from harness.chart import render, roll_job
 from harness.kubernetes import Cluster
 from harness.payload import MIB, missing, save
 from harness.program import repeatedly, run, wait_until
@@ -56,7 +56,7 @@ def install_upgrade_and_roll_back(cluster: Cluster, values: dict) -> None:
         for probe in (container[name]["httpGet"] for name in container if name.endswith("Probe")):
             where = (f"{pod.ip}:{ports[probe['port']]}", probe["path"])
             wait_until(lambda where=where: fetch(*where)[0] == 200, f"{pod.name} to pass its probe")
-    assert cluster.pods.pop("pool-roll-1").process.wait(60) == 0, cluster.log("pool-roll-1")
+    assert cluster.pods.pop(roll_job(first)).process.wait(60) == 0, cluster.log(roll_job(first))
     assert cluster.deletions == []
 
     client = kvtarn.Client(address_of(cluster), "default/model", token=cluster.secret["engine-token"].strip())
@@ -66,7 +66,7 @@ def install_upgrade_and_roll_back(cluster: Cluster, values: dict) -> None:
         assert not missing(client, dict(random.sample(sorted(objects.items()), 4)))
         time.sleep(0.01)
 
-    for revision, job in ((second, "pool-roll-2"), (first, "pool-roll-1")):
+    for revision, job in ((second, "pool-roll-2"), (first, roll_job(first))):
         cluster.deletions.clear()
         with repeatedly(restore):
             cluster.apply(revision)

@@ -192,7 +192,7 @@ class Cluster:
             return how(self, pod, container, list(map(expand, command)), env, log)
 
     def _make_volumes(self, pod: Pod) -> dict[str, Path]:
-        spec, own = pod.template["spec"], self.folder / "volumes" / f"{pod.name}-{random.getrandbits(32):x}"
+        spec, own = pod.template["spec"], self.folder / "volumes" / f"{pod.name}-{pod.uid}"
 
         def make(folder: Path, files: dict[str, str], mode: int = 0o777) -> Path:
             if not folder.exists():

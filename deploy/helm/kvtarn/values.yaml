@@ -24,7 +24,8 @@ etcd:
   tolerations: []
 
 meta:
-  # Before you lower this, run `kvtarn retire` on the servers with the highest numbers.
+  # Before you lower this, run `kvtarn retire` on the servers with the highest numbers. A retired server stays
+  # out until its pod is deleted.
   servers: 3
   # For an upgrade to another protocol, which cannot roll. True stops the metadata servers, so that every read misses,
   # and then restarts all the nodes at once, with their memory. Set it back once that revision's Job has ended.

@@ -52,6 +52,12 @@ spec:
 {{- .Values.image.tag | default .Chart.AppVersion }}
 {{- end }}
 
+{{/* A Job cannot be changed, and a chart that is only rendered is always at revision 1. */}}
+{{- define "kvtarn.rollJob" -}}
+{{ include "kvtarn.name" (list . "roll") }}-{{ .Release.Revision }}
+{{- if eq .Release.Revision 1 }}-{{ list .Values .Chart.Version (include "kvtarn.nodeDigest" .) | toJson | sha256sum | trunc 6 }}{{ end }}
+{{- end }}
+
 {{- define "kvtarn.pod" -}}
 enableServiceLinks: false
 {{- with .Values.image.pullSecrets }}
@@ -107,12 +113,19 @@ every spelling that the server does. Helm would print a large whole number as 1e
 {{- toYaml $variables }}
 {{- end }}
 
-{{/* The same, as a container's env. */}}
-{{- define "kvtarn.settings" -}}
-{{- range $variable, $value := include "kvtarn.variables" . | fromYaml }}
-- name: {{ $variable }}
-  value: {{ quote $value }}
+{{/*
+A container's env, from (list OWN VARIABLES): the chart's own entries, and the above, both as YAML. A setting takes the
+place of the chart's entry, since Kubernetes merges entries by name.
+*/}}
+{{- define "kvtarn.env" -}}
+{{- $variables := index . 1 | fromYaml }}
+{{- $env := list }}
+{{- range index . 0 | fromYamlArray }}
+  {{- $env = hasKey $variables .name | ternary (dict "name" .name "value" (get $variables .name)) . | append $env }}
+  {{- $_ := unset $variables .name }}
 {{- end }}
+{{- range $name, $value := $variables }}{{ $env = dict "name" $name "value" $value | append $env }}{{ end }}
+{{- toYaml $env }}
 {{- end }}
 
 {{/* What both kinds of server have. While one starts, it is healthy but not ready. */}}

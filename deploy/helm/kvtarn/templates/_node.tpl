@@ -49,27 +49,8 @@ containers:
         [ -z "$DEPARTURE_TAINTS" ] || (. /scripts/api.sh; follow_machine) &
         exec kvtarn node --config=/etc/kvtarn-machine/node.toml
     env:
-      - name: HOST_IP
-        valueFrom: {fieldRef: {fieldPath: status.hostIP}}
-      - name: KVTARN_NAME
-        valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
-      - {name: KVTARN_LISTEN, value: "$(HOST_IP):{{ .Values.node.port }}"}
-      - {name: KVTARN_HTTP, value: "$(HOST_IP):{{ add1 .Values.node.port }}"}
-      - {name: KVTARN_ADDRESS, value: {{ include "kvtarn.address" . | quote }}}
-      - {name: KVTARN_TOKEN_FILE, value: /etc/kvtarn/token}
-      - {name: KVTARN_MEMORY, value: {{ quote .Values.node.memory }}}
-      - {name: KVTARN_MEMORY_DIR, value: {{ include "kvtarn.memoryFolder" . }}}
-      {{- with .Values.node.departure }}
-      {{- if .drainSeconds }}
-      - {name: DEPARTURE_TAINTS, value: {{ toJson .taints | quote }}}
-      - {name: DEPARTURE_TIME, value: "{{ int .drainSeconds }}s"}
-      {{- end }}
-      {{- end }}
-      {{- if $folders }}
-      - {name: KVTARN_SSD, value: {{ quote .Values.node.ssd }}}
-      - {name: KVTARN_DIR, value: {{ join "," $folders | quote }}}
-      {{- end }}
-      {{- include "kvtarn.settings" .Values.node.settings | indent 6 }}
+      {{- $own := include "kvtarn.nodeVariables" (list . $folders) }}
+      {{- include "kvtarn.variables" .Values.node.settings | list $own | include "kvtarn.env" | nindent 6 }}
     ports:
       - {name: pool, containerPort: {{ .Values.node.port }}}
       - {name: http, containerPort: {{ add1 .Values.node.port }}}
@@ -97,6 +78,33 @@ volumes:
   - name: ssd-{{ $i }}
     hostPath: {path: {{ quote $path }}, type: DirectoryOrCreate}
   {{- end }}
+{{- end }}
+
+{{/* What the chart itself tells a node. It takes (list $ FOLDERS). */}}
+{{- define "kvtarn.nodeVariables" -}}
+{{- $folders := index . 1 }}
+{{- with index . 0 }}
+- name: HOST_IP
+  valueFrom: {fieldRef: {fieldPath: status.hostIP}}
+- name: KVTARN_NAME
+  valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+- {name: KVTARN_LISTEN, value: "$(HOST_IP):{{ .Values.node.port }}"}
+- {name: KVTARN_HTTP, value: "$(HOST_IP):{{ add1 .Values.node.port }}"}
+- {name: KVTARN_ADDRESS, value: {{ include "kvtarn.address" . | quote }}}
+- {name: KVTARN_TOKEN_FILE, value: /etc/kvtarn/token}
+- {name: KVTARN_MEMORY, value: {{ quote .Values.node.memory }}}
+- {name: KVTARN_MEMORY_DIR, value: {{ include "kvtarn.memoryFolder" . }}}
+{{- with .Values.node.departure }}
+{{- if .drainSeconds }}
+- {name: DEPARTURE_TAINTS, value: {{ toJson .taints | quote }}}
+- {name: DEPARTURE_TIME, value: "{{ int .drainSeconds }}s"}
+{{- end }}
+{{- end }}
+{{- if $folders }}
+- {name: KVTARN_SSD, value: {{ quote .Values.node.ssd }}}
+- {name: KVTARN_DIR, value: {{ join "," $folders | quote }}}
+{{- end }}
+{{- end }}
 {{- end }}
 
 {{/* Where, in the machine's own /dev/shm, a node's memory waits for its next pod. */}}

@@ -8,7 +8,7 @@
 apiVersion: batch/v1
 kind: Job
 metadata:
-  name: {{ $name }}-{{ .Release.Revision }}
+  name: {{ include "kvtarn.rollJob" . }}
   namespace: {{ quote .Release.Namespace }}
   labels: {{- include "kvtarn.labels" $roll | nindent 4 }}
 spec:
