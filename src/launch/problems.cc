@@ -151,8 +151,13 @@ std::vector<std::string> Problems(const Survey& survey) {
        "are refused.");
   note(survey.rebuilding_shards, "shard",
        "being rebuilt: Puts there are refused until old leases have run out.");
-  name(Naming(survey.meta, [](const auto& m) { return !m.up && !m.of_another_pool; }),
+  const auto is_silent = [](const Survey::Meta& m) { return !m.up && !m.of_another_pool; };
+  const auto is_renamed = [](const Survey::Meta& m) { return m.name.ends_with("@" + m.address); };
+  name(Naming(survey.meta, [&](const auto& m) { return is_silent(m) && !is_renamed(m); }),
        "not answering. Restart it, or retire it.");
+  name(Naming(survey.meta, [&](const auto& m) { return is_silent(m) && is_renamed(m); }),
+       "not answering, and another server has taken its name. If it has stopped, run `kvtarn retire "
+       "NAME@ADDRESS --dead`, for which shards may be waiting.");
   name(Naming(survey.meta, [](const auto& m) { return !m.up && m.of_another_pool; }),
        "a server of another pool answers at its address. Check its --etcd, or retire it.");
   name(Naming(survey.meta,
