@@ -64,6 +64,11 @@ def etcd(tmp_path: Path) -> Iterator[Etcd]:
         yield etcd
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an open bug")
+def test_a_caller_with_no_credential_is_refused(etcd: Etcd) -> None:
+    assert not etcd.has_the_write(FIRST)
+
+
 @pytest.mark.parametrize("disk", ["kept", "empty"])
 def test_beside_a_quorum_a_member_rejoins_as_a_new_one(etcd: Etcd, disk: str) -> None:
     before = etcd.voters()
