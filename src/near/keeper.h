@@ -31,6 +31,8 @@ inline constexpr Duration kDoubtAgainAfter = 2s;
 inline constexpr Duration kLapseAfter = 25s;
 // Between two calls of Review.
 inline constexpr Duration kReviewPeriod = 250ms;
+// Between two looks of its host's at whether the ranks' processes have ended.
+inline constexpr Duration kOrphanPeriod = 2s;
 // The promised 30 s leave time for the wipe, and a failover costs no slot.
 static_assert(kLapseAfter + kReviewPeriod < 30s - 4s);
 static_assert(kDoubtAfter + 4 * Timing().copy_silence + 2 * kDoubtAgainAfter < kLapseAfter);

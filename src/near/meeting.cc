@@ -9,6 +9,7 @@
 #include <asio/steady_timer.hpp>
 #include <asio/use_awaitable.hpp>
 
+#include "near/no_fork.h"
 #include "net/handshake.h"
 
 namespace kvtarn::near {
@@ -82,12 +83,13 @@ bool SendNow(int socket, std::string bytes, const net::Fd* file = nullptr) {
 // For what one SendNow has sent. `file` stays invalid if none came with it.
 bool ReceiveNow(int socket, void* data, size_t size, net::Fd& file) {
   Parcel parcel(data, size);
+  const NoFork no_fork;
   const ssize_t got = recvmsg(socket, &parcel.header, MSG_CMSG_CLOEXEC | MSG_DONTWAIT);
   const cmsghdr* rights = got > 0 ? CMSG_FIRSTHDR(&parcel.header) : nullptr;
   if (rights != nullptr && rights->cmsg_type == SCM_RIGHTS && rights->cmsg_len == CMSG_LEN(sizeof(int))) {
     int descriptor = -1;
     std::memcpy(&descriptor, CMSG_DATA(rights), sizeof descriptor);
-    file = net::Fd(descriptor);
+    file = no_fork.Withhold(descriptor);
   }
   return got == static_cast<ssize_t>(size);
 }
@@ -110,27 +112,24 @@ class Deadline {
   std::shared_ptr<std::vector<Local::socket*>> sockets_;
 };
 
-// It never waits, since a local socket takes a connection at once or has no room for it.
-net::Fd Connect(const std::string& place) {
-  net::Fd connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
-  const Local::endpoint endpoint(place);
-  return connect(connection.get(), endpoint.data(), endpoint.size()) == 0 ? std::move(connection) : net::Fd();
+std::array<net::Fd, 2> NewPair() {
+  std::array pair{-1, -1};
+  const NoFork no_fork;
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, pair.data()) != 0)
+    return {net::Fd(), net::Fd()};
+  return {no_fork.Withhold(pair[0]), no_fork.Withhold(pair[1])};
 }
 
 net::Task<absl::StatusOr<Met>> Meet(net::Fd connection, PoolId pool, const Credential& credential,
                                     uint64_t least_bytes) {
   const auto executor = co_await asio::this_coro::executor;
-  std::array<int, 2> pair{};
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, pair.data()) != 0)
+  std::array<net::Fd, 2> pair = NewPair();
+  net::Fd theirs = std::move(pair[1]);
+  Local::socket socket = Adopt(executor, std::move(connection));
+  Local::socket letterbox = Adopt(executor, std::move(pair[0]));
+  if (!socket.is_open() || !letterbox.is_open())
     co_return absl::UnavailableError("there is no socket to be had");
-  net::Fd ours(pair[0]), theirs(pair[1]);
-  Local::socket socket(executor), letterbox(executor);
   asio::error_code error;
-  socket.assign(Local(), connection.get(), error);
-  if (!error) connection.Release();
-  if (!error) letterbox.assign(Local(), ours.get(), error);
-  if (error) co_return absl::UnavailableError(error.message());
-  ours.Release();
   std::vector<Local::socket*> sockets(1, &socket);
   sockets.push_back(&letterbox);
   const Deadline deadline(sockets);

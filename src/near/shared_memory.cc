@@ -10,12 +10,30 @@
 #include "base/memory_limits.h"
 #include "base/probe.h"
 #include "base/units.h"
+#include "near/no_fork.h"
 
 namespace kvtarn::near {
 namespace {
 
 constexpr uint64_t kBoardBytes = 1 << 20;
+// While they are being unmapped, no other thread can map or unmap anything.
+constexpr uint64_t kUnmappedAtOnce = 16 << 20;
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
+
+net::Fd NewFile() {
+  const NoFork no_fork;
+  return no_fork.Withhold(memfd_create("kvtarn-shared-buffers", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+}
+
+// Over what is there. It keeps users' data out of core dumps and child processes.
+bool MapAt(std::span<std::byte> bytes, const net::Fd& file) {
+  const NoFork no_fork;
+  if (mmap(bytes.data(), bytes.size(), PROT_NONE, MAP_SHARED | MAP_FIXED, file.get(), 0) == MAP_FAILED)
+    return false;
+  madvise(bytes.data(), bytes.size(), MADV_DONTDUMP);
+  madvise(bytes.data(), bytes.size(), MADV_DONTFORK);
+  return true;
+}
 
 bool Allocate(const net::Fd& file, uint64_t offset, uint64_t bytes) {
   return TEMP_FAILURE_RETRY(fallocate(file.get(), 0, offset, bytes)) == 0;
@@ -24,7 +42,7 @@ bool Allocate(const net::Fd& file, uint64_t offset, uint64_t bytes) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::Create(uint64_t slot_bytes) {
-  net::Fd file(memfd_create("kvtarn-shared-buffers", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  net::Fd file = NewFile();
   const uint64_t size_bytes = slot_bytes - slot_bytes % sizeof(uint32_t) + kBoardBytes;
   if (file.get() < 0 || ftruncate(file.get(), size_bytes) != 0 || fcntl(file.get(), F_ADD_SEALS, kSeals) != 0)
     return absl::ErrnoToStatus(errno, "memfd");
@@ -49,20 +67,21 @@ absl::StatusOr<std::unique_ptr<SharedMemory>> SharedMemory::Open(const net::Fd& 
   std::unique_ptr<SharedMemory> memory(new SharedMemory(mapping));
 
   const auto bytes = mapping.subspan(-reinterpret_cast<uintptr_t>(address) % kHugePageBytes, size_bytes);
-  if (mmap(bytes.data(), size_bytes, PROT_NONE, MAP_SHARED | MAP_FIXED, file.get(), 0) == MAP_FAILED)
-    return absl::ErrnoToStatus(errno, "mmap");
+  if (!MapAt(bytes, file)) return absl::ErrnoToStatus(errno, "mmap");
   munlock(address, mapped_bytes);  // Or a process that has called mlockall would now take every page.
   if (mprotect(bytes.data(), size_bytes, PROT_READ | PROT_WRITE) != 0)
     return absl::ErrnoToStatus(errno, "mprotect");
-  // These keep users' data out of core dumps and child processes.
-  madvise(address, mapped_bytes, MADV_DONTDUMP);
-  madvise(address, mapped_bytes, MADV_DONTFORK);
   auto* words = reinterpret_cast<uint32_t*>(bytes.last(kBoardBytes).data());
   memory->region_ = {bytes.first(size_bytes - kBoardBytes), Board({words, kBoardBytes / sizeof(uint32_t)})};
   return memory;
 }
 
-SharedMemory::~SharedMemory() { munmap(mapping_.data(), mapping_.size()); }
+SharedMemory::~SharedMemory() {
+  const std::span<std::byte> slots = region_.slots;
+  for (uint64_t offset = 0; offset < slots.size(); offset += kUnmappedAtOnce)
+    madvise(&slots[offset], std::min(kUnmappedAtOnce, slots.size() - offset), MADV_DONTNEED);
+  munmap(mapping_.data(), mapping_.size());
+}
 
 uint64_t SharedMemory::taken_bytes() const {
   struct stat status {};

@@ -18,8 +18,9 @@ class SharedMemory {
   // For the keeper: room for so many bytes of slots, and the board after them. It takes no pages until they
   // are written.
   static absl::StatusOr<std::unique_ptr<SharedMemory>> Create(uint64_t slot_bytes);
-  // For a rank, which then closes the file. A forked child would keep a dead node's pages through it.
+  // For a rank, which then closes the file.
   static absl::StatusOr<std::unique_ptr<SharedMemory>> Open(const net::Fd& file);
+  // The last process to let go of a region frees its pages here, which can take 0.3 s a GiB.
   ~SharedMemory();
 
   const Region& region() const { return region_; }

@@ -280,3 +280,18 @@ def test_ranks_beside_a_full_node_share_at_once_and_get_its_memory_only_with_put
         return stat(pool, "near_bytes") > 0
 
     wait_until(node_has_their_copies, "the ranks to move to the node")
+
+
+def test_idle_clients_take_little_of_their_nodes_memory(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool, nodes=1, replicas=1)
+    objects = save(far(pool), "chunk", 1, 32 * KIB)
+
+    def resident_with_more(count: int) -> int:
+        for _ in range(count):
+            warm(near(pool, threads=1), objects)
+        status = Path(f"/proc/{pool[NODE].pid}/status").read_text()
+        return int(status.partition("RssAnon:")[2].split()[0]) * KIB
+
+    before = resident_with_more(1)
+    # With 4,096 clients, this comes to half of the 128 MiB that it may have beside its memory.
+    assert resident_with_more(64) - before <= 64 * 16 * KIB or SANITIZED

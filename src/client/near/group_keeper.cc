@@ -1,5 +1,7 @@
 #include "client/near/group_keeper.h"
 
+#include <sys/socket.h>
+
 #include <asio/co_spawn.hpp>
 #include <asio/executor_work_guard.hpp>
 #include <asio/redirect_error.hpp>
@@ -8,6 +10,7 @@
 
 #include "base/log.h"
 #include "near/keeper.h"
+#include "near/no_fork.h"
 #include "near/shared_memory.h"
 #include "net/clock.h"
 #include "net/thread.h"
@@ -25,6 +28,12 @@ constexpr Duration kMemoryPause = 10ms;
 // After a connection could not be accepted, as when there are no descriptors.
 constexpr Duration kAcceptPause = 2s;
 
+// The result is invalid if there was no caller after all, or no descriptor.
+net::Fd AcceptNow(int listener) {
+  const near::NoFork no_fork;
+  return no_fork.Withhold(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+}
+
 }  // namespace
 
 class GroupKeeper::Impl {
@@ -34,14 +43,18 @@ class GroupKeeper::Impl {
   ~Impl() {
     io_.stop();
     if (thread_.joinable()) thread_.join();
+    asio::error_code error;
+    acceptor_.close(error);  // Another can take over while the pages are being freed.
     pages_io_.stop();
     if (pages_thread_.joinable()) pages_thread_.join();
   }
 
   asio::error_code Listen(const std::string& socket_name) {
     asio::error_code error;
-    acceptor_.open(Local(), error);
-    if (!error) fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+    net::Fd listener = near::NewSocket();
+    if (listener.get() < 0) return {errno, asio::system_category()};
+    acceptor_.assign(Local(), listener.get(), error);
+    if (!error) listener.Release();
     if (!error) acceptor_.bind(socket_name, error);
     if (!error) acceptor_.listen(Local::acceptor::max_listen_connections, error);
     return error;
@@ -81,6 +94,7 @@ class GroupKeeper::Impl {
     keeper_->SetLimit(size_bytes);
     net::Spawn(io_, Accept());
     net::Spawn(io_, Erase());
+    net::Spawn(io_, WatchRanks());
 
     for (uint64_t offset = 0; offset < memory_->region().slots.size();) {
       if (const absl::Status room = SharedMemory::CheckRoom(size_bytes, memory_->taken_bytes()); !room.ok()) {
@@ -111,6 +125,13 @@ class GroupKeeper::Impl {
     }
   }
 
+  net::Task<void> WatchRanks() {
+    while (keeper_) {
+      for (const auto& [rank, link] : ranks_) link->HangUpIfOrphaned();
+      co_await net::Sleep(near::kOrphanPeriod);
+    }
+  }
+
   void Resign(const absl::Status& why) {
     {
       const std::lock_guard lock(mutex_);
@@ -125,10 +146,11 @@ class GroupKeeper::Impl {
   net::Task<void> Accept() {
     for (uint64_t number = 1; keeper_; ++number) {
       asio::error_code error;
-      Local::socket socket =
-          co_await acceptor_.async_accept(asio::redirect_error(asio::use_awaitable, error));
+      co_await acceptor_.async_wait(Local::acceptor::wait_read,
+                                    asio::redirect_error(asio::use_awaitable, error));
       if (!keeper_) break;
-      if (error) {
+      Local::socket socket = near::Adopt(io_.get_executor(), AcceptNow(acceptor_.native_handle()));
+      if (!socket.is_open()) {
         co_await net::Sleep(kAcceptPause);
       } else {
         net::Spawn(io_,

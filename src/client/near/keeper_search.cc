@@ -1,12 +1,10 @@
 #include "client/near/keeper_search.h"
 
-#include <asio/redirect_error.hpp>
-#include <asio/use_awaitable.hpp>
-
 #include "base/log.h"
 #include "client/near/group_keeper.h"
 #include "near/meeting.h"
 #include "near/shared_memory.h"
+#include "net/thread.h"
 
 namespace kvtarn::client {
 namespace {
@@ -16,6 +14,22 @@ using near::Link;
 // Between two attempts to join.
 constexpr Duration kLeastPause = 2ms;
 constexpr Duration kLongestPause = 2s;
+// Between two looks at whether a region that it has left is still in use.
+constexpr Duration kLingerPause = 100ms;
+
+// Freeing a region's pages can take seconds, in which the client's thread would end no call.
+void DestroyElsewhere(std::shared_ptr<const void> owner) {
+  if (!owner) return;
+  net::StartDetached([last = std::move(owner)]() mutable {
+    pthread_setname_np(pthread_self(), "kvtarn-unmap");
+    last.reset();
+  });
+}
+
+net::Task<void> UnmapOnceUnused(std::shared_ptr<const near::SharedMemory> memory) {
+  while (memory.use_count() > 1) co_await net::Sleep(kLingerPause);
+  DestroyElsewhere(std::move(memory));
+}
 
 Credential CredentialOf(const net::Identity& identity) {
   const std::vector<std::string> tokens = identity.RecentTokens();
@@ -28,6 +42,10 @@ std::string GroupSocket(const ClientOptions& options, const net::Identity& ident
   const std::string group = absl::StrCat(near::kNotesVersion, "\n", geteuid(), "\n", options.address, "\n",
                                          CredentialOf(identity).scope, "\n", options.share_with);
   return std::string(1, '\0') + "kvtarn-buffers-" + ToString(HashKey(options.name_space, group).key);
+}
+
+std::string GroupSecret(const std::string& socket, const net::Identity& identity) {
+  return socket + CredentialOf(identity).secret;
 }
 
 }  // namespace
@@ -62,7 +80,7 @@ class KeeperSearch::Impl {
       if (const auto scope = Scope::FromText(credential.scope); scope && scope->Covers(identity_.name_space))
         met = co_await near::MeetNode(pool_, local_node_, credential, group_bytes_);
       absl::Status outcome = met.status();
-      if (met.ok()) outcome = co_await Stay(met->link, std::move(met->region), /*by_node=*/true);
+      if (met.ok()) outcome = co_await Stay(std::move(met->link), std::move(met->region), /*by_node=*/true);
       if (outcome.ok()) pause = kLeastPause;
       if (!outcome.ok() && !absl::IsNotFound(outcome) && !std::exchange(warned, true))
         KVTARN_LOG(kWarn, "cannot use near copies; restoring without them", {"reason", outcome.ToString()});
@@ -89,29 +107,25 @@ class KeeperSearch::Impl {
         KVTARN_LOG(kWarn, "cannot share buffers; restoring without them", {"reason", outcome.ToString()});
       if (!at_node_) co_await net::Sleep(pause);
     }
-    keeper_.reset();
+    DestroyElsewhere(std::move(keeper_));
     seeks_group_ = false;
   }
-
-  std::string GroupSecret() const { return group_socket_ + CredentialOf(identity_).secret; }
 
   absl::Status KeepIfNobodyDoes() {
     if (keeper_) return absl::OkStatus();
     auto keeper = GroupKeeper::StartIfFirst(
-        group_socket_, [this] { return GroupSecret(); }, group_bytes_, timing_);
+        group_socket_, std::bind_front(GroupSecret, group_socket_, identity_), group_bytes_, timing_);
     if (!keeper.ok()) return keeper.status();
     keeper_ = *std::move(keeper);
     return absl::OkStatus();
   }
 
   net::Task<absl::Status> StayInGroup() {
-    near::Local::socket socket(loop_.io());
-    asio::error_code error;
-    const near::Local::endpoint keeper(group_socket_);
-    co_await socket.async_connect(keeper, asio::redirect_error(asio::use_awaitable, error));
-    if (error) co_return absl::UnavailableError(error.message());
+    near::Local::socket socket = near::Adopt(loop_.io().get_executor(), near::Connect(group_socket_));
+    if (!socket.is_open()) co_return absl::UnavailableError("their keeper takes no connection");
     const auto link = std::make_shared<Link>(std::move(socket));
-    const absl::Status greeted = co_await link->Greet(Link::Side::kRank, GroupSecret());
+    const absl::Status greeted =
+        co_await link->Greet(Link::Side::kRank, GroupSecret(group_socket_, identity_));
     if (!greeted.ok()) co_return greeted;
     net::Fd file = co_await link->ReceiveFile();
     if (at_node_) co_return absl::OkStatus();
@@ -122,19 +136,20 @@ class KeeperSearch::Impl {
   net::Task<absl::Status> Stay(std::shared_ptr<Link> link, net::Fd file, bool by_node) {
     auto opened = near::SharedMemory::Open(std::exchange(file, net::Fd()));
     if (!opened.ok()) co_return opened.status();
-    const std::shared_ptr<const near::SharedMemory> memory = *std::move(opened);
-    if (link_) link_->HangUp();
+    std::shared_ptr<const near::SharedMemory> memory = *std::move(opened);
+    if (link_) link_->StopReceiving();
     link_ = link;
     at_node_ = by_node;
     Rank::Keeping keeping;
-    keeping.region = std::shared_ptr<const near::Region>(memory, &memory->region());
+    // It has a count of its own, by which a borrower sees that the client has left the region.
+    keeping.region = {&memory->region(), [memory](const near::Region*) {}};
     keeping.send = [link](const std::vector<near::Note>& notes) { link->Send(notes); };
     keeping.by_node = by_node;
-    Tell([keeping](Rank& rank, Instant now) { rank.Join(now, keeping); });
+    Tell([joined = std::move(keeping)](Rank& rank, Instant now) { rank.Join(now, joined); });
     const auto deliver = [this, &link](std::span<const near::Note> notes) {
       if (link_ != link) return;
       // With other rights, it belongs in another region.
-      if (at_node_ && CredentialOf(identity_).scope != nodes_scope_) return link->HangUp();
+      if (at_node_ && CredentialOf(identity_).scope != nodes_scope_) return link->StopReceiving();
       Tell([copy = std::vector(notes.begin(), notes.end())](Rank& rank, Instant now) {
         rank.Receive(now, copy);
       });
@@ -145,6 +160,7 @@ class KeeperSearch::Impl {
       at_node_ = false;
       Tell(&Rank::Seek);
     }
+    net::Spawn(loop_.io(), UnmapOnceUnused(std::move(memory)));
     co_return absl::OkStatus();
   }
 

@@ -30,17 +30,22 @@ void NearSlots::Filled(size_t index) {
   if (want == wants_.end() || want->second.state != State::kFilling) return;
   Set(index, want->second, State::kHeld);
   begun_ |= terms_.in_step;
-  if (rank_.keeping_) rank_.outbox_.push_back({Kind::kFilled, {number_, index}});
+  TellKeeper(index, want->second, Kind::kFilled);
 }
 
-// A keeper ignores the notes of wants that were made of an earlier one.
+void NearSlots::TellKeeper(size_t index, const Entry& entry, Kind kind) {
+  const near::Note note{kind, {number_, index}};
+  if (entry.keeping && entry.keeping != rank_.keeping_) return entry.keeping->send({note});
+  rank_.outbox_.push_back(note);
+}
+
 void NearSlots::Release(size_t index, bool damaged) {
   const auto want = wants_.extract(index);
   if (!want) return;
   Count(index, want.mapped(), -1);
   if (want.mapped().state == State::kUnsent) return;
-  if (want.mapped().region) moved_ = rank_.released_ = true;
-  if (rank_.keeping_) rank_.outbox_.push_back({damaged ? Kind::kDamaged : Kind::kRelease, {number_, index}});
+  if (want.mapped().keeping) moved_ = rank_.released_ = true;
+  TellKeeper(index, want.mapped(), damaged ? Kind::kDamaged : Kind::kRelease);
 }
 
 void NearSlots::DoWithout(size_t index) {
@@ -51,13 +56,15 @@ void NearSlots::DoWithout(size_t index) {
 void NearSlots::StopWaiting() {
   for (auto next = wants_.begin(); next != wants_.end() && open_wants_ > 0;) {
     const auto& [index, entry] = *next++;
-    if (!entry.region) DoWithout(index);
+    if (!entry.keeping) DoWithout(index);
   }
 }
 
 void NearSlots::LoseKeeper() {
   for (auto& [index, entry] : wants_) {
-    if (!entry.region) Set(index, entry, State::kUnsent);
+    if (entry.keeping || entry.state == State::kUnsent) continue;
+    TellKeeper(index, entry, Kind::kRelease);
+    Set(index, entry, State::kUnsent);
   }
 }
 
@@ -130,7 +137,7 @@ void NearSlots::Send(size_t index) {
 void NearSlots::Hear(const near::Note& answer) {
   const size_t index = answer.want.number;
   const auto want = wants_.find(index);
-  if (want == wants_.end() || want->second.region || want->second.state == State::kUnsent) return;
+  if (want == wants_.end() || want->second.keeping || want->second.state == State::kUnsent) return;
   Entry& entry = want->second;
   if (answer.kind == Kind::kWait) {
     KVTARN_REACHED("rank_waited_for_a_fill");
@@ -145,7 +152,7 @@ void NearSlots::Hear(const near::Note& answer) {
   if (fill && entry.state != State::kSent) KVTARN_REACHED("rank_took_over_a_fill");
   begun_ |= terms_.in_step && !fill && entry.state != State::kSent;
   moved_ = true;
-  entry.region = rank_.keeping_->region;
+  entry.keeping = rank_.keeping_;
   Set(index, entry, fill ? State::kFilling : State::kHeld);
   listener_(index, fill ? Answer::kFill : Answer::kReady,
             slots.subspan(answer.offset, entry.item.size_bytes));

@@ -45,7 +45,9 @@ class NearSlots {
   // Each want that has no slot yet gets none.
   void StopWaiting();
 
-  std::shared_ptr<const near::Region> RegionOf(size_t index) const { return wants_.at(index).region; }
+  std::shared_ptr<const near::Region> RegionOf(size_t index) const {
+    return wants_.at(index).keeping->region;
+  }
   bool empty() const { return wants_.empty(); }
   // Those that other calls are reading for it.
   uint64_t awaited_bytes() const { return awaited_bytes_; }
@@ -61,12 +63,14 @@ class NearSlots {
     near::Item item;
     uint64_t depth;
     State state = State::kUnsent;
-    std::shared_ptr<const near::Region> region = {};  // Once it has a slot, which outlasts the keeper.
+    // Once it has a slot, which stays its own though the rank leaves that keeper.
+    std::shared_ptr<const Rank::Keeping> keeping = {};
   };
 
   // Returns false if it waits for room that other calls hold.
   bool WantMore(Instant now);
   void Send(size_t index);
+  void TellKeeper(size_t index, const Entry& entry, near::Note::Kind kind);
   void Hear(const near::Note& answer);
   void DoWithout(size_t index);
   void LoseKeeper();

@@ -7,14 +7,14 @@ namespace kvtarn::client {
 
 void Rank::Seek(Instant now) {
   for (const auto& [number, call] : calls_) call->LoseKeeper();
+  if (!outbox_.empty()) keeping_->send(std::exchange(outbox_, {}));
   keeping_.reset();
-  outbox_.clear();
   unanswered_since_ = now;
 }
 
 void Rank::Join(Instant now, Keeping keeping) {
   Seek(now);
-  keeping_ = std::move(keeping);
+  keeping_ = std::make_shared<Keeping>(std::move(keeping));
   Receive(now, {});
 }
 

@@ -18,9 +18,10 @@ class NearSlots;
 
 class Rank {
  public:
+  // It lasts until the rank has left that keeper, and has released its last slot there.
   struct Keeping {
-    std::shared_ptr<const near::Region> region;  // It stays mapped for as long as this is held.
-    std::function<void(std::vector<near::Note>)> send;
+    std::shared_ptr<const near::Region> region;         // It stays mapped for as long as this is held.
+    std::function<void(std::vector<near::Note>)> send;  // Its end hangs up.
     bool by_node = false;  // Otherwise the keeper is one of the ranks of `share_with`.
   };
 
@@ -50,7 +51,7 @@ class Rank {
   Instant WatchKeeper(Instant now);
 
   const Timing timing_;
-  std::optional<Keeping> keeping_;
+  std::shared_ptr<const Keeping> keeping_;
   std::vector<near::Note> outbox_;
 
   // Numbered in the order in which they began.

@@ -293,6 +293,18 @@ TEST_F(Near, RestoresOutliveAKeeperThatDiesUnderThem) {
   EXPECT_LT(waiter.took, kTiming.resend);
 }
 
+TEST_F(Near, ARankThatLeavesItsKeeperHoldsItsSlotUntilItHasLanded) {
+  Boot(kByNode);
+  const auto [filler, waiter] = FillAndWait(SavedFar(1));
+  for (const size_t rank : {1, 2})
+    client(rank).Post(client(rank).life(), [this, rank](Instant now) { client(rank).rank().Leave(now); });
+  RunFor(5ms);
+  EXPECT_FALSE(keeper().idle());
+  EXPECT_TRUE(EndsWhole(filler) && EndsWhole(waiter));
+  RunFor(10ms);
+  EXPECT_TRUE(keeper().idle());
+}
+
 TEST_F(Near, AKeyIsPutAgainWhileItsRestoreWaitsForTheKeeper) {
   Boot(kByNode);
   const Item item = Saved();

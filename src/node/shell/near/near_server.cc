@@ -102,11 +102,8 @@ class NearServer::Impl {
   }
 
   net::Task<void> Serve(net::Fd caller) {
-    near::Local::socket socket(io_);
-    asio::error_code error;
-    socket.assign(near::Local(), caller.get(), error);
-    if (error) co_return;
-    caller.Release();
+    near::Local::socket socket = near::Adopt(io_.get_executor(), std::move(caller));
+    if (!socket.is_open()) co_return;
     ++strangers_;
     std::optional<near::Guest> guest =
         co_await near::GreetCaller(std::move(socket), pool_, identity_.Tokens());

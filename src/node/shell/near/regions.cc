@@ -255,8 +255,8 @@ void Regions::Plan(Instant now) {
     region->due_pages = std::min(*share++ - empty, memory_bytes_ / kLoanBytes);
     // A quota has come since they joined. They meet again in buffers of their own.
     if (MostOf(*region) > 0 || KVTARN_MUTANT("ranks_stay_without_room")) continue;
-    for (const auto& [id, rank] : region->ranks) {
-      if (rank.least_bytes > 0) rank.link->HangUp();
+    for (auto& [id, rank] : region->ranks) {
+      if (std::exchange(rank.least_bytes, 0) > 0) rank.link->Dismiss();
     }
   }
 }
@@ -315,6 +315,12 @@ Duration Regions::Erase() {
         is_live ? region->keeper->Vouch(item, as_of) : region->keeper->Discard(item);
       if (std::vector<near::Item> doubts = region->keeper->Review(now); !doubts.empty())
         node_.With([&](StorageNode& node, Instant) { node.near_questions().Ask(now, std::move(doubts)); });
+    }
+  }
+  if (const Instant now = Now(); now >= next_look_for_orphans_) {
+    next_look_for_orphans_ = now + near::kOrphanPeriod;
+    for (const auto& region : regions_) {
+      for (const auto& [id, rank] : region->ranks) rank.link->HangUpIfOrphaned();
     }
   }
   bool wiped = false;

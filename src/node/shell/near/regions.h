@@ -58,6 +58,7 @@ class Regions {
   uint64_t due_empty_pages_ = 0;
   uint64_t last_rank_ = 0;
   Instant next_review_{};
+  Instant next_look_for_orphans_{};
   NearCounts counts_;
 };
 
