@@ -116,13 +116,31 @@ void Keeper::Fill(RankId rank, const Note& want) {
   ReviewAt(*room, heard_at_ + kDoubtAfter);
   // The filler overwrites the rest.
   std::ranges::fill(memory_.subspan(*room, bytes).subspan(want.item.size_bytes), std::byte{});
-  unwiped_.Take(*room, *room + bytes);
   empty_.Take(*room, *room + bytes);
   used_bytes_ += bytes;
   filling_bytes += bytes;
   named_.emplace(want.item, *room);
+  if (!KVTARN_MUTANT("objects_share_a_mark")) board_.Add(want.item.key);
   AddPin(rank, want, *room);
-  Answer(rank, {.kind = Note::Kind::kFill, .want = want.want, .offset = *room});
+  if (unwiped_.FirstWithin(*room, *room + bytes) && MayOutlastUnwiped(want)) {
+    ungranted_.emplace_back(rank, want.want);
+  } else {
+    Grant(*room);
+  }
+}
+
+// A publish copies at once. Wiping first for every restore would cost each a pass over its bytes.
+bool Keeper::MayOutlastUnwiped(const Note& want) const {
+  if (want.kind == Note::Kind::kOffer || KVTARN_MUTANT("slow_filler_keeps_old_bytes")) return false;
+  return want.offset == 0 || want.offset > ToMicros(std::max(wipe_by_, heard_at_) - heard_at_);
+}
+
+void Keeper::Grant(Offset offset) {
+  Slot& slot = slots_.at(offset);
+  slot.granted = true;
+  if (unwiped_.FirstWithin(offset, EndOf(offset))) slot.wipe_by = wipe_by_;
+  unwiped_.Take(offset, EndOf(offset));
+  Answer(slot.filler->first, {.kind = Note::Kind::kFill, .want = slot.filler->second, .offset = offset});
 }
 
 void Keeper::AddPin(RankId rank, const Note& want, Offset offset) {
@@ -149,8 +167,9 @@ void Keeper::Filled(PinId pin) {
   if (held == rank.pins.end()) return;
   const Offset offset = held->second.offset;
   Slot& slot = slots_.at(offset);
-  if (slot.filler != pin) return;
+  if (slot.filler != pin || !slot.granted) return;
   slot.filler.reset();
+  slot.wipe_by = kNever;
   rank.filling_bytes -= SlotBytes(slot.item.size_bytes);
   for (const auto& [waiter, want] : std::exchange(slot.waiters, {}))
     Answer(waiter, {.kind = Note::Kind::kReady, .want = want, .offset = offset});
@@ -258,16 +277,38 @@ void Keeper::ReviewAt(Offset offset, Instant when) {
   reviews_.emplace(when, offset);
 }
 
-// The host frees the pages beyond the limit, and a write would make them again.
+void Keeper::LeaveUnwiped(Offset offset, const Slot& slot) {
+  if (unwiped_.total_bytes() == 0) wipe_by_ = kNever;
+  wipe_by_ = std::min({wipe_by_, slot.wipe_by, slot.vouched_at + kLapseAfter});
+  unwiped_.Include(offset, offset + SlotBytes(slot.item.size_bytes));
+}
+
+// The host is about to free the pages beyond the reach. A write beyond its own would make pages.
 bool Keeper::Wipe() {
-  uint64_t left = kMostWipedBytes;
-  for (auto next = unwiped_.First(); next && next->first < limit_ && left > 0; next = unwiped_.First()) {
-    const uint64_t bytes = std::min(std::min(next->second, limit_) - next->first, left);
+  const bool awaited = awaits_wipe();
+  uint64_t budget = kMostWipedBytes;
+  for (; !ungranted_.empty(); ungranted_.pop_front()) {
+    const auto rank = ranks_.find(ungranted_.front().first);
+    if (rank == ranks_.end() || !rank->second.pins.contains(ungranted_.front().second)) continue;
+    const Offset offset = rank->second.pins.at(ungranted_.front().second).offset;
+    if (slots_.at(offset).granted || slots_.at(offset).filler != ungranted_.front()) continue;
+    if (!WipeWithin(offset, EndOf(offset), budget)) break;
+    Grant(offset);
+  }
+  WipeWithin(0, reach(), budget);
+  if (awaited) Finish();
+  return budget < kMostWipedBytes || awaits_wipe();
+}
+
+bool Keeper::WipeWithin(uint64_t begin, uint64_t end, uint64_t& budget) {
+  while (const auto next = unwiped_.FirstWithin(begin, end)) {
+    if (budget == 0) return false;
+    const uint64_t bytes = std::min(next->second - next->first, budget);
     std::memset(&memory_[next->first], 0, bytes);
     unwiped_.Take(next->first, next->first + bytes);
-    left -= bytes;
+    budget -= bytes;
   }
-  return left < kMostWipedBytes;
+  return true;
 }
 
 // ---- Room ----
@@ -329,7 +370,7 @@ void Keeper::Erase(Offset offset) {
   KVTARN_INVARIANT(slots_.at(offset).pins == 0 && !slots_.at(offset).named);
   const Offset end = EndOf(offset);
   empty_.GiveBack(offset, std::min(end, limit_));
-  unwiped_.GiveBack(offset, end);
+  LeaveUnwiped(offset, slots_.at(offset));
   reviews_.erase({slots_.at(offset).review_at, offset});
   used_bytes_ -= end - offset;
   slots_.erase(offset);
@@ -338,6 +379,8 @@ void Keeper::Erase(Offset offset) {
 void Keeper::SetLimit(uint64_t bytes) {
   const uint64_t old = std::exchange(limit_, std::min(bytes, memory_.size()) / SlotBytes(1) * SlotBytes(1));
   board_.PostLimit(limit_);
+  host_bytes_ = std::max(host_bytes_, limit_);
+  if (host_bytes_ <= std::max(old, limit_)) recalled_at_ = kNever;
   for (Stretches* stretches : {&empty_, &unheld_}) {
     stretches->Take(limit_, old);
     stretches->GiveBack(old, limit_);
@@ -376,14 +419,38 @@ void Keeper::MoveDown(std::vector<Offset> slots) {
     reviews_.erase({slot.review_at, from});
     reviews_.emplace(slot.review_at, *to);
     unwiped_.Take(*to, *to + bytes);
-    unwiped_.GiveBack(from, from + bytes);
+    LeaveUnwiped(from, slot);
     empty_.Take(*to, *to + bytes);
     empty_.GiveBack(from, std::min(from + bytes, limit_));
   }
 }
 
+// Most pins end within milliseconds, and their slots then move down. A filler that leaves gets no near copy,
+// and one that loses its pages reads the item twice.
+uint64_t Keeper::Recall(Instant now, bool pressed) {
+  recalled_at_ = std::min(recalled_at_, now);
+  if (now < recalled_at_ + patience_ / 4) return reach();
+  const bool cannot_wait = pressed || KVTARN_MUTANT("recall_never_waits");
+  const bool seizes = now >= recalled_at_ + (cannot_wait ? patience_ / 2 : kLongestRecall);
+  for (auto next = SlotFrom(limit_); next != slots_.end(); ++next) {
+    Slot& slot = slots_.at(next->first);
+    if (slot.filler && (slot.waiters.empty() || cannot_wait) && !std::exchange(slot.recalled, true))
+      Answer(slot.filler->first, {Note::Kind::kNoSlot, slot.filler->second});
+    if (seizes) Unname(slot);
+  }
+  Finish();
+  return seizes ? limit_ : reach();
+}
+
+void Keeper::Freed(uint64_t begin, uint64_t end) {
+  KVTARN_INVARIANT(begin >= limit_);
+  host_bytes_ = std::min(host_bytes_, begin);
+  unwiped_.Take(begin, end);
+}
+
 uint64_t Keeper::reach() const {
-  return slots_.empty() ? limit_ : std::max(limit_, EndOf(slots_.rbegin()->first));
+  const auto beyond = slots_.lower_bound(host_bytes_);
+  return beyond == slots_.begin() ? limit_ : std::clamp(EndOf(std::prev(beyond)->first), limit_, host_bytes_);
 }
 
 }  // namespace kvtarn::near

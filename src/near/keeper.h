@@ -6,12 +6,20 @@
 //
 // Nobody tells it of a Remove. So a slot lasts only while its host vouches for it, and the room that a slot
 // has left is wiped (docs/erasure.md).
+//
+// Each byte of the region has one owner, and only that one writes it:
+//
+// - A filler, from kFill until kFilled, its release or its hang-up. It is given room with an earlier item's
+//   bytes only if its call must end before those would have lapsed.
+// - The keeper, for the rest of the host's pages. What lies in no slot is zero, or waits for Wipe.
+// - The host, from the offset that Recall returns. That takes a pinned slot only if the host cannot wait.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -33,6 +41,8 @@ inline constexpr Duration kLapseAfter = 25s;
 inline constexpr Duration kReviewPeriod = 250ms;
 // Between two looks of its host's at whether the ranks' processes have ended.
 inline constexpr Duration kOrphanPeriod = 2s;
+// A pinned slot keeps its pages from another region for this long at most.
+inline constexpr Duration kLongestRecall = 10s;
 // The promised 30 s leave time for the wipe, and a failover costs no slot.
 static_assert(kLapseAfter + kReviewPeriod < 30s - 4s);
 static_assert(kDoubtAfter + 4 * Timing().copy_silence + 2 * kDoubtAgainAfter < kLapseAfter);
@@ -64,16 +74,24 @@ class Keeper {
   void Discard(const Item& item);
   // Zeroes some of the room that slots have left. Returns false if there was none.
   bool Wipe();
+  // A filler waits for that.
+  bool awaits_wipe() const { return !ungranted_.empty(); }
 
   // Slots are made only below this offset. Those that reach beyond it take the places of older ones, or go,
   // as soon as they are not pinned.
   void SetLimit(uint64_t bytes);
   uint64_t limit_bytes() const { return limit_; }
-  // No slot reaches beyond this, which is at least the limit. The host may free the pages from here on.
+  // No slot has a page beyond this, which is at least the limit.
   uint64_t reach() const;
+  // For a host that has pages beyond the limit, again and again. Returns the offset from which it may free
+  // them. It is `pressed` if Puts wait for them, and then gets them all within half of the patience.
+  uint64_t Recall(Instant now, bool pressed);
+  // The host has no page from `begin` on, and these bytes have just become zeros.
+  void Freed(uint64_t begin, uint64_t end);
   uint64_t used_bytes() const { return used_bytes_; }
   size_t slot_count() const { return slots_.size(); }
   bool idle() const { return pins_ == 0; }
+  bool IsFilling(RankId rank) const { return ranks_.contains(rank) && ranks_.at(rank).filling_bytes > 0; }
 
  private:
   using Offset = uint64_t;
@@ -86,7 +104,10 @@ class Keeper {
     Age age = {};
     Instant vouched_at{};
     Instant review_at{};
+    Instant wipe_by = kNever;          // For the earlier items' bytes that its filler has yet to overwrite.
     bool named = true;                 // Wants find it.
+    bool granted = false;              // Its filler has been told.
+    bool recalled = false;             // And has been asked to leave it.
     std::optional<PinId> filler = {};  // Without one, a slot that is named is ready.
     std::vector<PinId> waiters = {};   // For the filler.
     size_t pins = 0;                   // Theirs, and the readers'.
@@ -108,6 +129,8 @@ class Keeper {
 
   void Want(RankId rank, const Note& want);
   void Fill(RankId rank, const Note& want);
+  bool MayOutlastUnwiped(const Note& want) const;
+  void Grant(Offset offset);
   void Filled(PinId pin);
   void Release(PinId pin, bool damaged = false);
   void NoticeSilence(Instant now);
@@ -127,6 +150,9 @@ class Keeper {
   void Erase(Offset offset);
   void Drop(Offset offset);
   void ReviewAt(Offset offset, Instant when);
+  void LeaveUnwiped(Offset offset, const Slot& slot);
+  // Takes what it zeroes from `budget`. Returns whether none of these bytes are unwiped any more.
+  bool WipeWithin(uint64_t begin, uint64_t end, uint64_t& budget);
   Offset EndOf(Offset offset) const { return offset + SlotBytes(slots_.at(offset).item.size_bytes); }
 
   const std::span<std::byte> memory_;
@@ -135,6 +161,8 @@ class Keeper {
   const Hooks hooks_;
 
   uint64_t limit_ = 0;
+  uint64_t host_bytes_ = 0;       // The host has pages below this.
+  Instant recalled_at_ = kNever;  // Since when it has had some beyond the limit.
   uint64_t used_bytes_ = 0;
   size_t pins_ = 0;
   uint64_t moved_bytes_ = 0;  // In this call of its host's.
@@ -144,6 +172,8 @@ class Keeper {
   Stretches empty_;                                      // Below the limit, where there is no slot,
   Stretches unheld_;                                     // and where there is none that is pinned.
   Stretches unwiped_;                                    // Anywhere, where a slot has been.
+  Instant wipe_by_ = kNever;                             // None of those bytes would have lapsed before this.
+  std::deque<PinId> ungranted_;                          // Fillers whose room is wiped first, in this order.
   absl::btree_set<std::pair<Instant, Offset>> reviews_;  // One for each slot.
   std::map<RankId, Rank> ranks_;
   std::vector<PinId> orphans_;  // The wants that have just lost their filler.

@@ -48,7 +48,7 @@ struct Note {
     kReady,   // The item should be at `offset`. The rank verifies what it takes.
     kFill,    // The slot at `offset` is this rank's to fill.
     kWait,    // Another fills it. One of the other three answers follows.
-    kNoSlot,  // Nothing is pinned, and the rank does without.
+    kNoSlot,  // The rank does without. After kFill, it releases the slot unless it has begun to fill it.
     kPong,
   };
 
@@ -59,6 +59,7 @@ struct Note {
   uint64_t use = 0;        // The slots of one use count as used together,
   uint64_t depth = 0;      // and the deepest are the first to go.
   uint64_t job_bytes = 0;  // The size of the whole call. With kWait, that of the filler's.
+  // With kReady and kFill. With kWant, the microseconds that the call may yet last, or zero if unknown.
   uint64_t offset = 0;
 };
 static_assert(std::has_unique_object_representations_v<Note>, "padding must not be sent");

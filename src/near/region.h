@@ -18,11 +18,14 @@ class Board {
   void PostLimit(uint64_t bytes) { Store(words_[0], bytes / SlotBytes(1)); }
   uint64_t limit_bytes() const { return Load(words_[0]) * SlotBytes(1); }
 
-  // If all the key's places are taken, another key loses its mark.
-  void Post(const Key& key) {
-    if (Shows(key)) return;
+  // Each of a key's slots has a mark. If all the key's places are taken, another key loses one.
+  void Add(const Key& key) {
     uint32_t* const empty = Find(key, 0);
     Store(empty != nullptr ? *empty : PlaceOf(key, 0), MarkOf(key));
+  }
+  // For a key that may have lost its marks.
+  void Post(const Key& key) {
+    if (!Shows(key)) Add(key);
   }
   void TakeDown(const Key& key) {
     if (uint32_t* const place = Find(key, MarkOf(key))) Store(*place, 0);

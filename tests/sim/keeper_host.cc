@@ -24,6 +24,7 @@ Actor& KeeperHost::Boot() {
       memory_->region, stage_.settings.timing,
       near::Keeper::Hooks{.send = std::bind_front(&KeeperHost::Answer, this), .damaged = damaged});
   keeper_->SetLimit(stage_.settings.near_bytes);
+  paged_bytes_ = keeper_->limit_bytes();
   for (ClientHost* client : clients_) {
     if (client->up()) Connect(*client);
   }
@@ -37,6 +38,26 @@ void KeeperHost::Destroy() {
   connections_.clear();
   keeper_.reset();
   memory_.reset();
+}
+
+Instant KeeperHost::Poll(Instant now) {
+  while (keeper_->Wipe()) continue;
+  if (paged_bytes_ <= keeper_->limit_bytes()) {
+    paged_bytes_ = keeper_->limit_bytes();
+    patient_until_ = kNever;
+    return kNever;
+  }
+  patient_until_ = std::min(patient_until_, pressed_ ? now : now + near::kLongestRecall);
+  const uint64_t kept = std::min(keeper_->Recall(now, pressed_), paged_bytes_);
+  const auto freed = std::span(memory_->slots).subspan(kept, paged_bytes_ - kept);
+  if (!freed.empty() && kept < keeper_->reach()) {
+    if (now < patient_until_) scheduler_.Fail("slot", name(), " frees a pinned one, though it could wait");
+    for (ClientHost* client : clients_) client->NoteDamaged(freed);
+    disturbed_ = true;
+  }
+  std::ranges::fill(freed, std::byte{});
+  keeper_->Freed(kept, std::exchange(paged_bytes_, kept));
+  return now + stage_.settings.timing.resend / 4;
 }
 
 // ---- Connections ----
@@ -100,7 +121,6 @@ void KeeperHost::Hear(Instant now, RankId rank, const std::vector<Note>& notes) 
   keeper_->Receive(now, rank, std::span(notes).first(cut));
   disturbed_ |= silences() > before;
   if (cut < notes.size()) keeper_->Receive(now, rank, std::span(notes).subspan(cut));
-  while (keeper_->Wipe()) continue;
 }
 
 void KeeperHost::Answer(RankId rank, std::span<const Note> notes) {
@@ -122,9 +142,12 @@ void KeeperHost::Answer(RankId rank, std::span<const Note> notes) {
 
 // ---- Faults ----
 
-void KeeperHost::SetLimit(uint64_t bytes) {
+void KeeperHost::SetLimit(uint64_t bytes, bool pressed) {
   scheduler_.Trace(name(), "'s limit is ", bytes);
-  Post(life(), [this, bytes](Instant) { keeper_->SetLimit(bytes); });
+  Post(life(), [this, bytes, pressed](Instant) {
+    keeper_->SetLimit(bytes);
+    pressed_ = pressed;
+  });
 }
 
 void KeeperHost::Damage(uint64_t offset, uint64_t bytes) {

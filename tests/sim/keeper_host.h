@@ -17,7 +17,8 @@ class KeeperHost final : public Process, private Actor {
   const std::vector<ClientHost*>& clients() const { return clients_; }
 
   // These do nothing while it is down.
-  void SetLimit(uint64_t bytes);
+  // It frees the pages beyond the limit as the keeper allows. `pressed` is as in Keeper::Recall.
+  void SetLimit(uint64_t bytes, bool pressed);
   // Changes bytes of the region, as any of its processes could.
   void Damage(uint64_t offset, uint64_t bytes);
   void GarbleBoard();
@@ -50,7 +51,7 @@ class KeeperHost final : public Process, private Actor {
   void Destroy() override;
   void Receive(Instant, const Address&, const wire::Message&) override {}
   void Disconnected(Instant, const Address&) override {}
-  Instant Poll(Instant) override { return kNever; }
+  Instant Poll(Instant now) override;
 
   void Connect(ClientHost& client);
   void HangUp(ClientHost& client);
@@ -67,6 +68,9 @@ class KeeperHost final : public Process, private Actor {
   std::map<near::RankId, Connection> connections_;
   uint64_t last_rank_ = 0;
   uint64_t fills_ = 0;
+  uint64_t paged_bytes_ = 0;
+  Instant patient_until_ = kNever;  // It takes no pages from a pin before then.
+  bool pressed_ = false;
   bool disturbed_ = false;  // In this life a slot has been damaged, or a rank has been taken for silent.
 };
 

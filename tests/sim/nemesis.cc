@@ -117,7 +117,10 @@ void Nemesis::TroubleNearCopies(KeeperHost& keeper, uint64_t kinds) {
     if (kind & 2) Stop(victim, Length() / 4);
     if (kind & 4) keeper.Damage(offset, dice_.Between(1, world_.settings.object_bytes));
     if (kind & 8) keeper.Damage(dice_.random().Below(world_.settings.near_bytes), 1);
-    if (kind & 16) keeper.SetLimit(dice_.Between(0, world_.settings.near_bytes * 3 / 2));
+    if (kind & 16) {
+      const uint64_t limit = dice_.Between(0, world_.settings.near_bytes * 3 / 2);
+      keeper.SetLimit(limit, /*pressed=*/limit % 2 == 0);
+    }
     if (kind & 32) keeper.GarbleBoard();
   };
   Later(dice_.Between(0s, gap_), [this, &keeper, kinds, strike] {

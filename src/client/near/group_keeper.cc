@@ -5,6 +5,7 @@
 #include <asio/co_spawn.hpp>
 #include <asio/executor_work_guard.hpp>
 #include <asio/redirect_error.hpp>
+#include <asio/steady_timer.hpp>
 #include <asio/use_awaitable.hpp>
 #include <mutex>
 
@@ -121,7 +122,9 @@ class GroupKeeper::Impl {
     while (keeper_) {
       keeper_->Review(Now());
       while (keeper_ && keeper_->Wipe()) co_await net::Yield();
-      co_await net::Sleep(near::kReviewPeriod);
+      asio::error_code error;
+      next_review_.expires_after(near::kReviewPeriod);
+      co_await next_review_.async_wait(asio::redirect_error(asio::use_awaitable, error));
     }
   }
 
@@ -164,9 +167,11 @@ class GroupKeeper::Impl {
     if (greeted.ok() && keeper_ && link->SendFile(memory_->file())) {
       const auto deliver = [&](std::span<const near::Note> notes) {
         if (keeper_) keeper_->Receive(Now(), rank, notes);
+        if (keeper_ && keeper_->awaits_wipe()) next_review_.cancel();
       };
       co_await link->ReceiveAll(deliver);
       if (keeper_) keeper_->Forget(rank);
+      next_review_.cancel();
     }
     ranks_.erase(rank);
   }
@@ -176,6 +181,7 @@ class GroupKeeper::Impl {
   asio::io_context pages_io_;
   asio::executor_work_guard<asio::io_context::executor_type> pages_wanted_{pages_io_.get_executor()};
   Local::acceptor acceptor_{io_};
+  asio::steady_timer next_review_{io_};
   std::unique_ptr<SharedMemory> memory_;
   std::optional<near::Keeper> keeper_;  // Until it resigns.
   std::map<RankId, std::shared_ptr<Link>> ranks_;

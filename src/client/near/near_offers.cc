@@ -30,7 +30,7 @@ Instant NearOffers::Poll(Instant now) {
 void NearOffers::OnSlot(size_t index, NearSlots::Answer answer, std::span<std::byte> slot) {
   if (answer == NearSlots::Answer::kNone) {
     offers_.erase(index);
-  } else if (answer != NearSlots::Answer::kLater) {
+  } else if (answer == NearSlots::Answer::kFill || answer == NearSlots::Answer::kReady) {
     offers_.at(index).slot = slot;
     to_copy_.push_back(index);
   }

@@ -113,13 +113,13 @@ bool NearSlots::WantMore(Instant now) {
       DoWithout(index);
       continue;
     }
-    Send(index);
+    Send(now, index);
   }
   return true;
 }
 
 // Ranks that lag need what was wanted last, so each window is a use of its own.
-void NearSlots::Send(size_t index) {
+void NearSlots::Send(Instant now, size_t index) {
   Entry& entry = wants_.at(index);
   Set(index, entry, State::kSent);
   if (use_ == 0 || (terms_.in_step && entry.depth >= use_depth_ + rank_.window_bytes())) {
@@ -131,14 +131,18 @@ void NearSlots::Send(size_t index) {
                            .item = entry.item,
                            .use = use_,
                            .depth = entry.depth,
-                           .job_bytes = job_bytes()});
+                           .job_bytes = job_bytes(),
+                           .offset = ToMicros(std::max(terms_.deadline, now) - now) + 1});
 }
 
 void NearSlots::Hear(const near::Note& answer) {
   const size_t index = answer.want.number;
   const auto want = wants_.find(index);
-  if (want == wants_.end() || want->second.keeping || want->second.state == State::kUnsent) return;
+  if (want == wants_.end() || want->second.state == State::kUnsent) return;
   Entry& entry = want->second;
+  if (entry.state == State::kFilling && answer.kind == Kind::kNoSlot)
+    return listener_(index, Answer::kRecalled, {});
+  if (entry.keeping) return;
   if (answer.kind == Kind::kWait) {
     KVTARN_REACHED("rank_waited_for_a_fill");
     Set(index, entry, answer.job_bytes / 2 > job_bytes() ? State::kBehindLongerJob : State::kWaiting);

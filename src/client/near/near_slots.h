@@ -25,8 +25,9 @@ class NearSlots {
     uint64_t job_bytes = 0;  // If known.
   };
 
-  enum class Answer { kReady, kFill, kNone, kLater };
-  // Told of each want that is not released first: once, not counting kLater. It must not call back.
+  enum class Answer { kReady, kFill, kNone, kLater, kRecalled };
+  // Told of each want that is not released first: once, not counting the last two. It must not call back.
+  // After kRecalled, a slot that it was to fill is best released, unless bytes are on their way to it.
   using Listener = std::function<void(size_t index, Answer answer, std::span<std::byte> slot)>;
 
   NearSlots(Rank& rank, const Terms& terms, Listener listener);
@@ -69,7 +70,7 @@ class NearSlots {
 
   // Returns false if it waits for room that other calls hold.
   bool WantMore(Instant now);
-  void Send(size_t index);
+  void Send(Instant now, size_t index);
   void TellKeeper(size_t index, const Entry& entry, near::Note::Kind kind);
   void Hear(const near::Note& answer);
   void DoWithout(size_t index);

@@ -48,6 +48,7 @@ class NearLoan {
   void Return(uint64_t pages);
   // The most pages that they could earn just now, with those that they have.
   uint64_t MostEarned() const;
+  bool writers_wait() const { return writers_.waiting_bytes() > 0; }
   // How many times its memory the node can hold, with its drives.
   uint64_t Depth() const;
   Evidence TakeEvidence() { return std::exchange(evidence_, {}); }

@@ -305,6 +305,33 @@ TEST_F(Near, ARankThatLeavesItsKeeperHoldsItsSlotUntilItHasLanded) {
   EXPECT_TRUE(keeper().idle());
 }
 
+TEST_F(Near, ARecallThatCanWaitMakesNobodyReadTwice) {
+  Boot(kByNode);
+  const ClientHost::Items items = SavedFar(3);
+  SlowNodesTo(kPatience);
+  const Restoring& call = Begin(1, items);
+  AwaitAnswer(Kind::kFill);
+  keeper().SetLimit(0, /*pressed=*/false);
+  EXPECT_TRUE(EndsWhole(call));
+  EXPECT_EQ(client(1).counters().bad_near_copies, 0);
+}
+
+TEST_F(Near, AFillerLeavesARecalledSlotThatItHasNotBegun) {
+  Boot(kByNode);
+  const ClientHost::Items items = SavedFar(1);
+  const Restoring& call = Begin(1, items);
+  AwaitAnswer(Kind::kFill);
+  client(1).Pause();
+  keeper().SetLimit(0, /*pressed=*/true);
+  RunFor(kPatience * 3 / 4);
+  client(1).Resume();
+  SlowNodesTo(kPatience / 2);
+  RunFor(20ms);
+  EXPECT_TRUE(keeper().idle() && !call.result);
+  EXPECT_TRUE(EndsWhole(call));
+  EXPECT_EQ(client(1).counters().bad_near_copies, 0);
+}
+
 TEST_F(Near, AKeyIsPutAgainWhileItsRestoreWaitsForTheKeeper) {
   Boot(kByNode);
   const Item item = Saved();

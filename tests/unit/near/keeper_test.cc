@@ -29,8 +29,9 @@ class KeeperTest : public testing::Test {
 
   Note Want(const Item& item, uint64_t use = 0, uint64_t depth = 0) {
     ++wants_;
-    return Tell(
-        {.kind = kWant, .want = {wants_}, .item = item, .use = use != 0 ? use : ~wants_, .depth = depth});
+    Tell({.kind = kWant, .want = {wants_}, .item = item, .use = use != 0 ? use : ~wants_, .depth = depth});
+    while (keeper_.awaits_wipe()) keeper_.Wipe();
+    return answers_.back().second;
   }
 
   // Returns whether it was there.
@@ -83,6 +84,24 @@ TEST_F(KeeperTest, ASlotServesOnlyItsVeryObject) {
   others[2].binding.low = 1;
   for (const Item& other : others) EXPECT_FALSE(Restore(other));
   EXPECT_TRUE(Restore(ItemOf(1)));
+}
+
+TEST_F(KeeperTest, AKeyKeepsItsMarkUntilItsLastObjectGoes) {
+  std::array items = {ItemOf(1), ItemOf(1)};
+  items[1].object = ObjectId{2};
+  for (const Item& item : items) Restore(item);
+  keeper_.Discard(items[0]);
+  EXPECT_TRUE(region_.board.Shows(items[1].key));
+  keeper_.Discard(items[1]);
+  EXPECT_FALSE(region_.board.Shows(items[1].key));
+}
+
+TEST_F(KeeperTest, ACallThatEndsSoonWaitsForNoWipe) {
+  for (uint64_t key = 1; key <= 8; ++key) Restore(ItemOf(key));
+  now_ += kDoubtAfter;
+  EXPECT_EQ(Tell({.kind = kWant, .want = {100}, .item = ItemOf(9), .offset = ToMicros(5s)}).kind, kFill);
+  Tell({.kind = kWant, .want = {101}, .item = ItemOf(10), .offset = ToMicros(1min)});
+  EXPECT_TRUE(answers_.empty() && keeper_.awaits_wipe());
 }
 
 TEST_F(KeeperTest, ALowerLimitWaitsForPinsAndAHigherOneGivesRoom) {
@@ -204,6 +223,7 @@ TEST_F(KeeperTest, NoNotesMakeItGiveOutBytesThatAnotherMayWriteOrLoseRoom) {
     if (note.kind == kRelease || note.kind == kDamaged) sizes.erase(pin);
     if (note.kind == kRelease || note.kind == kDamaged || note.kind == kFilled) filling.erase(pin);
     Tell(note, Raw(rank));
+    while (keeper_.awaits_wipe()) keeper_.Wipe();
     for (const auto& [to, answer] : answers_) {
       if (answer.kind != kFill) continue;
       const uint64_t end = answer.offset + sizes.at({to, answer.want});

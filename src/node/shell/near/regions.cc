@@ -27,8 +27,6 @@ constexpr uint64_t kPagesFreedAtOnce = 8;
 
 constexpr Duration kPlanPeriod = 250ms;
 constexpr Duration kIdlePeriod = 1h;  // Until the first client comes.
-// Writers may be waiting for a page that is pinned. Its reader then finds that its bytes do not verify.
-constexpr Duration kLongestRecall = 250ms;
 constexpr Duration kRecallPause = 2ms;
 
 uint64_t PagesFor(uint64_t bytes) { return (bytes + kLoanBytes - 1) / kLoanBytes; }
@@ -60,7 +58,6 @@ struct Regions::Region {
   uint64_t due_pages = 0;
   uint64_t pages = 0;  // That it has, from its start.
   uint64_t record_pages = 0;
-  Instant recalled_at = kNever;
   bool closed = false;
 };
 
@@ -176,11 +173,12 @@ net::Task<void> Regions::Serve(near::Guest guest, std::function<void()> stir) {
     }
     const uint64_t earned = WantOf(*region, Now()).earned;
     region->keeper->Receive(Now(), rank, notes);
-    if (WantOf(*region, Now()).earned > earned) stir();
+    if (WantOf(*region, Now()).earned > earned || region->keeper->awaits_wipe()) stir();
   };
   co_await guest.link->ReceiveAll(deliver);
   region->keeper->Forget(rank);
   region->ranks.erase(rank);
+  if (region->keeper->awaits_wipe()) stir();
   close_if_private();
 }
 
@@ -230,6 +228,7 @@ void Regions::Plan(Instant now) {
     double earned_bytes = 0;
     for (const auto& region : regions_) earned_bytes += static_cast<double>(region->earnings.Bytes(now));
     NearLoan::Pages sum;
+    uint64_t borrowed = empty_pages_;
     for (const auto& region : regions_) {
       const double part =
           earned_bytes > 0 ? static_cast<double>(region->earnings.Bytes(now)) / earned_bytes : 1;
@@ -240,11 +239,14 @@ void Regions::Plan(Instant now) {
       region->earnings.Charge(
           {of(evidence.arrived_bytes), of(evidence.returned_bytes), of(evidence.ssd_read_bytes)});
       wanted.push_back(WantOf(*region, now));
+      borrowed += region->pages;
       sum.all += wanted.back().all;
       sum.earned += wanted.back().earned;
     }
     sum.earned = std::min(sum.earned, MostToEarnInAll(node.near_loan().Depth(), memory_bytes_) / kLoanBytes);
-    return node.near_loan().Ask(sum);
+    const NearLoan::Pages allowed = node.near_loan().Ask(sum);
+    pressed_ = borrowed > allowed.all && node.near_loan().writers_wait();
+    return allowed;
   });
   const std::vector<uint64_t> shares = Divide(given, wanted);
   auto share = shares.begin();
@@ -269,18 +271,22 @@ void Regions::PayForRecords() {
   });
 }
 
+void Regions::Free(Region& region, uint64_t begin, uint64_t end) {
+  region.memory->GiveBack(begin, end - begin);
+  region.keeper->Freed(begin, end);
+}
+
 // Returns whether it has freed any.
 bool Regions::Shrink(Region& region, Instant now) {
   const uint64_t limit = std::min(region.due_pages, region.pages) * kLoanBytes;
   if (limit != region.keeper->limit_bytes()) region.keeper->SetLimit(limit);
-  region.recalled_at = region.due_pages < region.pages ? std::min(region.recalled_at, now) : kNever;
-  if (region.recalled_at == kNever) return false;
-  const uint64_t kept = now < region.recalled_at + kLongestRecall ? PagesFor(region.keeper->reach()) : 0;
+  if (region.due_pages >= region.pages) return false;
+  const uint64_t kept = PagesFor(region.keeper->Recall(now, pressed_));
   const uint64_t freed =
       std::min(region.pages - std::min(region.pages, std::max(kept, region.due_pages)), kPagesFreedAtOnce);
   if (freed == 0) return false;
   region.pages -= freed;
-  region.memory->GiveBack(region.pages * kLoanBytes, freed * kLoanBytes);
+  Free(region, region.pages * kLoanBytes, (region.pages + freed) * kLoanBytes);
   node_.With([&](StorageNode& node, Instant) { node.near_loan().Return(freed); });
   return true;
 }
@@ -339,10 +345,10 @@ Duration Regions::Balance() {
   if (moved) return 0s;
   bool recalling = false;
   for (const auto& region : regions_) {
-    recalling |= region->recalled_at != kNever;
+    recalling |= region->due_pages < region->pages;
     // A client that was late, or means harm, may have touched pages that the region does not have.
     const uint64_t end = region->pages * kLoanBytes, size = region->memory->region().slots.size();
-    if (end < size) region->memory->GiveBack(end, size - end);
+    if (end < size) Free(*region, end, size);
   }
   return recalling ? kRecallPause : kPlanPeriod;
 }

@@ -47,6 +47,7 @@ class Regions {
   void BalanceNow();
   void Plan(Instant now);
   void PayForRecords();
+  static void Free(Region& region, uint64_t begin, uint64_t end);
   bool Shrink(Region& region, Instant now);
   bool Grow(Region& region);
 
@@ -54,6 +55,7 @@ class Regions {
   const uint64_t memory_bytes_;
   std::list<std::shared_ptr<Region>> regions_;
   bool pool_has_quotas_ = true;
+  bool pressed_ = false;      // Puts wait, and the regions have more pages than they are given.
   uint64_t empty_pages_ = 0;  // Borrowed for the keepers' records.
   uint64_t due_empty_pages_ = 0;
   uint64_t last_rank_ = 0;
