@@ -38,7 +38,19 @@ size_t RoomForCallers(size_t descriptors) {
   return descriptors - MostHandshakes(descriptors) - std::min<size_t>(descriptors / 4, 1024);
 }
 
+const std::shared_ptr<Seats>& ProcessSeats() {
+  static const auto* const seats = new std::shared_ptr(std::make_shared<Seats>());
+  return *seats;
+}
+
 }  // namespace
+
+std::shared_ptr<void> SeatLocalCaller(const std::string& token, std::function<void()> hang_up) {
+  return ProcessSeats()->Take(std::move(hang_up), "local " + token, RoomForCallers(MostDescriptors()));
+}
+
+// They take at most half of what is left for the server's own.
+size_t MostLocalStrangers() { return std::clamp<size_t>(MostDescriptors() / 32, 1, 256); }
 
 class Admission::Impl {
  public:
@@ -140,7 +152,7 @@ class Admission::Impl {
   const Instant listening_since_ = Now();
   asio::io_context& destination_;
   const Admitted admitted_;
-  const std::shared_ptr<Seats> seats_ = std::make_shared<Seats>();
+  const std::shared_ptr<Seats> seats_ = ProcessSeats();
   asio::io_context io_;
   std::mutex mutex_;
   std::map<std::string, Source> sources_;

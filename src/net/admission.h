@@ -36,4 +36,10 @@ class Admission {
   std::unique_ptr<Impl> impl_;
 };
 
+// For a caller on a local socket, whose descriptor counts with those of the process's other callers. As
+// Seats::Take, and even the pool's token gives way.
+std::shared_ptr<void> SeatLocalCaller(const std::string& token, std::function<void()> hang_up);
+// How many of those may be proving their tokens at once, with two descriptors each.
+size_t MostLocalStrangers();
+
 }  // namespace kvtarn::net

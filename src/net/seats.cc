@@ -13,7 +13,7 @@ struct Seats::Seat {
   }
 
   std::shared_ptr<Seats> seats;
-  std::shared_ptr<Stream> stream;
+  std::function<void()> hang_up;  // It owns the connection.
   std::string narrow_token;
   uint64_t id = 0;
   size_t descriptors = 0;  // Zero unless it is counted.
@@ -23,20 +23,32 @@ Seats::Seated Seats::Take(std::shared_ptr<Stream> stream, const std::string& nar
                           size_t room, bool replaceable) {
   const auto seat = std::make_shared<Seat>();
   seat->seats = shared_from_this();
-  seat->stream = std::move(stream);
+  seat->hang_up = [stream] { stream->Abort(); };
   seat->narrow_token = narrow_token;
 
   const std::lock_guard lock(mutex_);
-  if (!MakeRoom(narrow_token, descriptors, room, replaceable)) return {};
-  seat->id = ++last_id_;
-  seat->descriptors = descriptors;
+  if (!Place(*seat, descriptors, room, replaceable)) return {};
+  return {{seat, stream.get()}, narrow_token.empty() ? nullptr : holders_.at(narrow_token).buffered};
+}
+
+std::shared_ptr<void> Seats::Take(std::function<void()> hang_up, const std::string& narrow_token,
+                                  size_t room) {
+  const auto seat = std::make_shared<Seat>();
+  seat->seats = shared_from_this();
+  seat->hang_up = std::move(hang_up);
+  seat->narrow_token = narrow_token;
+
+  const std::lock_guard lock(mutex_);
+  return Place(*seat, 1, room, /*replaceable=*/false) ? seat : nullptr;
+}
+
+bool Seats::Place(Seat& seat, size_t descriptors, size_t room, bool replaceable) {
+  if (!MakeRoom(seat.narrow_token, descriptors, room, replaceable)) return false;
+  seat.id = ++last_id_;
+  seat.descriptors = descriptors;
   descriptors_ += descriptors;
-  Seated seated{.stream = {seat, seat->stream.get()}};
-  if (narrow_token.empty()) return seated;
-  Holder& holder = holders_[narrow_token];
-  holder.seats[seat->id] = seat.get();
-  seated.buffered = holder.buffered;
-  return seated;
+  if (!seat.narrow_token.empty()) holders_[seat.narrow_token].seats[seat.id] = &seat;
+  return true;
 }
 
 bool Seats::MakeRoom(const std::string& narrow_token, size_t descriptors, size_t room, bool replaceable) {
@@ -55,7 +67,7 @@ bool Seats::MakeRoom(const std::string& narrow_token, size_t descriptors, size_t
     if (!narrow_token.empty() && most <= held + 1) return false;
     if (most == 0) return !replaceable;
     Seat& newest = *fullest->second.seats.rbegin()->second;
-    newest.stream->Abort();
+    newest.hang_up();
     Vacate(newest);
   }
   return true;

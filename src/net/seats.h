@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -45,6 +46,9 @@ class Seats : public std::enable_shared_from_this<Seats> {
   // replaced.
   Seated Take(std::shared_ptr<Stream> stream, const std::string& narrow_token, size_t descriptors,
               size_t room, bool replaceable = false);
+  // The same for a connection that is no Stream, and takes one descriptor. It keeps its seat until the result
+  // goes, which is null if there is no room. `hang_up` may be called on any thread until then.
+  std::shared_ptr<void> Take(std::function<void()> hang_up, const std::string& narrow_token, size_t room);
 
  private:
   struct Seat;
@@ -53,7 +57,8 @@ class Seats : public std::enable_shared_from_this<Seats> {
     std::shared_ptr<Buffered> buffered = std::make_shared<Buffered>();
   };
 
-  // Under the mutex. Returns whether the newcomer may stay.
+  // Under the mutex. These return whether the newcomer may stay.
+  bool Place(Seat& seat, size_t descriptors, size_t room, bool replaceable);
   bool MakeRoom(const std::string& narrow_token, size_t descriptors, size_t room, bool replaceable);
   void Vacate(Seat& seat);
 
