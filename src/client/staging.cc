@@ -14,6 +14,8 @@ namespace {
 
 constexpr uint64_t kLineBytes = 64;
 constexpr uint64_t kHugePageBytes = 2 << 20;
+// malloc would keep the pages of freed buffers. From this size on they are whole pages, of up to 16 KiB.
+constexpr uint64_t kLeastMappedBytes = 128 << 10;
 
 // Eight sizes to each doubling, so that objects of about one size share their buffers.
 uint64_t RoundedUp(uint64_t bytes) {
@@ -21,16 +23,31 @@ uint64_t RoundedUp(uint64_t bytes) {
   return (bytes + step - 1) / step * step;
 }
 
-// Not by `new`, which on this thread would wait for memory (base/memory_reserve.h).
-std::byte* Allocate(uint64_t bytes) {
-  const bool huge = bytes >= kHugePageBytes;
-  void* memory = nullptr;
-  if (posix_memalign(&memory, huge ? kHugePageBytes : kLineBytes, bytes) != 0) return nullptr;
-  if (huge) madvise(memory, bytes, MADV_HUGEPAGE);
-  return static_cast<std::byte*>(memory);
+// Huge pages need the alignment.
+std::byte* Map(uint64_t bytes) {
+  const uint64_t slack = bytes >= kHugePageBytes ? kHugePageBytes : 0;
+  void* mapped = mmap(nullptr, bytes + slack, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapped == MAP_FAILED) return nullptr;
+  if (slack == 0) return static_cast<std::byte*>(mapped);
+  const uint64_t before = -reinterpret_cast<uintptr_t>(mapped) % slack;
+  std::byte* memory = static_cast<std::byte*>(mapped) + before;
+  if (before > 0) munmap(mapped, before);
+  munmap(memory + bytes, slack - before);
+  madvise(memory, bytes, MADV_HUGEPAGE);
+  return memory;
 }
 
-void Free(std::span<std::byte> memory) { std::free(memory.data()); }  // NOLINT(*-no-malloc)
+// Not by `new`, which on this thread would wait for memory (base/memory_reserve.h).
+std::byte* Allocate(uint64_t bytes) {
+  if (bytes >= kLeastMappedBytes) return Map(bytes);
+  void* memory = nullptr;
+  return posix_memalign(&memory, kLineBytes, bytes) == 0 ? static_cast<std::byte*>(memory) : nullptr;
+}
+
+void Free(std::span<std::byte> memory) {
+  memory.size() >= kLeastMappedBytes ? void(munmap(memory.data(), memory.size()))
+                                     : std::free(memory.data());  // NOLINT(*-no-malloc)
+}
 
 }  // namespace
 
@@ -40,8 +57,12 @@ Staging::~Staging() {
 }
 
 Staging::Buffer Staging::Take(uint64_t bytes) {
-  const uint64_t size = last_bytes_ = RoundedUp(bytes);
-  const auto spare = std::ranges::find(spares_, size, &std::span<std::byte>::size);
+  const uint64_t least = last_bytes_ = RoundedUp(bytes);
+  const auto fits = [least](std::span<std::byte> spare) {
+    return spare.size() >= least && spare.size() <= least + least / 2;
+  };
+  const auto spare = std::ranges::find_if(spares_, fits);
+  const uint64_t size = spare != spares_.end() ? spare->size() : least;
   std::byte* memory = spare != spares_.end() ? spare->data() : Allocate(size);
   if (memory == nullptr) return nullptr;
   if (spare != spares_.end()) {
