@@ -78,8 +78,12 @@ Local::socket Adopt(const asio::any_io_executor& executor, net::Fd socket) {
 Link::~Link() { HangUp(); }
 
 void Link::HangUp() { shutdown(socket_.native_handle(), SHUT_RDWR); }
-void Link::Dismiss() { shutdown(socket_.native_handle(), SHUT_WR); }
 void Link::StopReceiving() { shutdown(socket_.native_handle(), SHUT_RD); }
+
+void Link::Dismiss() {
+  shutdown(socket_.native_handle(), SHUT_WR);
+  dismissed_ = true;
+}
 
 void Link::HangUpIfOrphaned() {
   if (const std::optional<ucred> peer = PeerOf(socket_.native_handle()); peer && HasEnded(peer->pid))

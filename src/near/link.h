@@ -4,6 +4,7 @@
 #include <utility>  // Asio 1.22 needs this first.
 
 #include <asio/local/stream_protocol.hpp>
+#include <atomic>
 
 #include "near/notes.h"
 #include "net/socket.h"
@@ -46,6 +47,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void HangUp();
   // For the keeper. Any thread may call it.
   void Dismiss();
+  bool dismissed() const { return dismissed_; }
   // For a rank.
   void StopReceiving();
   // For the keeper: hangs up if the rank's process has ended, though another has its socket. It cannot see
@@ -58,6 +60,7 @@ class Link : public std::enable_shared_from_this<Link> {
   Local::socket socket_;
   std::vector<Note> unsent_;
   bool sending_ = false;
+  std::atomic<bool> dismissed_ = false;
 };
 
 }  // namespace kvtarn::near

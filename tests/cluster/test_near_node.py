@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import resource
 import shutil
 import signal
 import time
@@ -280,6 +281,25 @@ def test_ranks_beside_a_full_node_share_at_once_and_get_its_memory_only_with_put
         return stat(pool, "near_bytes") > 0
 
     wait_until(node_has_their_copies, "the ranks to move to the node")
+
+
+def test_ranks_share_objects_that_are_too_large_for_their_full_node(make_pool: MakePool) -> None:
+    """It keeps 4 MiB for them, in which an object of 3 MiB gets no slot."""
+    pool = near_pool(make_pool, nodes=1, replicas=1)
+    ranks, writer = ranks_of(pool), far(pool)
+    save(writer, "filler", 80, MIB)
+    await_sharing(ranks, save(writer, "large", 1, 3 * MIB))
+
+
+def test_idle_clients_leave_their_node_descriptors_for_others(make_pool: MakePool) -> None:
+    pool = near_pool(make_pool, nodes=1, replicas=1)
+    objects = save(far(pool), "chunk", 1, 32 * KIB)
+    resource.prlimit(pool[NODE].pid, resource.RLIMIT_NOFILE, (96, 96))
+    for _ in range(96):
+        near(pool, threads=1).lookup(["any key"])
+    wait_until(lambda: len(open_files(pool[NODE].pid)) > 48, "them to take their share")
+    assert not missing(far(pool), objects)
+    assert len(open_files(pool[NODE].pid)) < 90
 
 
 def test_idle_clients_take_little_of_their_nodes_memory(make_pool: MakePool) -> None:

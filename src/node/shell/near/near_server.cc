@@ -15,6 +15,7 @@
 #include <asio/use_awaitable.hpp>
 
 #include "net/accept.h"
+#include "net/admission.h"
 #include "net/thread.h"
 #include "node/shell/near/regions.h"
 
@@ -23,8 +24,6 @@ namespace {
 
 // Between two looks at the tokens, and at the places that another node has.
 constexpr Duration kWatchPeriod = 1s;
-// Callers that have yet to prove a token.
-constexpr size_t kMostStrangers = 256;
 
 bool IsFile(const std::string& place) { return place.front() != '\0'; }
 
@@ -95,7 +94,7 @@ class NearServer::Impl {
         if (listener.get() < 0) continue;
         listening_.insert(place);
         net::Spawn(io_, net::AcceptLoop(io_, std::move(listener), [this](net::Fd caller) {
-                     if (strangers_ < kMostStrangers) net::Spawn(io_, Serve(std::move(caller)));
+                     if (strangers_ < net::MostLocalStrangers()) net::Spawn(io_, Serve(std::move(caller)));
                    }));
       }
     }
@@ -130,7 +129,7 @@ class NearServer::Impl {
   Regions regions_;
   PoolId pool_{};
   std::set<std::string> listening_;
-  size_t strangers_ = 0;
+  size_t strangers_ = 0;  // Callers that have yet to prove a token.
   std::thread thread_;
 };
 

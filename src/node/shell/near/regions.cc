@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "net/admission.h"
 
 namespace kvtarn::node {
 namespace {
@@ -54,6 +55,8 @@ struct Regions::Region {
   // The room that ranks want which it has turned away.
   uint64_t wished_bytes = 0;
   Instant wished_until = Instant::min();
+  // The room in which ranks could share their largest item. Without it they use buffers of their own.
+  uint64_t sharing_pages = 0;
   uint64_t wanted_pages = 0;
   uint64_t due_pages = 0;
   uint64_t pages = 0;  // That it has, from its start.
@@ -142,14 +145,17 @@ std::shared_ptr<Regions::Region> Regions::RegionFor(const near::Guest& guest) {
 bool Regions::HasRoomForRanks(Region& region, uint64_t least_bytes) {
   const uint64_t bytes = std::min(least_bytes, memory_bytes_ / kLeastShare);
   const uint64_t most = node_.With([](StorageNode& node, Instant) { return node.near_loan().MostEarned(); });
-  if (bytes / kLoanBytes <= most) return true;
+  if (bytes / kLoanBytes <= most && (least_bytes == 0 || region.due_pages >= region.sharing_pages))
+    return true;
   region.wished_bytes = bytes;
   region.wished_until = Now() + kWishTerm;
   return false;
 }
 
 net::Task<void> Regions::Serve(near::Guest guest, std::function<void()> stir) {
-  const std::shared_ptr<Region> region = RegionFor(guest);
+  const std::shared_ptr<void> seat =
+      net::SeatLocalCaller(guest.credential.ToToken(), std::bind_front(&near::Link::Dismiss, guest.link));
+  const std::shared_ptr<Region> region = seat ? RegionFor(guest) : nullptr;
   const near::RankId rank{++last_rank_};
   const bool welcome = region && HasRoomForRanks(*region, guest.least_bytes);
   if (welcome) BalanceNow();  // Its first restore then finds a limit on the board.
@@ -167,7 +173,8 @@ net::Task<void> Regions::Serve(near::Guest guest, std::function<void()> stir) {
   stir();
   const auto deliver = [&](std::span<const near::Note> notes) {
     if (region->closed) return;
-    if (Expect(*region, notes)) {
+    const bool larger = ExpectShared(*region, region->ranks.at(rank).least_bytes, notes);
+    if (Expect(*region, notes) || larger) {
       BalanceNow();
       stir();
     }
@@ -197,6 +204,18 @@ bool Regions::Expect(Region& region, std::span<const near::Note> notes) const {
   return region.wanted_pages > before && before <= region.due_pages;  // Or it would get none.
 }
 
+// A rank's window is a quarter of the region, as it is of its own buffers.
+bool Regions::ExpectShared(Region& region, uint64_t least_bytes, std::span<const near::Note> notes) {
+  const uint64_t before = region.sharing_pages;
+  for (const near::Note& note : notes) {
+    if (note.kind == near::Note::Kind::kWant && note.item.size_bytes <= least_bytes / 4 &&
+        IsObjectSize(note.item.size_bytes) && !KVTARN_MUTANT("ranks_stay_in_small_region"))
+      region.sharing_pages =
+          std::max(region.sharing_pages, PagesFor(4 * near::SlotBytes(note.item.size_bytes)));
+  }
+  return region.sharing_pages > before;
+}
+
 // A token's private regions divide what it may earn.
 uint64_t Regions::MostOf(const Region& region) const {
   const uint64_t most = MostToEarn(region.level, pool_has_quotas_, memory_bytes_);
@@ -210,13 +229,16 @@ NearLoan::Pages Regions::WantOf(const Region& region, Instant now) const {
   for (const auto& [id, rank] : region.ranks)
     earned = std::max(earned, std::min(rank.least_bytes, memory_bytes_ / kLeastShare));
   earned = std::min(earned, MostOf(region)) / kLoanBytes;
-  return {std::max(region.wanted_pages + region.record_pages, earned), earned};
+  return {std::max(std::max(region.wanted_pages, region.sharing_pages) + region.record_pages, earned),
+          earned};
 }
 
 void Regions::Plan(Instant now) {
   counts_.bytes = 0;
   for (const auto& region : regions_) {
     counts_.bytes += region->keeper->used_bytes();
+    const auto shares = [](const auto& rank) { return rank.second.least_bytes > 0; };
+    if (now >= region->wished_until && std::ranges::none_of(region->ranks, shares)) region->sharing_pages = 0;
     const uint64_t records = region->keeper->slot_count() * kSlotRecordBytes;
     region->record_pages = std::clamp(region->record_pages, records / kLoanBytes, PagesFor(records));
   }
@@ -255,11 +277,18 @@ void Regions::Plan(Instant now) {
     const uint64_t empty = std::min(*share, region->record_pages);
     due_empty_pages_ += empty;
     region->due_pages = std::min(*share++ - empty, memory_bytes_ / kLoanBytes);
-    // A quota has come since they joined. They meet again in buffers of their own.
-    if (MostOf(*region) > 0 || KVTARN_MUTANT("ranks_stay_without_room")) continue;
-    for (auto& [id, rank] : region->ranks) {
-      if (std::exchange(rank.least_bytes, 0) > 0) rank.link->Dismiss();
-    }
+    const bool may_earn = MostOf(*region) > 0 || KVTARN_MUTANT("ranks_stay_without_room");
+    if (!may_earn || region->due_pages < region->sharing_pages) DismissRanks(*region, now);
+  }
+}
+
+// They meet again in buffers of their own, and want there what they had wanted here.
+void Regions::DismissRanks(Region& region, Instant now) const {
+  for (auto& [id, rank] : region.ranks) {
+    if (rank.least_bytes == 0) continue;
+    region.wished_bytes = std::min(std::exchange(rank.least_bytes, 0), memory_bytes_ / kLeastShare);
+    region.wished_until = now + kWishTerm;
+    rank.link->Dismiss();
   }
 }
 
@@ -326,7 +355,10 @@ Duration Regions::Erase() {
   if (const Instant now = Now(); now >= next_look_for_orphans_) {
     next_look_for_orphans_ = now + near::kOrphanPeriod;
     for (const auto& region : regions_) {
-      for (const auto& [id, rank] : region->ranks) rank.link->HangUpIfOrphaned();
+      for (const auto& [id, rank] : region->ranks) {
+        const bool is_done = rank.link->dismissed() && !region->keeper->IsFilling(id);
+        is_done ? rank.link->HangUp() : rank.link->HangUpIfOrphaned();
+      }
     }
   }
   bool wiped = false;

@@ -43,9 +43,12 @@ class Regions {
   void Close(Region& region);
   // Notes that the region is about to be asked for these items. Returns whether it wants more pages for that.
   bool Expect(Region& region, std::span<const near::Note> notes) const;
+  // The same for the room in which a rank that has given `least_bytes` could share them.
+  static bool ExpectShared(Region& region, uint64_t least_bytes, std::span<const near::Note> notes);
   NearLoan::Pages WantOf(const Region& region, Instant now) const;
   void BalanceNow();
   void Plan(Instant now);
+  void DismissRanks(Region& region, Instant now) const;
   void PayForRecords();
   static void Free(Region& region, uint64_t begin, uint64_t end);
   bool Shrink(Region& region, Instant now);
