@@ -124,6 +124,8 @@ void Keeper::Fill(RankId rank, const Note& want) {
   AddPin(rank, want, *room);
   if (unwiped_.FirstWithin(*room, *room + bytes) && MayOutlastUnwiped(want)) {
     ungranted_.emplace_back(rank, want.want);
+    // A rank that has heard nothing since a want takes the keeper for silent until it does.
+    if (ranks_.at(rank).unsent.empty()) Answer(rank, {Note::Kind::kPong});
   } else {
     Grant(*room);
   }

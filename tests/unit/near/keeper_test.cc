@@ -100,8 +100,8 @@ TEST_F(KeeperTest, ACallThatEndsSoonWaitsForNoWipe) {
   for (uint64_t key = 1; key <= 8; ++key) Restore(ItemOf(key));
   now_ += kDoubtAfter;
   EXPECT_EQ(Tell({.kind = kWant, .want = {100}, .item = ItemOf(9), .offset = ToMicros(5s)}).kind, kFill);
-  Tell({.kind = kWant, .want = {101}, .item = ItemOf(10), .offset = ToMicros(1min)});
-  EXPECT_TRUE(answers_.empty() && keeper_.awaits_wipe());
+  EXPECT_EQ(Tell({.kind = kWant, .want = {101}, .item = ItemOf(10), .offset = ToMicros(1min)}).kind, kPong);
+  EXPECT_TRUE(keeper_.awaits_wipe());
 }
 
 TEST_F(KeeperTest, ALowerLimitWaitsForPinsAndAHigherOneGivesRoom) {
