@@ -30,7 +30,7 @@ The ranks' own keeper has no leader to ask. Its slots are for restores under way
 | After | 0.77 | 0.49 | 0 |
 
 That is one run each of the `check` preset, side by side on a busy machine. It comes to about 0.6 µs a key at the leader, so 1,000 such nodes would take over one core in all. Plain keys cost more, and were not timed, nor was a large pool.
-If that load matters, a count of each shard's Removes in the answer would let a node ask about one key of each shard and namespace while the count stands still.
+[A later change](watching-near-copies.md) lets one answer vouch for many copies.
 
 ## The room that is left
 

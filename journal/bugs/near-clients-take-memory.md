@@ -8,4 +8,4 @@ A tester of limits found it. Beside 1,600 idle clients a node of 256 MiB grew by
 
 **Cost.** Two more system calls for a batch of eight notes or more.
 
-**Tests.** `test_idle_clients_take_little_of_their_nodes_memory`, and `LinkTest.NotesArriveWholeHoweverTheirBytesAreCut`.
+**Tests.** `LinkTest.AnIdleOneTakesLittleMemory` and `LinkTest.NotesArriveWholeHoweverTheirBytesAreCut`.

@@ -228,16 +228,16 @@ void Keeper::DoWithout(RankId id, Rank& rank) {
 
 // ---- Erasure ----
 
-std::vector<Item> Keeper::Review(Instant now) {
-  std::vector<Item> doubts;
+std::vector<Doubt> Keeper::Review(Instant now) {
+  std::vector<Doubt> doubts;
+  size_t asked = 0;
   bool pins_keep_bytes = false;
+  watches_.Expire(now);
   while (!reviews_.empty() && reviews_.begin()->first <= now) {
     const Offset offset = reviews_.begin()->second;
-    const Slot& slot = slots_.at(offset);
-    const Instant lapses_at = slot.vouched_at + kLapseAfter;
-    if (slot.named && now < lapses_at) {
-      if (doubts.size() < kMostDoubts) doubts.push_back(slot.item);
-      ReviewAt(offset, std::min(now + kDoubtAgainAfter, lapses_at));
+    Slot& slot = slots_.at(offset);
+    if (const std::optional<Instant> next = slot.named ? Doubted(now, slot, doubts, asked) : std::nullopt) {
+      ReviewAt(offset, std::min(*next, slot.vouched_at + kLapseAfter));
     } else {
       pins_keep_bytes |= slot.pins > 0;
       ReviewAt(offset, now + kDoubtAgainAfter);
@@ -251,16 +251,44 @@ std::vector<Item> Keeper::Review(Instant now) {
   return doubts;
 }
 
-void Keeper::Vouch(const Item& item, Instant as_of) {
-  const auto named = named_.find(item);
-  if (named == named_.end() || as_of <= slots_.at(named->second).vouched_at) return;
-  slots_.at(named->second).vouched_at = as_of;
+// The next review counts from now, or a cohort's would all come at once. A slot that has awaited a witness
+// for long is asked about, since a new leader would not know its cohort.
+std::optional<Instant> Keeper::Doubted(Instant now, Slot& slot, std::vector<Doubt>& doubts, size_t& asked) {
+  using enum Watches::Verdict;
+  const Watches::Finding finding = watches_.Judge(now, slot.item.key, slot.standing);
+  if (finding.verdict == kLive) {
+    slot.vouched_at = std::max(slot.vouched_at, finding.as_of);
+    slot.standing.removes = std::max(slot.standing.removes, finding.removes);
+    return now + kDoubtAfter - Watches::kFresh;
+  }
+  const Instant lapses_at = slot.vouched_at + kLapseAfter;
+  if (now >= lapses_at) return std::nullopt;
+  if (finding.verdict == kAwaitWitness && now < lapses_at - 2 * kDoubtAgainAfter)
+    return now + 2 * kReviewPeriod;
+  const bool is_witness = finding.verdict == kAskAsWitness;
+  if (!is_witness && ++asked > kMostDoubts)
+    return now + kReviewPeriod * static_cast<int>((asked - 1) / kMostDoubts);
+  doubts.push_back({slot.item, is_witness ? std::optional(finding.removes) : std::nullopt});
+  return now + kDoubtAgainAfter;
+}
+
+void Keeper::Vouch(const Doubt& doubt, Instant as_of, const Sighting& sighting) {
+  const auto named = named_.find(doubt.item);
+  if (named == named_.end()) return;
+  Slot& slot = slots_.at(named->second);
+  if (as_of <= slot.vouched_at) return;
+  if (doubt.list_from && sighting.standing.cohort != slot.standing.cohort)
+    watches_.WitnessIsGone(slot.standing.cohort);
+  if (sighting.standing.cohort != 0) watches_.Hear(as_of, sighting, doubt.list_from.has_value());
+  slot.vouched_at = as_of;
+  slot.standing = sighting.standing;
   ReviewAt(named->second, as_of + kDoubtAfter);
 }
 
-void Keeper::Discard(const Item& item) {
-  const auto named = named_.find(item);
+void Keeper::Discard(const Doubt& doubt) {
+  const auto named = named_.find(doubt.item);
   if (named == named_.end()) return;
+  if (doubt.list_from) watches_.WitnessIsGone(slots_.at(named->second).standing.cohort);
   Drop(named->second);
   Finish();
 }

@@ -26,6 +26,7 @@
 #include "near/notes.h"
 #include "near/region.h"
 #include "near/stretches.h"
+#include "near/watches.h"
 
 namespace kvtarn::near {
 
@@ -66,12 +67,12 @@ class Keeper {
   // The rank has hung up or died.
   void Forget(RankId rank);
 
-  // Drops the slots that have lapsed, and returns the items of those that are in doubt.
-  std::vector<Item> Review(Instant now);
+  // Drops the slots that have lapsed, and returns what to ask about those that are in doubt.
+  std::vector<Doubt> Review(Instant now);
   // The pool had the item at that time, or later.
-  void Vouch(const Item& item, Instant as_of);
+  void Vouch(const Doubt& doubt, Instant as_of, const Sighting& sighting = {});
   // The pool no longer has it.
-  void Discard(const Item& item);
+  void Discard(const Doubt& doubt);
   // Zeroes some of the room that slots have left. Returns false if there was none.
   bool Wipe();
   // A filler waits for that.
@@ -104,6 +105,7 @@ class Keeper {
     Age age = {};
     Instant vouched_at{};
     Instant review_at{};
+    Standing standing = {};
     Instant wipe_by = kNever;          // For the earlier items' bytes that its filler has yet to overwrite.
     bool named = true;                 // Wants find it.
     bool granted = false;              // Its filler has been told.
@@ -149,6 +151,8 @@ class Keeper {
   void Unname(Slot& slot);
   void Erase(Offset offset);
   void Drop(Offset offset);
+  // Returns when to review it next, or nothing if it is to go. `asked` counts postponed doubts too.
+  std::optional<Instant> Doubted(Instant now, Slot& slot, std::vector<Doubt>& doubts, size_t& asked);
   void ReviewAt(Offset offset, Instant when);
   void LeaveUnwiped(Offset offset, const Slot& slot);
   // Takes what it zeroes from `budget`. Returns whether none of these bytes are unwiped any more.
@@ -175,6 +179,7 @@ class Keeper {
   Instant wipe_by_ = kNever;                             // None of those bytes would have lapsed before this.
   std::deque<PinId> ungranted_;                          // Fillers whose room is wiped first, in this order.
   absl::btree_set<std::pair<Instant, Offset>> reviews_;  // One for each slot.
+  Watches watches_{kDoubtAgainAfter, kLapseAfter};
   std::map<RankId, Rank> ranks_;
   std::vector<PinId> orphans_;  // The wants that have just lost their filler.
   uint64_t clock_ = 0;          // For ages.

@@ -9,7 +9,8 @@ namespace {
 auto Terms(const wire::Lookup& lookup, uint32_t shard_count) {
   return std::tuple(ShardOf(FromWire(lookup.key()), shard_count), lookup.key().name_space(), lookup.term_us(),
                     lookup.will_read(), lookup.failed_relay(), lookup.waiting(), lookup.without_relays(),
-                    lookup.intent(), lookup.wish(), lookup.machine(), std::string_view(lookup.local_node()));
+                    lookup.intent(), lookup.wish(), lookup.machine(), lookup.watch_from(),
+                    std::string_view(lookup.local_node()));
 }
 
 }  // namespace

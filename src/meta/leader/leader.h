@@ -64,6 +64,7 @@ struct Leader {
   absl::btree_map<ReplicaId, Instant> complaints;  // Until when further ones are ignored.
   // The same for hints, by object and intent.
   Advice<std::pair<ObjectId, wire::Lookup::Intent>, std::optional<Instant>> hints;
+  uint64_t cohort_salt = 0;  // Drawn for its first Watch, so that no other leader names the same cohorts.
 };
 
 // lookups.cc

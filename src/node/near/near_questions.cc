@@ -7,23 +7,37 @@
 
 namespace kvtarn::node {
 
+namespace {
+
+near::Sighting SightingOf(const wire::Watch& watch) {
+  return {.standing = {watch.cohort(), watch.removes(), watch.put_date()},
+          .listed_from = watch.listed_from(),
+          .removed = {watch.removed().begin(), watch.removed().end()},
+          .earliest_date = watch.earliest_date(),
+          .latest_date = watch.latest_date()};
+}
+
+}  // namespace
+
 // A run's members then travel together, and get one answer.
-void NearQuestions::Ask(Instant now, std::vector<near::Item> items) {
-  std::ranges::stable_sort(items, {}, [](const near::Item& item) {
-    return std::tuple(item.key.name_space, item.key.high & kShardBits, item.object);
+void NearQuestions::Ask(Instant now, std::vector<near::Doubt> doubts) {
+  std::ranges::stable_sort(doubts, {}, [](const near::Doubt& doubt) {
+    return std::tuple(doubt.item.key.name_space, doubt.item.key.high & kShardBits, doubt.item.object);
   });
-  for (const near::Item& item : items) questions_.push_back({item, now});
+  for (const near::Doubt& doubt : doubts) questions_.push_back({doubt, now});
 }
 
 void NearQuestions::Send(Instant now, const Leaders& leaders, Outbox& outbox) {
   for (; sent_ < questions_.size(); ++sent_) {
-    const Key& key = questions_[sent_].item.key;
+    const near::Doubt& doubt = questions_[sent_].doubt;
+    const Key& key = doubt.item.key;
     const Address& leader = leaders.LeaderOf(key);
     if (leader.empty()) continue;
     wire::Message& batch = outbox.To(leader);
     wire::Lookup& lookup = *batch.add_lookups();
     lookup.set_tag(first_tag_ + sent_);
     lookup.set_intent(wire::Lookup::PROBE);
+    lookup.set_watch_from(doubt.list_from ? *doubt.list_from + 1 : UINT64_MAX);
     ToWire(key, lookup.mutable_key());
     JoinLastLookup(batch, leaders.shard_count());
   }
@@ -36,9 +50,10 @@ void NearQuestions::Hear(const wire::LookupAnswer& joint) {
   ForEachAnswer(joint, [&](const wire::LookupAnswer& answer) {
     const uint64_t index = answer.tag() - first_tag_;
     if (index >= sent_) return;
-    const auto& [item, asked_at] = questions_[index];
+    const auto& [doubt, asked_at] = questions_[index];
     const bool present = answer.outcome() == wire::LookupAnswer::PRESENT;
-    answers_.push_back({item, asked_at, present && ObjectId{answer.object_id()} == item.object});
+    const bool is_live = present && ObjectId{answer.object_id()} == doubt.item.object;
+    answers_.push_back({doubt, asked_at, is_live ? std::optional(SightingOf(answer.watch())) : std::nullopt});
   });
 }
 

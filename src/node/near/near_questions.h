@@ -6,7 +6,7 @@
 #include <deque>
 #include <vector>
 
-#include "near/notes.h"
+#include "near/watches.h"
 #include "peer/leaders.h"
 
 namespace kvtarn::node {
@@ -14,9 +14,9 @@ namespace kvtarn::node {
 class NearQuestions {
  public:
   struct Answer {
-    near::Item item;
-    Instant as_of;  // No later than the leader looked.
-    bool is_live;
+    near::Doubt doubt;
+    Instant as_of;                           // No later than the leader looked.
+    std::optional<near::Sighting> sighting;  // If it is live.
   };
 
   // Tags begin at a random number, since a detour may bring the answers to an earlier process.
@@ -24,7 +24,7 @@ class NearQuestions {
 
   // ---- For the regions' host ----
 
-  void Ask(Instant now, std::vector<near::Item> items);
+  void Ask(Instant now, std::vector<near::Doubt> doubts);
   std::vector<Answer> TakeAnswers() { return std::exchange(answers_, {}); }
 
   // ---- For the node ----
@@ -34,7 +34,7 @@ class NearQuestions {
 
  private:
   struct Question {
-    near::Item item;
+    near::Doubt doubt;
     Instant asked_at;
   };
 

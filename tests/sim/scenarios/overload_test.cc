@@ -26,7 +26,7 @@ TEST_F(Overload, NoNodeIsAbsentThoughItsProbesAreShed) {
     const Strain strain(world().scheduler, network, server, /*load=*/10);
     for (const Time end = world().scheduler.now() + 4 * kTiming.node_absent; world().scheduler.now() < end;) {
       for (NodeHost& host : world().nodes)
-        host.node().near_questions().Ask(host.Now(), {{.key = saved.key.key}});
+        host.node().near_questions().Ask(host.Now(), {{.item = {.key = saved.key.key}}});
       RunFor(kTiming.node_heartbeat / 2);
       const wire::MetaStatus status = server.Status();
       for (const wire::NodeStatus& node : status.nodes()) EXPECT_TRUE(node.up()) << node.name();

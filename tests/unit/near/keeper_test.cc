@@ -90,9 +90,9 @@ TEST_F(KeeperTest, AKeyKeepsItsMarkUntilItsLastObjectGoes) {
   std::array items = {ItemOf(1), ItemOf(1)};
   items[1].object = ObjectId{2};
   for (const Item& item : items) Restore(item);
-  keeper_.Discard(items[0]);
+  keeper_.Discard({items[0]});
   EXPECT_TRUE(region_.board.Shows(items[1].key));
-  keeper_.Discard(items[1]);
+  keeper_.Discard({items[1]});
   EXPECT_FALSE(region_.board.Shows(items[1].key));
 }
 
@@ -149,24 +149,40 @@ TEST_F(KeeperTest, ASlotLastsForAsLongAsItIsVouchedFor) {
   for (uint64_t key = 1; key <= 3; ++key) Restore(ItemOf(key));
   EXPECT_TRUE(keeper_.Review(now_ + kDoubtAfter - 1ms).empty());
   EXPECT_EQ(keeper_.Review(now_ + kDoubtAfter).size(), 3);
-  keeper_.Vouch(ItemOf(1), now_ + kDoubtAfter);
-  keeper_.Discard(ItemOf(2));
-  EXPECT_EQ(keeper_.Review(now_ + kLapseAfter - 1ms), std::vector{ItemOf(3)});
+  keeper_.Vouch({ItemOf(1)}, now_ + kDoubtAfter);
+  keeper_.Discard({ItemOf(2)});
+  const std::vector<Doubt> last = keeper_.Review(now_ + kLapseAfter - 1ms);
+  EXPECT_TRUE(last.size() == 1 && last.front().item == ItemOf(3));
   EXPECT_TRUE(keeper_.Review(now_ + kLapseAfter).empty());
   EXPECT_EQ(keeper_.slot_count(), 1);
   EXPECT_TRUE(left_.empty());  // More room would not have saved them.
 
   now_ += kLapseAfter;
   for (const Instant end = now_ + 1h; now_ < end; now_ += kReviewPeriod) {
-    for (const Item& item : keeper_.Review(now_)) keeper_.Vouch(item, now_);
+    for (const Doubt& doubt : keeper_.Review(now_)) keeper_.Vouch(doubt, now_);
   }
   EXPECT_TRUE(Restore(ItemOf(1)));
+}
+
+TEST(KeeperOfManySlots, AsksAboutAllInTimeThoughTheyFallDueTogether) {
+  constexpr uint64_t kSlots = 30'000;
+  std::vector<std::byte> memory(kSlots * kPage);
+  std::array<uint32_t, 2> words{};
+  Keeper keeper({memory, Board(words)}, Timing{}, {[](RankId, std::span<const Note>) {}});
+  keeper.SetLimit(memory.size());
+  const Instant start = Instant{} + 1h;
+  for (uint64_t key = 0; key < kSlots; ++key)
+    keeper.Receive(start, RankId{}, std::array<Note, 3>{{{kOffer, {}, ItemOf(key)}, {kFilled}, {kRelease}}});
+  for (Instant now = start; now < start + 1min; now += kReviewPeriod) {
+    for (const Doubt& doubt : keeper.Review(now)) keeper.Vouch(doubt, now);
+  }
+  EXPECT_EQ(keeper.slot_count(), kSlots);
 }
 
 TEST_F(KeeperTest, APausedReaderDoesNotKeepADiscardedSlot) {
   Restore(ItemOf(1));
   memory_[Want(ItemOf(1)).offset] = std::byte{1};
-  keeper_.Discard(ItemOf(1));
+  keeper_.Discard({ItemOf(1)});
   EXPECT_FALSE(keeper_.Wipe());
   keeper_.Review(now_ + kDoubtAfter);
   EXPECT_TRUE(keeper_.Wipe());
@@ -185,12 +201,12 @@ TEST_F(KeeperTest, AWipeLeavesExactlyTheBytesOfTheSlotsThatStay) {
     const Note answer = Want(item_of(key));
     if (answer.kind == kFill)
       std::fill_n(&memory_[answer.offset], item_of(key).size_bytes, static_cast<std::byte>(key));
-    if (random.Chance(0.1)) keeper_.Discard(item_of(1 + random.Below(30)));
+    if (random.Chance(0.1)) keeper_.Discard({item_of(1 + random.Below(30))});
     if (random.Chance(0.05)) keeper_.SetLimit((1 + random.Below(24)) * kPage);
     if (random.Chance(0.9)) Tell({kFilled, answer.want});
     Tell({kRelease, answer.want});
-    for (const Item& item : keeper_.Review(now_ += 500ms)) {
-      if (random.Chance(0.2)) keeper_.Vouch(item, now_);
+    for (const Doubt& doubt : keeper_.Review(now_ += 500ms)) {
+      if (random.Chance(0.2)) keeper_.Vouch(doubt, now_);
     }
     if (random.Chance(0.7)) continue;
     while (keeper_.Wipe()) continue;

@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <malloc.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 
@@ -47,7 +48,7 @@ class LinkTest : public testing::Test {
   asio::io_context io_;
   const std::string place_ = '\0' + std::to_string(FreshSeed());
   Local::acceptor acceptor_{io_, Local::endpoint(place_)};
-  End rank_, keeper_;
+  End rank_, keeper_, third_;
 };
 
 TEST_F(LinkTest, NotesArriveWholeHoweverTheirBytesAreCut) {
@@ -61,6 +62,18 @@ TEST_F(LinkTest, NotesArriveWholeHoweverTheirBytesAreCut) {
   for (asio::const_buffer rest = asio::buffer(notes); rest.size() > 0; Settle())
     rest += asio::write(sender, asio::buffer(rest, 1 + random.Below(1 << random.Below(16))));
   EXPECT_EQ(keeper_.heard, numbers);
+}
+
+// A node's 4,096 then take half of what it may have beside its memory, at most.
+TEST_F(LinkTest, AnIdleOneTakesLittleMemory) {
+  const auto allocated_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  StartBoth();
+  Settle();
+  const size_t before = allocated_bytes();
+  Local::socket idle = Adopt(io_.get_executor(), Connect(place_));
+  Start(third_, acceptor_.accept());
+  Settle();
+  EXPECT_LE(allocated_bytes(), before + (16 << 10));
 }
 
 TEST_F(LinkTest, AKeeperHearsADismissedRankUntilItHangsUp) {

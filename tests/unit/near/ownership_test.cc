@@ -93,8 +93,8 @@ class Model {
   }
 
   void Host() {
-    for (const Item& item : keeper_.Review(now_))
-      erased_by_.contains(Raw(item.object)) ? keeper_.Discard(item) : keeper_.Vouch(item, now_);
+    for (const Doubt& doubt : keeper_.Review(now_))
+      erased_by_.contains(Raw(doubt.item.object)) ? keeper_.Discard(doubt) : keeper_.Vouch(doubt, now_);
     if (random_.Chance(0.01)) {
       keeper_.SetLimit((8 + random_.Below(kPages - 7)) * kPage);
       pressed_ = random_.Chance(0.3);

@@ -199,6 +199,7 @@ bool Bars::TakeUp(const std::string& value) {
   for (Bar& bar : pack->bars) {
     if (pack->is_format_0) bar.generation = LatestGeneration(bar.key.name_space);
     Raise(bar, pack->names[bar.key.name_space]);
+    removals_.recent_removes.Add(bar.key);
     if (auto found = removals_.FindKey(bar.key); found && Covers(found->record.object, bar.key))
       removals_.DropKey(found->record, Cause::kRemoved, found->home.place);
   }

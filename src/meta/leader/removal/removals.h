@@ -22,6 +22,7 @@
 #include <deque>
 
 #include "meta/leader/removal/free_windows.h"
+#include "meta/leader/removal/recent_removes.h"
 #include "meta/leader/removal/stand_ins.h"
 #include "meta/leader/timers.h"
 
@@ -99,6 +100,8 @@ class Removals {
   std::optional<Departure> Recall(const Key& key) const;
 
   Instant Poll();
+
+  RecentRemoves recent_removes;
 
  private:
   bool CostsNothing(const Record& record, absl::FunctionRef<bool(const Replica&)> goes) const;

@@ -42,6 +42,7 @@ void Remove(Leader& leader, const Address& from, const wire::Remove& request) {
 
   if (!leader.bars.known() || !leader.bars.HasPlaceFor(key, cutoff))
     return Defer(leadership.shared_state().outbox, from, request.tag(), wire::Deferral::OVERLOADED);
+  leader.removals.recent_removes.Add(key);
   if (std::optional<Removals::Found> found = leader.removals.FindKey(key)) {
     const Object& object = found->record.object;
     if (eras.Before(object.birth(), cutoff) || KVTARN_MUTANT("remove_acts_twice")) {

@@ -22,7 +22,7 @@ constexpr uint64_t kLeastShare = 16;
 // Ranks that have found no room ask again well within this.
 constexpr Duration kWishTerm = 5s;
 // What a keeper's records of one slot take. They are paid for with pages that are borrowed and left empty.
-constexpr uint64_t kSlotRecordBytes = 512;
+constexpr uint64_t kSlotRecordBytes = 576;
 // In each step, between which the keepers get a turn.
 constexpr uint64_t kPagesFreedAtOnce = 8;
 
@@ -277,8 +277,8 @@ void Regions::Plan(Instant now) {
     const uint64_t empty = std::min(*share, region->record_pages);
     due_empty_pages_ += empty;
     region->due_pages = std::min(*share++ - empty, memory_bytes_ / kLoanBytes);
-    const bool may_earn = MostOf(*region) > 0 || KVTARN_MUTANT("ranks_stay_without_room");
-    if (!may_earn || region->due_pages < region->sharing_pages) DismissRanks(*region, now);
+    const bool lacks_room = MostOf(*region) == 0 || region->due_pages < region->sharing_pages;
+    if (lacks_room && !KVTARN_MUTANT("ranks_stay_without_room")) DismissRanks(*region, now);
   }
 }
 
@@ -346,9 +346,9 @@ Duration Regions::Erase() {
     const std::vector<NearQuestions::Answer> answers =
         node_.With([](StorageNode& node, Instant) { return node.near_questions().TakeAnswers(); });
     for (const auto& region : regions_) {
-      for (const auto& [item, as_of, is_live] : answers)
-        is_live ? region->keeper->Vouch(item, as_of) : region->keeper->Discard(item);
-      if (std::vector<near::Item> doubts = region->keeper->Review(now); !doubts.empty())
+      for (const auto& [doubt, as_of, sighting] : answers)
+        sighting ? region->keeper->Vouch(doubt, as_of, *sighting) : region->keeper->Discard(doubt);
+      if (std::vector<near::Doubt> doubts = region->keeper->Review(now); !doubts.empty())
         node_.With([&](StorageNode& node, Instant) { node.near_questions().Ask(now, std::move(doubts)); });
     }
   }
