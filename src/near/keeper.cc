@@ -25,8 +25,12 @@ void Tell(const std::function<void(const Item&)>& hook, const Item& item) {
 
 }  // namespace
 
-Keeper::Keeper(const Region& region, const Timing& timing, Hooks hooks)
-    : memory_(region.slots), board_(region.board), patience_(Patience(timing)), hooks_(std::move(hooks)) {}
+Keeper::Keeper(const Region& region, const Timing& timing, Hooks hooks, bool is_private)
+    : memory_(region.slots),
+      board_(region.board),
+      patience_(Patience(timing)),
+      hooks_(std::move(hooks)),
+      is_private_(is_private) {}
 
 void Keeper::Receive(Instant now, RankId rank, std::span<const Note> notes) {
   heard_at_ = ranks_[rank].heard_at = now;
@@ -103,11 +107,13 @@ void Keeper::Want(RankId rank, const Note& want) {
   Answer(rank, {.kind = Note::Kind::kWait, .want = want.want, .job_bytes = fillers.job_bytes});
 }
 
-// A rank that is paused keeps the slots that it fills, so it gets half of the room at most.
+// A rank that is paused keeps the slots that it fills, so it gets half of the room at most, unless
+// nobody else could use the rest.
 void Keeper::Fill(RankId rank, const Note& want) {
   const uint64_t bytes = IsObjectSize(want.item.size_bytes) ? SlotBytes(want.item.size_bytes) : 0;
   uint64_t& filling_bytes = ranks_.at(rank).filling_bytes;
-  const auto room = bytes > 0 && filling_bytes + bytes <= limit_ / 2 ? MakeRoom(bytes) : std::nullopt;
+  const uint64_t most_bytes = is_private_ ? limit_ : limit_ / 2;
+  const auto room = bytes > 0 && filling_bytes + bytes <= most_bytes ? MakeRoom(bytes) : std::nullopt;
   if (!room) {
     if (bytes > 0) Tell(hooks_.left, want.item);
     return Answer(rank, {Note::Kind::kNoSlot, want.want});

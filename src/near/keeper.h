@@ -60,8 +60,8 @@ class Keeper {
     std::function<void(const Item&)> damaged = {};
   };
 
-  // Its limit begins at zero.
-  Keeper(const Region& region, const Timing& timing, Hooks hooks);
+  // Its limit begins at zero. A private region never has a second rank.
+  Keeper(const Region& region, const Timing& timing, Hooks hooks, bool is_private = false);
 
   void Receive(Instant now, RankId rank, std::span<const Note> notes);
   // The rank has hung up or died.
@@ -163,6 +163,7 @@ class Keeper {
   Board board_;
   const Duration patience_;
   const Hooks hooks_;
+  const bool is_private_;
 
   uint64_t limit_ = 0;
   uint64_t host_bytes_ = 0;       // The host has pages below this.

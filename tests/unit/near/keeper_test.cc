@@ -145,6 +145,14 @@ TEST_F(KeeperTest, ARankFillsHalfOfTheRoomAtMost) {
   for (uint64_t key = 1; key <= 5; ++key) EXPECT_EQ(Want(ItemOf(key)).kind, key <= 4 ? kFill : kNoSlot);
 }
 
+TEST_F(KeeperTest, TheOneRankOfAPrivateRegionFillsAllOfIt) {
+  Keeper keeper(region_, Timing{}, {[](RankId, std::span<const Note>) {}}, /*is_private=*/true);
+  keeper.SetLimit(8 * kPage);
+  for (uint64_t key = 1; key <= 9; ++key)
+    keeper.Receive(now_, RankId{}, std::array{Note{kWant, {key}, ItemOf(key)}});
+  EXPECT_EQ(keeper.slot_count(), 8);
+}
+
 TEST_F(KeeperTest, ASlotLastsForAsLongAsItIsVouchedFor) {
   for (uint64_t key = 1; key <= 3; ++key) Restore(ItemOf(key));
   EXPECT_TRUE(keeper_.Review(now_ + kDoubtAfter - 1ms).empty());

@@ -136,7 +136,7 @@ std::shared_ptr<Regions::Region> Regions::RegionFor(const near::Guest& guest) {
                              region.wanted_pages * kLoanBytes);
   };
   hooks.left = [&region](const near::Item& item) { region.earnings.Left(item.key, item.size_bytes); };
-  region.keeper.emplace(region.memory->region(), Timing(), std::move(hooks));
+  region.keeper.emplace(region.memory->region(), Timing(), std::move(hooks), IsPrivate(region.level));
   region.wanted_pages = PagesFor(kLeastAhead);
   return regions_.back();
 }
