@@ -19,12 +19,6 @@ std::optional<std::pair<uint64_t, uint64_t>> Stretches::First() const {
   return std::pair(begin_by_end_.begin()->second, begin_by_end_.begin()->first);
 }
 
-std::optional<std::pair<uint64_t, uint64_t>> Stretches::FirstWithin(uint64_t begin, uint64_t end) const {
-  const auto next = begin_by_end_.upper_bound(begin);
-  if (next == begin_by_end_.end() || std::max(next->second, begin) >= end) return std::nullopt;
-  return std::pair(std::max(next->second, begin), std::min(next->first, end));
-}
-
 void Stretches::Take(uint64_t begin, uint64_t end) {
   while (begin < end) {
     const auto next = begin_by_end_.upper_bound(begin);
@@ -49,6 +43,12 @@ void Stretches::GiveBack(uint64_t begin, uint64_t end) {
 void Stretches::Include(uint64_t begin, uint64_t end) {
   Take(begin, end);
   GiveBack(begin, end);
+}
+
+std::optional<std::pair<uint64_t, uint64_t>> Stretches::FirstWithin(uint64_t begin, uint64_t end) const {
+  const auto next = begin_by_end_.upper_bound(begin);
+  if (next == begin_by_end_.end() || std::max(next->second, begin) >= end) return std::nullopt;
+  return std::pair(std::max(next->second, begin), std::min(next->first, end));
 }
 
 void Stretches::Insert(uint64_t from, uint64_t to) {

@@ -17,14 +17,14 @@ class Stretches {
   std::optional<uint64_t> FitAround(uint64_t offset, uint64_t bytes) const;
   // The beginning and the end of the lowest.
   std::optional<std::pair<uint64_t, uint64_t>> First() const;
-  // The same for the lowest part of one that lies within these bytes.
-  std::optional<std::pair<uint64_t, uint64_t>> FirstWithin(uint64_t begin, uint64_t end) const;
   // Any of these bytes may be taken already.
   void Take(uint64_t begin, uint64_t end);
   // All of these must be.
   void GiveBack(uint64_t begin, uint64_t end);
   // Any of these may be.
   void Include(uint64_t begin, uint64_t end);
+  // The beginning and the end of the lowest part of one that lies within these bytes.
+  std::optional<std::pair<uint64_t, uint64_t>> FirstWithin(uint64_t begin, uint64_t end) const;
   uint64_t total_bytes() const { return total_bytes_; }
 
  private:

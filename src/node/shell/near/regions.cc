@@ -379,8 +379,8 @@ Duration Regions::Balance() {
   for (const auto& region : regions_) {
     recalling |= region->due_pages < region->pages;
     // A client that was late, or means harm, may have touched pages that the region does not have.
-    const uint64_t end = region->pages * kLoanBytes, size = region->memory->region().slots.size();
-    if (end < size) Free(*region, end, size);
+    const uint64_t begin = region->pages * kLoanBytes, end = region->memory->region().slots.size();
+    if (begin < end) Free(*region, begin, end);
   }
   return recalling ? kRecallPause : kPlanPeriod;
 }
