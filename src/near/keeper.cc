@@ -25,8 +25,12 @@ void Tell(const std::function<void(const Item&)>& hook, const Item& item) {
 
 }  // namespace
 
-Keeper::Keeper(const Region& region, const Timing& timing, Hooks hooks)
-    : memory_(region.slots), board_(region.board), patience_(Patience(timing)), hooks_(std::move(hooks)) {}
+Keeper::Keeper(const Region& region, const Timing& timing, Hooks hooks, bool is_private)
+    : memory_(region.slots),
+      board_(region.board),
+      patience_(Patience(timing)),
+      hooks_(std::move(hooks)),
+      is_private_(is_private) {}
 
 void Keeper::Receive(Instant now, RankId rank, std::span<const Note> notes) {
   heard_at_ = ranks_[rank].heard_at = now;
@@ -103,11 +107,13 @@ void Keeper::Want(RankId rank, const Note& want) {
   Answer(rank, {.kind = Note::Kind::kWait, .want = want.want, .job_bytes = fillers.job_bytes});
 }
 
-// A rank that is paused keeps the slots that it fills, so it gets half of the room at most.
+// A rank that is paused keeps the slots that it fills, so it gets half of the room at most, unless
+// nobody else could use the rest.
 void Keeper::Fill(RankId rank, const Note& want) {
   const uint64_t bytes = IsObjectSize(want.item.size_bytes) ? SlotBytes(want.item.size_bytes) : 0;
   uint64_t& filling_bytes = ranks_.at(rank).filling_bytes;
-  const auto room = bytes > 0 && filling_bytes + bytes <= limit_ / 2 ? MakeRoom(bytes) : std::nullopt;
+  const uint64_t most_bytes = is_private_ ? limit_ : limit_ / 2;
+  const auto room = bytes > 0 && filling_bytes + bytes <= most_bytes ? MakeRoom(bytes) : std::nullopt;
   if (!room) {
     if (bytes > 0) Tell(hooks_.left, want.item);
     return Answer(rank, {Note::Kind::kNoSlot, want.want});
@@ -116,13 +122,33 @@ void Keeper::Fill(RankId rank, const Note& want) {
   ReviewAt(*room, heard_at_ + kDoubtAfter);
   // The filler overwrites the rest.
   std::ranges::fill(memory_.subspan(*room, bytes).subspan(want.item.size_bytes), std::byte{});
-  unwiped_.Take(*room, *room + bytes);
   empty_.Take(*room, *room + bytes);
   used_bytes_ += bytes;
   filling_bytes += bytes;
   named_.emplace(want.item, *room);
+  if (!KVTARN_MUTANT("objects_share_a_mark")) board_.Add(want.item.key);
   AddPin(rank, want, *room);
-  Answer(rank, {.kind = Note::Kind::kFill, .want = want.want, .offset = *room});
+  if (unwiped_.FirstWithin(*room, *room + bytes) && MayOutlastUnwiped(want)) {
+    ungranted_.emplace_back(rank, want.want);
+    // A rank that has heard nothing since a want takes the keeper for silent until it does.
+    if (ranks_.at(rank).unsent.empty()) Answer(rank, {Note::Kind::kPong});
+  } else {
+    Grant(*room);
+  }
+}
+
+// A publish copies at once. Wiping first for every restore would cost each a pass over its bytes.
+bool Keeper::MayOutlastUnwiped(const Note& want) const {
+  if (want.kind == Note::Kind::kOffer || KVTARN_MUTANT("slow_filler_keeps_old_bytes")) return false;
+  return want.offset == 0 || want.offset > ToMicros(std::max(wipe_by_, heard_at_) - heard_at_);
+}
+
+void Keeper::Grant(Offset offset) {
+  Slot& slot = slots_.at(offset);
+  slot.granted = true;
+  if (unwiped_.FirstWithin(offset, EndOf(offset))) slot.wipe_by = wipe_by_;
+  unwiped_.Take(offset, EndOf(offset));
+  Answer(slot.filler->first, {.kind = Note::Kind::kFill, .want = slot.filler->second, .offset = offset});
 }
 
 void Keeper::AddPin(RankId rank, const Note& want, Offset offset) {
@@ -149,8 +175,9 @@ void Keeper::Filled(PinId pin) {
   if (held == rank.pins.end()) return;
   const Offset offset = held->second.offset;
   Slot& slot = slots_.at(offset);
-  if (slot.filler != pin) return;
+  if (slot.filler != pin || !slot.granted) return;
   slot.filler.reset();
+  slot.wipe_by = kNever;
   rank.filling_bytes -= SlotBytes(slot.item.size_bytes);
   for (const auto& [waiter, want] : std::exchange(slot.waiters, {}))
     Answer(waiter, {.kind = Note::Kind::kReady, .want = want, .offset = offset});
@@ -207,16 +234,16 @@ void Keeper::DoWithout(RankId id, Rank& rank) {
 
 // ---- Erasure ----
 
-std::vector<Item> Keeper::Review(Instant now) {
-  std::vector<Item> doubts;
+std::vector<Doubt> Keeper::Review(Instant now) {
+  std::vector<Doubt> doubts;
+  size_t asked = 0;
   bool pins_keep_bytes = false;
+  watches_.Expire(now);
   while (!reviews_.empty() && reviews_.begin()->first <= now) {
     const Offset offset = reviews_.begin()->second;
-    const Slot& slot = slots_.at(offset);
-    const Instant lapses_at = slot.vouched_at + kLapseAfter;
-    if (slot.named && now < lapses_at) {
-      if (doubts.size() < kMostDoubts) doubts.push_back(slot.item);
-      ReviewAt(offset, std::min(now + kDoubtAgainAfter, lapses_at));
+    Slot& slot = slots_.at(offset);
+    if (const std::optional<Instant> next = slot.named ? Doubted(now, slot, doubts, asked) : std::nullopt) {
+      ReviewAt(offset, std::min(*next, slot.vouched_at + kLapseAfter));
     } else {
       pins_keep_bytes |= slot.pins > 0;
       ReviewAt(offset, now + kDoubtAgainAfter);
@@ -230,16 +257,44 @@ std::vector<Item> Keeper::Review(Instant now) {
   return doubts;
 }
 
-void Keeper::Vouch(const Item& item, Instant as_of) {
-  const auto named = named_.find(item);
-  if (named == named_.end() || as_of <= slots_.at(named->second).vouched_at) return;
-  slots_.at(named->second).vouched_at = as_of;
+// The next review counts from now, or a cohort's would all come at once. A slot that has awaited a witness
+// for long is asked about, since a new leader would not know its cohort.
+std::optional<Instant> Keeper::Doubted(Instant now, Slot& slot, std::vector<Doubt>& doubts, size_t& asked) {
+  using enum Watches::Verdict;
+  const Watches::Finding finding = watches_.Judge(now, slot.item.key, slot.standing);
+  if (finding.verdict == kLive) {
+    slot.vouched_at = std::max(slot.vouched_at, finding.as_of);
+    slot.standing.removes = std::max(slot.standing.removes, finding.removes);
+    return now + kDoubtAfter - Watches::kFresh;
+  }
+  const Instant lapses_at = slot.vouched_at + kLapseAfter;
+  if (now >= lapses_at) return std::nullopt;
+  if (finding.verdict == kAwaitWitness && now < lapses_at - 2 * kDoubtAgainAfter)
+    return now + 2 * kReviewPeriod;
+  const bool is_witness = finding.verdict == kAskAsWitness;
+  if (!is_witness && ++asked > kMostDoubts)
+    return now + kReviewPeriod * static_cast<int>((asked - 1) / kMostDoubts);
+  doubts.push_back({slot.item, is_witness ? std::optional(finding.removes) : std::nullopt});
+  return now + kDoubtAgainAfter;
+}
+
+void Keeper::Vouch(const Doubt& doubt, Instant as_of, const Sighting& sighting) {
+  const auto named = named_.find(doubt.item);
+  if (named == named_.end()) return;
+  Slot& slot = slots_.at(named->second);
+  if (as_of <= slot.vouched_at) return;
+  if (doubt.list_from && sighting.standing.cohort != slot.standing.cohort)
+    watches_.WitnessIsGone(slot.standing.cohort);
+  if (sighting.standing.cohort != 0) watches_.Hear(as_of, sighting, doubt.list_from.has_value());
+  slot.vouched_at = as_of;
+  slot.standing = sighting.standing;
   ReviewAt(named->second, as_of + kDoubtAfter);
 }
 
-void Keeper::Discard(const Item& item) {
-  const auto named = named_.find(item);
+void Keeper::Discard(const Doubt& doubt) {
+  const auto named = named_.find(doubt.item);
   if (named == named_.end()) return;
+  if (doubt.list_from) watches_.WitnessIsGone(slots_.at(named->second).standing.cohort);
   Drop(named->second);
   Finish();
 }
@@ -258,16 +313,38 @@ void Keeper::ReviewAt(Offset offset, Instant when) {
   reviews_.emplace(when, offset);
 }
 
-// The host frees the pages beyond the limit, and a write would make them again.
+void Keeper::LeaveUnwiped(Offset offset, const Slot& slot) {
+  if (unwiped_.total_bytes() == 0) wipe_by_ = kNever;
+  wipe_by_ = std::min({wipe_by_, slot.wipe_by, slot.vouched_at + kLapseAfter});
+  unwiped_.Include(offset, offset + SlotBytes(slot.item.size_bytes));
+}
+
+// The host is about to free the pages beyond the reach. A write beyond its own would make pages.
 bool Keeper::Wipe() {
-  uint64_t left = kMostWipedBytes;
-  for (auto next = unwiped_.First(); next && next->first < limit_ && left > 0; next = unwiped_.First()) {
-    const uint64_t bytes = std::min(std::min(next->second, limit_) - next->first, left);
+  const bool awaited = awaits_wipe();
+  uint64_t budget = kMostWipedBytes;
+  for (; !ungranted_.empty(); ungranted_.pop_front()) {
+    const auto rank = ranks_.find(ungranted_.front().first);
+    if (rank == ranks_.end() || !rank->second.pins.contains(ungranted_.front().second)) continue;
+    const Offset offset = rank->second.pins.at(ungranted_.front().second).offset;
+    if (slots_.at(offset).granted || slots_.at(offset).filler != ungranted_.front()) continue;
+    if (!WipeWithin(offset, EndOf(offset), budget)) break;
+    Grant(offset);
+  }
+  WipeWithin(0, reach(), budget);
+  if (awaited) Finish();
+  return budget < kMostWipedBytes || awaits_wipe();
+}
+
+bool Keeper::WipeWithin(uint64_t begin, uint64_t end, uint64_t& budget) {
+  while (const auto next = unwiped_.FirstWithin(begin, end)) {
+    if (budget == 0) return false;
+    const uint64_t bytes = std::min(next->second - next->first, budget);
     std::memset(&memory_[next->first], 0, bytes);
     unwiped_.Take(next->first, next->first + bytes);
-    left -= bytes;
+    budget -= bytes;
   }
-  return left < kMostWipedBytes;
+  return true;
 }
 
 // ---- Room ----
@@ -329,7 +406,7 @@ void Keeper::Erase(Offset offset) {
   KVTARN_INVARIANT(slots_.at(offset).pins == 0 && !slots_.at(offset).named);
   const Offset end = EndOf(offset);
   empty_.GiveBack(offset, std::min(end, limit_));
-  unwiped_.GiveBack(offset, end);
+  LeaveUnwiped(offset, slots_.at(offset));
   reviews_.erase({slots_.at(offset).review_at, offset});
   used_bytes_ -= end - offset;
   slots_.erase(offset);
@@ -338,6 +415,8 @@ void Keeper::Erase(Offset offset) {
 void Keeper::SetLimit(uint64_t bytes) {
   const uint64_t old = std::exchange(limit_, std::min(bytes, memory_.size()) / SlotBytes(1) * SlotBytes(1));
   board_.PostLimit(limit_);
+  host_bytes_ = std::max(host_bytes_, limit_);
+  if (host_bytes_ <= std::max(old, limit_)) recalled_at_ = kNever;
   for (Stretches* stretches : {&empty_, &unheld_}) {
     stretches->Take(limit_, old);
     stretches->GiveBack(old, limit_);
@@ -376,14 +455,38 @@ void Keeper::MoveDown(std::vector<Offset> slots) {
     reviews_.erase({slot.review_at, from});
     reviews_.emplace(slot.review_at, *to);
     unwiped_.Take(*to, *to + bytes);
-    unwiped_.GiveBack(from, from + bytes);
+    LeaveUnwiped(from, slot);
     empty_.Take(*to, *to + bytes);
     empty_.GiveBack(from, std::min(from + bytes, limit_));
   }
 }
 
+// Most pins end within milliseconds, and their slots then move down. A filler that leaves gets no near copy,
+// and one that loses its pages reads the item twice.
+uint64_t Keeper::Recall(Instant now, bool pressed) {
+  recalled_at_ = std::min(recalled_at_, now);
+  if (now < recalled_at_ + patience_ / 4) return reach();
+  const bool cannot_wait = pressed || KVTARN_MUTANT("recall_never_waits");
+  const bool seizes = now >= recalled_at_ + (cannot_wait ? patience_ / 2 : kLongestRecall);
+  for (auto next = SlotFrom(limit_); next != slots_.end(); ++next) {
+    Slot& slot = slots_.at(next->first);
+    if (slot.filler && (slot.waiters.empty() || cannot_wait) && !std::exchange(slot.recalled, true))
+      Answer(slot.filler->first, {Note::Kind::kNoSlot, slot.filler->second});
+    if (seizes) Unname(slot);
+  }
+  Finish();
+  return seizes ? limit_ : reach();
+}
+
+void Keeper::Freed(uint64_t begin, uint64_t end) {
+  KVTARN_INVARIANT(begin >= limit_);
+  host_bytes_ = std::min(host_bytes_, begin);
+  unwiped_.Take(begin, end);
+}
+
 uint64_t Keeper::reach() const {
-  return slots_.empty() ? limit_ : std::max(limit_, EndOf(slots_.rbegin()->first));
+  const auto beyond = slots_.lower_bound(host_bytes_);
+  return beyond == slots_.begin() ? limit_ : std::clamp(EndOf(std::prev(beyond)->first), limit_, host_bytes_);
 }
 
 }  // namespace kvtarn::near

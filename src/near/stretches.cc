@@ -45,6 +45,12 @@ void Stretches::Include(uint64_t begin, uint64_t end) {
   GiveBack(begin, end);
 }
 
+std::optional<std::pair<uint64_t, uint64_t>> Stretches::FirstWithin(uint64_t begin, uint64_t end) const {
+  const auto next = begin_by_end_.upper_bound(begin);
+  if (next == begin_by_end_.end() || std::max(next->second, begin) >= end) return std::nullopt;
+  return std::pair(std::max(next->second, begin), std::min(next->first, end));
+}
+
 void Stretches::Insert(uint64_t from, uint64_t to) {
   if (from >= to) return;
   begin_by_end_.emplace(to, from);

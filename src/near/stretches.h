@@ -23,6 +23,8 @@ class Stretches {
   void GiveBack(uint64_t begin, uint64_t end);
   // Any of these may be.
   void Include(uint64_t begin, uint64_t end);
+  // The beginning and the end of the lowest part of one that lies within these bytes.
+  std::optional<std::pair<uint64_t, uint64_t>> FirstWithin(uint64_t begin, uint64_t end) const;
   uint64_t total_bytes() const { return total_bytes_; }
 
  private:

@@ -29,8 +29,9 @@ class KeeperTest : public testing::Test {
 
   Note Want(const Item& item, uint64_t use = 0, uint64_t depth = 0) {
     ++wants_;
-    return Tell(
-        {.kind = kWant, .want = {wants_}, .item = item, .use = use != 0 ? use : ~wants_, .depth = depth});
+    Tell({.kind = kWant, .want = {wants_}, .item = item, .use = use != 0 ? use : ~wants_, .depth = depth});
+    while (keeper_.awaits_wipe()) keeper_.Wipe();
+    return answers_.back().second;
   }
 
   // Returns whether it was there.
@@ -85,6 +86,24 @@ TEST_F(KeeperTest, ASlotServesOnlyItsVeryObject) {
   EXPECT_TRUE(Restore(ItemOf(1)));
 }
 
+TEST_F(KeeperTest, AKeyKeepsItsMarkUntilItsLastObjectGoes) {
+  std::array items = {ItemOf(1), ItemOf(1)};
+  items[1].object = ObjectId{2};
+  for (const Item& item : items) Restore(item);
+  keeper_.Discard({items[0]});
+  EXPECT_TRUE(region_.board.Shows(items[1].key));
+  keeper_.Discard({items[1]});
+  EXPECT_FALSE(region_.board.Shows(items[1].key));
+}
+
+TEST_F(KeeperTest, ACallThatEndsSoonWaitsForNoWipe) {
+  for (uint64_t key = 1; key <= 8; ++key) Restore(ItemOf(key));
+  now_ += kDoubtAfter;
+  EXPECT_EQ(Tell({.kind = kWant, .want = {100}, .item = ItemOf(9), .offset = ToMicros(5s)}).kind, kFill);
+  EXPECT_EQ(Tell({.kind = kWant, .want = {101}, .item = ItemOf(10), .offset = ToMicros(1min)}).kind, kPong);
+  EXPECT_TRUE(keeper_.awaits_wipe());
+}
+
 TEST_F(KeeperTest, ALowerLimitWaitsForPinsAndAHigherOneGivesRoom) {
   for (uint64_t key = 1; key <= 8; ++key) Restore(ItemOf(key));
   const Note pinned = Want(ItemOf(7));
@@ -126,28 +145,52 @@ TEST_F(KeeperTest, ARankFillsHalfOfTheRoomAtMost) {
   for (uint64_t key = 1; key <= 5; ++key) EXPECT_EQ(Want(ItemOf(key)).kind, key <= 4 ? kFill : kNoSlot);
 }
 
+TEST_F(KeeperTest, TheOneRankOfAPrivateRegionFillsAllOfIt) {
+  Keeper keeper(region_, Timing{}, {[](RankId, std::span<const Note>) {}}, /*is_private=*/true);
+  keeper.SetLimit(8 * kPage);
+  for (uint64_t key = 1; key <= 9; ++key)
+    keeper.Receive(now_, RankId{}, std::array{Note{kWant, {key}, ItemOf(key)}});
+  EXPECT_EQ(keeper.slot_count(), 8);
+}
+
 TEST_F(KeeperTest, ASlotLastsForAsLongAsItIsVouchedFor) {
   for (uint64_t key = 1; key <= 3; ++key) Restore(ItemOf(key));
   EXPECT_TRUE(keeper_.Review(now_ + kDoubtAfter - 1ms).empty());
   EXPECT_EQ(keeper_.Review(now_ + kDoubtAfter).size(), 3);
-  keeper_.Vouch(ItemOf(1), now_ + kDoubtAfter);
-  keeper_.Discard(ItemOf(2));
-  EXPECT_EQ(keeper_.Review(now_ + kLapseAfter - 1ms), std::vector{ItemOf(3)});
+  keeper_.Vouch({ItemOf(1)}, now_ + kDoubtAfter);
+  keeper_.Discard({ItemOf(2)});
+  const std::vector<Doubt> last = keeper_.Review(now_ + kLapseAfter - 1ms);
+  EXPECT_TRUE(last.size() == 1 && last.front().item == ItemOf(3));
   EXPECT_TRUE(keeper_.Review(now_ + kLapseAfter).empty());
   EXPECT_EQ(keeper_.slot_count(), 1);
   EXPECT_TRUE(left_.empty());  // More room would not have saved them.
 
   now_ += kLapseAfter;
   for (const Instant end = now_ + 1h; now_ < end; now_ += kReviewPeriod) {
-    for (const Item& item : keeper_.Review(now_)) keeper_.Vouch(item, now_);
+    for (const Doubt& doubt : keeper_.Review(now_)) keeper_.Vouch(doubt, now_);
   }
   EXPECT_TRUE(Restore(ItemOf(1)));
+}
+
+TEST(KeeperOfManySlots, AsksAboutAllInTimeThoughTheyFallDueTogether) {
+  constexpr uint64_t kSlots = 30'000;
+  std::vector<std::byte> memory(kSlots * kPage);
+  std::array<uint32_t, 2> words{};
+  Keeper keeper({memory, Board(words)}, Timing{}, {[](RankId, std::span<const Note>) {}});
+  keeper.SetLimit(memory.size());
+  const Instant start = Instant{} + 1h;
+  for (uint64_t key = 0; key < kSlots; ++key)
+    keeper.Receive(start, RankId{}, std::array<Note, 3>{{{kOffer, {}, ItemOf(key)}, {kFilled}, {kRelease}}});
+  for (Instant now = start; now < start + 1min; now += kReviewPeriod) {
+    for (const Doubt& doubt : keeper.Review(now)) keeper.Vouch(doubt, now);
+  }
+  EXPECT_EQ(keeper.slot_count(), kSlots);
 }
 
 TEST_F(KeeperTest, APausedReaderDoesNotKeepADiscardedSlot) {
   Restore(ItemOf(1));
   memory_[Want(ItemOf(1)).offset] = std::byte{1};
-  keeper_.Discard(ItemOf(1));
+  keeper_.Discard({ItemOf(1)});
   EXPECT_FALSE(keeper_.Wipe());
   keeper_.Review(now_ + kDoubtAfter);
   EXPECT_TRUE(keeper_.Wipe());
@@ -166,12 +209,12 @@ TEST_F(KeeperTest, AWipeLeavesExactlyTheBytesOfTheSlotsThatStay) {
     const Note answer = Want(item_of(key));
     if (answer.kind == kFill)
       std::fill_n(&memory_[answer.offset], item_of(key).size_bytes, static_cast<std::byte>(key));
-    if (random.Chance(0.1)) keeper_.Discard(item_of(1 + random.Below(30)));
+    if (random.Chance(0.1)) keeper_.Discard({item_of(1 + random.Below(30))});
     if (random.Chance(0.05)) keeper_.SetLimit((1 + random.Below(24)) * kPage);
     if (random.Chance(0.9)) Tell({kFilled, answer.want});
     Tell({kRelease, answer.want});
-    for (const Item& item : keeper_.Review(now_ += 500ms)) {
-      if (random.Chance(0.2)) keeper_.Vouch(item, now_);
+    for (const Doubt& doubt : keeper_.Review(now_ += 500ms)) {
+      if (random.Chance(0.2)) keeper_.Vouch(doubt, now_);
     }
     if (random.Chance(0.7)) continue;
     while (keeper_.Wipe()) continue;
@@ -204,6 +247,7 @@ TEST_F(KeeperTest, NoNotesMakeItGiveOutBytesThatAnotherMayWriteOrLoseRoom) {
     if (note.kind == kRelease || note.kind == kDamaged) sizes.erase(pin);
     if (note.kind == kRelease || note.kind == kDamaged || note.kind == kFilled) filling.erase(pin);
     Tell(note, Raw(rank));
+    while (keeper_.awaits_wipe()) keeper_.Wipe();
     for (const auto& [to, answer] : answers_) {
       if (answer.kind != kFill) continue;
       const uint64_t end = answer.offset + sizes.at({to, answer.want});

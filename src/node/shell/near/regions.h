@@ -43,10 +43,14 @@ class Regions {
   void Close(Region& region);
   // Notes that the region is about to be asked for these items. Returns whether it wants more pages for that.
   bool Expect(Region& region, std::span<const near::Note> notes) const;
+  // The same for the room in which a rank that has given `least_bytes` could share them.
+  static bool ExpectShared(Region& region, uint64_t least_bytes, std::span<const near::Note> notes);
   NearLoan::Pages WantOf(const Region& region, Instant now) const;
   void BalanceNow();
   void Plan(Instant now);
+  void DismissRanks(Region& region, Instant now) const;
   void PayForRecords();
+  static void Free(Region& region, uint64_t begin, uint64_t end);
   bool Shrink(Region& region, Instant now);
   bool Grow(Region& region);
 
@@ -54,10 +58,12 @@ class Regions {
   const uint64_t memory_bytes_;
   std::list<std::shared_ptr<Region>> regions_;
   bool pool_has_quotas_ = true;
+  bool pressed_ = false;      // Puts wait, and the regions have more pages than they are given.
   uint64_t empty_pages_ = 0;  // Borrowed for the keepers' records.
   uint64_t due_empty_pages_ = 0;
   uint64_t last_rank_ = 0;
   Instant next_review_{};
+  Instant next_look_for_orphans_{};
   NearCounts counts_;
 };
 
