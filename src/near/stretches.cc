@@ -19,6 +19,11 @@ std::optional<std::pair<uint64_t, uint64_t>> Stretches::First() const {
   return std::pair(begin_by_end_.begin()->second, begin_by_end_.begin()->first);
 }
 
+uint64_t Stretches::EndAround(uint64_t offset) const {
+  const auto around = begin_by_end_.upper_bound(offset);
+  return around == begin_by_end_.end() || around->second > offset ? offset : around->first;
+}
+
 void Stretches::Take(uint64_t begin, uint64_t end) {
   while (begin < end) {
     const auto next = begin_by_end_.upper_bound(begin);

@@ -17,6 +17,8 @@ class Stretches {
   std::optional<uint64_t> FitAround(uint64_t offset, uint64_t bytes) const;
   // The beginning and the end of the lowest.
   std::optional<std::pair<uint64_t, uint64_t>> First() const;
+  // The end of the one that has this byte, or else `offset`.
+  uint64_t EndAround(uint64_t offset) const;
   // Any of these bytes may be taken already.
   void Take(uint64_t begin, uint64_t end);
   // All of these must be.
