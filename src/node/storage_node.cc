@@ -49,7 +49,8 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   if (strangers_.contains(from)) return;
   if (std::ranges::count(leaders_.servers(), from) > 0) heard_at_[from] = now;
 
-  if (!message.copy_orders().empty() || !message.verdicts().empty()) rest_.Stir();
+  if (!message.copy_orders().empty() || !message.verdicts().empty() || !message.purges().empty())
+    rest_.Stir();
   for (const auto& question : message.key_questions()) sessions_.OnKeyQuestion(from, question);
   for (const auto& answer : message.notebook_answers()) {
     if (pool_ != PoolId{} && notebooks_.Hear(from, answer, outbox())) OfferNewInventories();
@@ -76,6 +77,7 @@ void StorageNode::Receive(Instant now, const Address& connection, const wire::Me
   }
   for (const auto& answer : message.lookup_answers()) near_questions_.Hear(answer);
   for (const auto& order : message.trial_orders()) examiner_.Begin(now, from, order);
+  for (const auto& purge : message.purges()) purger_.Hear(from, purge);
   for (const auto& verdict : message.verdicts()) {
     if (sessions_.Accept(from, verdict.scope(), FromWire(verdict.key()))) OnVerdict(now, verdict);
   }
@@ -343,6 +345,7 @@ void StorageNode::Disconnected(Instant now, const Address& peer) {
 Instant StorageNode::Poll(Instant now) {
   if (taking_up()) TakeUpKept(now);
   TendNotebooks(now);
+  const Instant purger_due = purger_.Poll(now);
   // Until a kept replica is taken up, its memory looks free, and a loan would wipe it.
   if (!taking_up()) table_.SettleLoan();
   reservation_queue_.Grant(now);
@@ -382,7 +385,7 @@ Instant StorageNode::Poll(Instant now) {
   const uint64_t lent = relays_.bytes() - std::min(relays_.bytes(), relays_.displacing_bytes() +
                                                                         eviction_rule_.RoomToDisplace());
   const Shortfall shortfall = headroom_.Measure(routine_waits, may_evict || relays_.began_displacing(), lent);
-  Instant next = std::min({ssd_due, drainer_due, evictor_.Poll(now, shortfall)});
+  Instant next = std::min({ssd_due, purger_due, drainer_due, evictor_.Poll(now, shortfall)});
   if (!outbox().batches().empty() || reservation_queue_.size() > 0 || drainer_.draining() ||
       relays_.bytes() > 0)
     rest_.Stir();

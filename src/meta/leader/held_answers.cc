@@ -29,6 +29,7 @@ void Add(wire::Message& to, wire::KeyQuestion* item) {
 void Add(wire::Message& to, wire::CopyOrder* item) {
   to.mutable_copy_orders()->UnsafeArenaAddAllocated(item);
 }
+void Add(wire::Message& to, wire::Purge* item) { to.mutable_purges()->UnsafeArenaAddAllocated(item); }
 void Add(wire::Message& to, wire::Explanation* item) { *to.mutable_explanation() = *item; }
 
 }  // namespace

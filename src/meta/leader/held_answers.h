@@ -65,7 +65,8 @@ class HeldAnswers {
     uint64_t payer;
     std::shared_ptr<Outbox::Arena> arena;
     OneOf<wire::LookupAnswer, wire::ClaimAnswer, wire::PublishAnswer, wire::Cutoff, wire::Done, wire::Verdict,
-          wire::InventoryRequest, wire::Attached, wire::KeyQuestion, wire::CopyOrder, wire::Explanation>
+          wire::InventoryRequest, wire::Attached, wire::KeyQuestion, wire::CopyOrder, wire::Purge,
+          wire::Explanation>
         item;
   };
 

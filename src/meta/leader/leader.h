@@ -7,6 +7,7 @@
 #include "meta/leader/copies/repairs.h"
 #include "meta/leader/nodes/inventories.h"
 #include "meta/leader/reads/fan_out.h"
+#include "meta/leader/removal/purges.h"
 #include "meta/leader/removal/sweeper.h"
 #include "meta/leader/removal/wishes.h"
 #include "meta/leader/writes/claims.h"
@@ -25,7 +26,8 @@ struct Leader {
   Instant Poll() {
     leadership.racks().FollowLabels();
     return std::min({bars.Poll(), rebuild.Poll(), claims.Poll(), confirmations.Poll(), copies.Poll(),
-                     drains.Poll(), inventories.Poll(), removals.Poll(), wishes.Poll(), fan_out.Poll()});
+                     drains.Poll(), inventories.Poll(), removals.Poll(), purges.Poll(), wishes.Poll(),
+                     fan_out.Poll()});
   }
 
   // Chores are the work that grows with the index: walking it to sweep, count and repair it. They are done in
@@ -60,6 +62,7 @@ struct Leader {
   Drains drains{leadership, sessions, removals, confirmations, rechecks, repairs};
   Inventories inventories{leadership, sessions, removals, bars, rebuild};
   Sweeper sweeper{leadership, sessions, removals};
+  Purges purges{leadership, sessions, sweeper};
   FanOut fan_out{leadership, sessions};
   absl::btree_map<ReplicaId, Instant> complaints;  // Until when further ones are ignored.
   // The same for hints, by object and intent.

@@ -70,6 +70,11 @@ struct AgeLimit {
   bool HasExpired(const Object& object, const Today& today) const {
     return DateOfPut(object) < expired_before || (has_age() && today.AgeOf(object).value_or(age) >= age);
   }
+  // Every object with a lower id has expired.
+  ObjectId ExpiredBelow(const Today& today) const {
+    const Date before = std::max(expired_before, has_age() ? Earlier(today.date, age) : Date{});
+    return before == Date{} ? ObjectId{} : DatedId(before, ShardId{});
+  }
   bool MayHaveExpired(const Object& object, const Today& today) const {
     return has_age() && today.Doubts(object) &&
            Later(DateOfPut(object), age) <= Later(today.date, today.doubt);

@@ -109,6 +109,11 @@ bool Sessions::Accept(const Address& from, const wire::Scope& scope, const Key& 
   return shard->open;
 }
 
+bool Sessions::IsCurrent(const wire::Scope& scope) const {
+  const Shard& shard = shards_.at(scope.shard());
+  return shard.open && shard.session == SessionId{scope.session()} && shard.epoch == Epoch{scope.epoch()};
+}
+
 SessionId Sessions::OpenSession(const Key& key) const {
   return !shards_.empty() && ShardFor(key).open ? ShardFor(key).session : SessionId{};
 }

@@ -29,6 +29,13 @@ class Sessions {
   // Whether an item about `key` belongs to the open session and the newest epoch. Any other is dropped.
   bool Accept(const Address& from, const wire::Scope& scope, const Key& key);
 
+  // The same for an item about a whole shard.
+  bool Accept(const Address& from, const wire::Scope& scope) {
+    return HearFrom(from, scope) != nullptr && IsCurrent(scope);
+  }
+  // Whether it would still be accepted.
+  bool IsCurrent(const wire::Scope& scope) const;
+
   // Zero unless the key's shard is attached. Without a session a node takes no write and frees nothing.
   SessionId OpenSession(const Key& key) const;
   bool IsOpen(const Key& key) const { return OpenSession(key) != SessionId{}; }

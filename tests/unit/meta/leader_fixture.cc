@@ -136,6 +136,7 @@ void LeaderTest::Settle() {
 }
 
 void LeaderTest::Play(const std::string& name, PlayedNode& node, const wire::Message& message) {
+  node.purges.insert(node.purges.end(), message.purges().begin(), message.purges().end());
   wire::Message reply;
   reply.set_node(name);
   for (const wire::InventoryRequest& request : message.inventory_requests()) {

@@ -45,6 +45,7 @@ class LeaderTest : public testing::Test, private ShardLog {
     std::vector<wire::Inventory::Replica> listed;
     std::vector<wire::CopyOrder> orders;
     std::vector<wire::Verdict> verdicts;
+    std::vector<wire::Purge> purges;
   };
 
   explicit LeaderTest(uint32_t default_replicas = 2, Archive* archive = nullptr);

@@ -21,7 +21,9 @@ bool Sweeper::HasWork() {
   const Quotas& quotas = leadership_.quotas();
   const bool unfiled = std::exchange(unfiled_seen_, quotas.unfiled_version()) != quotas.unfiled_version() &&
                        quotas.HasUnfiled();
-  pass_wanted_ |= TakeTurnForAges() || cleared || lost || unfiled;
+  const bool called = TakeTurnForAges() || cleared;
+  calls_ += called;
+  pass_wanted_ |= called || lost || unfiled;
   const bool has_work = pass_wanted_ || cursor_ > 0;
   has_losses_ = has_work && (has_losses_ || lost);
   return has_work;
@@ -45,12 +47,16 @@ bool Sweeper::TakeTurnForAges() {
 
 void Sweeper::Step() {
   const RecordTable& records = leadership_.index().records();
-  if (cursor_ == 0) pass_wanted_ = false;
+  if (cursor_ == 0) {
+    pass_wanted_ = false;
+    calls_of_pass_ = calls_;
+  }
   uint32_t changes = 0, filings = 0;
   for (uint32_t rows = 0; rows < kRowsPerStep && changes < kChangesPerStep && filings < kFilingsPerStep;
        ++rows, ++cursor_) {
     if (cursor_ >= records.end()) {
       cursor_ = 0;
+      calls_served_ = calls_of_pass_;
       return;
     }
     if (!records.Holds(cursor_)) continue;
