@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "cli/limit_command.h"
+#include "cli/patterns.h"
 #include "launch/set_quota.h"
 
 namespace kvtarn::cli {
@@ -52,6 +53,7 @@ class MaxAgeCommand : public LimitCommand {
         absl::PrintF("'%s' is still held to %s.\n", Printable(other), FormatDuration(age));
     }
     if (HasValue() && before.namespaces.empty()) WarnIfOneNamespace();
+    if (HasValue() && before.has_nameless) WarnOfNameless(pattern());
     return absl::OkStatus();
   }
 

@@ -169,13 +169,14 @@ absl::Status Clear(NamespaceFlags& flags) {
     objects += usage.objects();
     namespaces += usage.objects() > 0;
   }
-  if (!before->omission.empty()) {
+  if (!before->omission.empty() || (before->has_nameless && objects == 0)) {
     absl::PrintF("cleared '%s'\n", flags.pattern);
   } else if (objects == 0) {
     absl::PrintF("'%s' held nothing; `kvtarn namespaces` lists those that do\n", flags.pattern);
   } else {
     absl::PrintF("cleared %s in %s\n", Count(objects, "object"), Count(namespaces, "namespace"));
   }
+  if (before->has_nameless) WarnOfNameless(flags.pattern);
   return absl::OkStatus();
 }
 

@@ -1,6 +1,7 @@
 #include "cli/patterns.h"
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
 
 #include "base/namespaces.h"
 #include "kvtarn/limits.h"
@@ -13,6 +14,13 @@ absl::Status CheckPattern(const std::string& pattern) {
   if (PrefixOf(pattern).find_first_of("*?") == std::string_view::npos) return absl::OkStatus();
   return absl::InvalidArgumentError(
       absl::StrCat("'", pattern, "' is not a pattern that kvtarn knows: only a final * is, as in 'chat/*'"));
+}
+
+void WarnOfNameless(const std::string& pattern) {
+  absl::PrintF(
+      "The pool has objects whose namespace's name was lost, and any in '%s' will NOT be erased.\n"
+      "`kvtarn namespaces` lists them by digest. To erase them, clear each namespace by its full name.\n",
+      Printable(pattern));
 }
 
 Scope ScopeOf(const PoolFlags& flags) {

@@ -11,6 +11,8 @@
 namespace kvtarn::cli {
 
 absl::Status CheckPattern(const std::string& pattern);
+// After a Clear or a new greatest age, if Listing::has_nameless.
+void WarnOfNameless(const std::string& pattern);
 
 // The scope of the token that the command was given. Without one, it is the pool's own.
 Scope ScopeOf(const PoolFlags& flags);

@@ -84,6 +84,7 @@ Listing AddUp(const std::vector<absl::StatusOr<wire::Message>>& answers, uint32_
     if (!message.ok() || message->namespaces_answer().busy()) continue;
     const wire::NamespacesAnswer& answer = message->namespaces_answer();
     led_shards += answer.led_shards();
+    listing.has_nameless |= answer.has_nameless();
     if (answer.truncated())
       listing.omission = "there are too many namespaces to list; give a narrower pattern";
     // A token's patterns may overlap, and then a server lists a namespace twice.

@@ -17,6 +17,7 @@ struct Listing {
   std::vector<wire::QuotaUsage> quotas;      // Those within the pattern, by pattern.
   std::map<std::string, Duration> max_ages;  // Those that bear on it.
   std::string omission;                      // What is left out and why, or nothing.
+  bool has_nameless = false;  // The pattern may cover objects whose namespace's name has been lost.
 };
 
 // The namespaces that match the pattern, as far as the token covers them.

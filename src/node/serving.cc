@@ -146,7 +146,7 @@ std::unique_ptr<Store::Space> StorageNode::BeginWrite(Instant now, const wire::W
   ssd_.PutArrives();
   // Even before it is sealed, so that a writer who trickles bytes cannot keep the space of a dead ticket.
   verdict_poller_.Add(now, id);
-  if (writer.narrow()) table_.owners().Learn(object.key.name_space, writer.name_space, writer.party.tenant);
+  table_.owners().Learn(object.key.name_space, writer.name_space, writer.narrow() ? writer.party.tenant : 0);
   return std::make_unique<ReplicaSpace>(table_, sessions_, std::move(reservation));
 }
 

@@ -60,6 +60,11 @@ Namespaces::Namespace* Namespaces::Find(NamespaceId id) {
   return found == all_.end() ? nullptr : &found->second;
 }
 
+Namespaces::Namespace* Namespaces::FindNamed(NamespaceId id) {
+  Namespace* name_space = Find(id);
+  return name_space == nullptr || name_space->tenant == nullptr ? nullptr : name_space;
+}
+
 Namespaces::Namespace& Namespaces::FindOrAdd(NamespaceId id) {
   return all_.try_emplace(id, Namespace{.id = id}).first->second;
 }
@@ -166,8 +171,10 @@ void Namespaces::FollowClears() {
 
 Generations Namespaces::ByPrefix(NamespaceId id) {
   FollowClears();
-  const Namespace* name_space = prefixes_.empty() ? nullptr : Find(id);
-  return name_space == nullptr ? Generations{} : name_space->by_prefix;
+  if (prefixes_.empty()) return {};
+  if (const Namespace* name_space = FindNamed(id)) return name_space->by_prefix;
+  const auto of_all = prefixes_.find("*");
+  return of_all == prefixes_.end() ? Generations{} : of_all->second;
 }
 
 Generation Namespaces::CurrentGeneration(NamespaceId id) {
@@ -269,8 +276,9 @@ void Namespaces::FollowMaxAges(MaxAges max_ages) {
 }
 
 AgeLimit Namespaces::AgeLimitOf(NamespaceId id) {
-  const Namespace* name_space = Find(id);
-  return name_space == nullptr ? AgeLimit{} : name_space->age_limit;
+  if (const Namespace* name_space = FindNamed(id)) return name_space->age_limit;
+  const auto of_all = max_ages_.find("*");
+  return of_all == max_ages_.end() ? AgeLimit{} : of_all->second.limit();
 }
 
 void Namespaces::ListMaxAges(std::string_view pattern,
@@ -373,8 +381,11 @@ void Namespaces::List(Instant now, const wire::NamespacesRequest& request, wire:
     ForEachMatch(pattern, list);
     quotas_.List(pattern, *answer.mutable_quotas());
     ListMaxAges(pattern, *answer.mutable_max_ages());
-    if (pattern != "*") continue;
-    for (const NamespaceId id : nameless_) list(*Find(id));
+    if (pattern == "*") {
+      for (const NamespaceId id : nameless_) list(*Find(id));
+    } else if (IsPrefixPattern(pattern) ? !nameless_.empty() : nameless_.contains(HashNamespace(pattern))) {
+      answer.set_has_nameless(true);
+    }
   }
   if (!request.tenant().empty())
     listed_until_[request.tenant()] =

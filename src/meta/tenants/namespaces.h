@@ -2,11 +2,13 @@
 // leads, how it has been used, and which of its generations have been cleared.
 //
 // Keys carry only a digest of their namespace's name. The name comes from the Hello of a client's connection,
-// or from the log of a shard that the server inherits. After a rebuild it comes from the nodes, and failing
-// that from the names that servers have saved in etcd (saved_names.h). So a namespace can hold objects while
-// its name is unknown. Its objects then belong to no tenant, and no Clear of a prefix or greatest age reaches
-// them. That is safe, because nobody can read them either until a client of that namespace connects, and the
-// name is learned, and the Clear applied, before its first request is looked at.
+// or from the log of a shard that the server inherits. After a rebuild it comes from the nodes, which keep it
+// with every replica, and failing that from the names that servers have saved in etcd (saved_names.h).
+//
+// Only what release 0.6.0 or an earlier one stored can lack both. Such objects belong to no tenant, and of
+// the Clears and greatest ages of prefixes only those of "*" reach them. Nobody can read them until a client
+// of that namespace connects, and the name is learned, and the Clear applied, before its first request is
+// looked at. But they are not erased until then, so a listing says when it may have missed some.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -96,7 +98,6 @@ class Namespaces {
   // ---- Greatest ages. FollowQuotas follows these too. ----
 
   bool has_max_ages() const { return !max_ages_.empty(); }
-  // No limit, if it has no name.
   AgeLimit AgeLimitOf(NamespaceId id);
   // Those that bear on any namespace within the pattern.
   void ListMaxAges(std::string_view pattern, google::protobuf::RepeatedPtrField<wire::MaxAge>& out) const;
@@ -142,6 +143,7 @@ class Namespaces {
   };
 
   Namespace* Find(NamespaceId id);
+  Namespace* FindNamed(NamespaceId id);
   Namespace& FindOrAdd(NamespaceId id);
   void SetName(Namespace& name_space, const std::string& name);
   void NoteIfIdle(Namespace& name_space);

@@ -1,8 +1,9 @@
 // Whose a node's replicas are. A key has only a digest of its namespace, so the node learns the rest from the
-// connection of a writer with a narrow token, and keeps it for as long as it has a replica in that namespace.
+// writer's connection, and keeps it for as long as it has a replica in that namespace. Only a narrow token
+// gives a tenant.
 //
-// The name is for a leader that rebuilds its index, and must know under which quota each object is. So it
-// also comes with a repair, and is kept in the SSD's catalogue and the memory image.
+// The name is for a leader that rebuilds its index, and must know which Clears, greatest ages and quotas
+// cover each object. So it also comes with a repair, and is kept in the SSD's catalogue and the memory image.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

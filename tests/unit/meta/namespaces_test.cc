@@ -68,6 +68,24 @@ TEST(Patterns, CoverNamesAndNarrowerPatterns) {
   EXPECT_FALSE(Covers("chat/a", "chat/a*"));
 }
 
+TEST_F(NamespacesTest, AListingSaysWhenItMayMissANamelessNamespaceWhichAClearOfAllReaches) {
+  const NamespaceId id = HashNamespace("chat/model");
+  EXPECT_FALSE(List("chat/*").has_nameless());
+  namespaces_.Add(id, Generation{0}, kOne);
+  EXPECT_TRUE(List("chat/*").has_nameless());
+  EXPECT_TRUE(List("chat/model").has_nameless());
+  EXPECT_FALSE(List("chat/other").has_nameless());
+  EXPECT_FALSE(List("*").has_nameless());
+
+  ClearPrefix("search/*");
+  EXPECT_FALSE(namespaces_.IsCleared(id, Generation{0}));
+  ClearPrefix("*");
+  EXPECT_TRUE(namespaces_.IsCleared(id, Generation{0}));
+  EXPECT_FALSE(namespaces_.IsCleared(id, namespaces_.CurrentGeneration(id)));
+  Connect("chat/model");
+  EXPECT_FALSE(List("chat/*").has_nameless());
+}
+
 TEST_F(NamespacesTest, AClearOfAPrefixReachesANamespaceAsSoonAsItsNameIsKnown) {
   const NamespaceId id = HashNamespace("chat/model");
   ClearPrefix("chat/*");

@@ -27,6 +27,41 @@ TEST_F(NodeTest, ANewSessionVoidsEarlierVerdicts) {
   EXPECT_TRUE(Holds(1));
 }
 
+class PurgeTest : public NodeTest {
+ protected:
+  wire::Message PurgeOf(uint32_t shard, uint64_t before_id, uint64_t generation = 0) {
+    wire::Message message;
+    wire::Purge& purge = *message.add_purges();
+    *purge.mutable_scope() = ScopeOf(shard);
+    wire::Purge::Space& space = *purge.add_spaces();
+    space.set_generation(generation);
+    space.set_before_id(before_id);
+    return message;
+  }
+};
+
+TEST_F(PurgeTest, TakesOnlyThePublishedReplicasOfItsShardAndSpaceBelowItsId) {
+  ASSERT_EQ(Finish(Begin(1, 1)), wire::OK);
+  for (uint64_t n = 2; n < 2000; ++n) Put(n, 1);
+  Deliver(0, PurgeOf(0, UINT64_MAX, /*generation=*/1));
+  Deliver(1, PurgeOf(1, 1501));
+  Pass(1s);
+  for (uint64_t n = 1; n < 2000; ++n) EXPECT_EQ(Holds(n), n % 2 == 0 || n == 1 || n >= 1501) << n;
+}
+
+TEST_F(PurgeTest, EndsWithItsSession) {
+  for (uint64_t n = 1; n <= 1000; ++n) Put(2 * n, 1);
+  const wire::Message purge = PurgeOf(0, UINT64_MAX);
+  Deliver(0, purge);
+  const uint64_t left = Stats().replicas();
+  ASSERT_GT(left, 0);
+  AskInventory(0, 2);
+  Attach(0);
+  Deliver(0, purge);
+  Pass(1s);
+  EXPECT_EQ(Stats().replicas(), left);
+}
+
 TEST_F(NodeTest, NoPutOvertakesAnInventory) {
   Put(1, 10);
   Put(2, 10);
@@ -48,6 +83,23 @@ TEST_F(NodeTest, NoPutOvertakesAnInventory) {
   Pass(1s);
   EXPECT_TRUE(Holds(3));
   EXPECT_EQ(TakeSent().verdict_requests(0).scope().session(), 2);
+}
+
+TEST_F(NodeTest, AnInventoryNamesWhatThePoolsOwnTokenWrote) {
+  wire::Write write;
+  *write.mutable_object() = ObjectOf(2, 10);
+  write.mutable_object()->mutable_key()->set_name_space(Raw(HashNamespace("chat/model")));
+  write.mutable_target()->set_replica(2);
+  auto space = node_.store().BeginWrite(now_, write, {.name_space = "chat/model"}, [] {});
+  objects_[space.get()] = 2;
+  ASSERT_EQ(Finish(std::move(space)), wire::OK);
+  wire::Message published = VerdictOn(2, Verdict::PUBLISHED);
+  *published.mutable_verdicts(0)->mutable_key() = write.object().key();
+  Deliver(2, published);
+
+  TakeSent();
+  AskInventory(0, 2);
+  EXPECT_THAT(sent_.inventories(0).names(), testing::ElementsAre("chat/model"));
 }
 
 TEST_F(NodeTest, AnInventoryComesInPages) {

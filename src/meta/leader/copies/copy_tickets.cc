@@ -181,9 +181,8 @@ void CopyTickets::Send(const Object& object, Slot target, const CopyTicket& tick
   order.set_protects(ticket.protects);
   order.set_into_room(ticket.into_room);
   order.set_for_writer(blamed_.Says(object.key, object.id));
-  TenantView& namespaces = leadership_.namespaces();
-  if (ticket.purpose == wire::CopyOrder::REPAIR && namespaces.QuotaOf(object.key.name_space) != nullptr)
-    order.set_name_space(std::string(namespaces.NameOf(object.key.name_space)));
+  if (ticket.purpose == wire::CopyOrder::REPAIR)
+    order.set_name_space(std::string(leadership_.namespaces().NameOf(object.key.name_space)));
 }
 
 CopyTickets::CopyTicket& CopyTickets::At(const Name& name) {
