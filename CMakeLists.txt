@@ -25,7 +25,7 @@ include(cmake/parts.cmake)
 include(cmake/status_page.cmake)
 
 # The parts, from the bottom up. Each may use only those that it names.
-kvtarn_part(base absl::cleanup absl::statusor absl::strings absl::str_format absl::flat_hash_map absl::flat_hash_set absl::btree
+kvtarn_part(base absl::cleanup absl::cord absl::statusor absl::strings absl::str_format absl::flat_hash_map absl::flat_hash_set absl::btree
             OpenSSL::Crypto PkgConfig::isal PkgConfig::xxhash spdlog::spdlog)
 kvtarn_part(pack kvtarn_base)
 kvtarn_part(wire kvtarn_base protobuf::libprotobuf)

@@ -104,7 +104,11 @@ void SimDisk::Erase(ReplicaId replica, Done done) {
   });
 }
 
-void SimDisk::Zero(node::Extents extents, Done done) {
+void SimDisk::Zero(node::Extents extents, Zeroed zeroed) {
+  extents.resize((extents.size() + 1) / 2);  // Its time runs out.
+  uint64_t bytes = 0;
+  for (const node::Extent& extent : extents) bytes += extent.length;
+  const auto done = [=](Instant now, const absl::Status& status) { zeroed(now, {bytes, status}); };
   Step([=, this](Instant now, bool fails) {
     if (fails) return done(now, DiskError());
     const auto corrupt = [this](const node::CatalogueEntry& entry) { return Corrupts(entry.replica); };

@@ -19,7 +19,7 @@ class SimDisk final : public node::Disk {
   void StoreNotebook(std::string notebook, Done done) override;
   void Load(node::CatalogueEntry entry, Pieces into, Loaded loaded) override;
   void Erase(ReplicaId replica, Done done) override;
-  void Zero(node::Extents extents, Done done) override;
+  void Zero(node::Extents extents, Zeroed zeroed) override;
   void Rewrite(uint64_t, bool, Done done) override {
     Step([this, done](Instant now, bool fails) {
       if (full_ && !fails) return done(now, absl::ResourceExhaustedError("no space left on device"));

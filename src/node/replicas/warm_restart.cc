@@ -56,7 +56,7 @@ void TakeUpSome(std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor
         table.Restore(wire::MEMORY, entry.replica, entry.object, entry.payload_sum, entry.extents);
     if (replica == nullptr) continue;
     KVTARN_REACHED("memory_taken_up");
-    table.owners().Learn(entry.object.key.name_space, entry.name_space);
+    table.owners().Learn(entry.object.key.name_space, std::string(entry.name_space));
     replica->counterpart = kept->counterpart;
     replica->depth = kept->depth;
     replica->merit = std::min(kept->merit, Recency::kMostMerit);

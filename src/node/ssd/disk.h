@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <absl/strings/cord.h>
 
 #include <functional>
 #include <memory>
@@ -52,7 +53,8 @@ struct CatalogueEntry {
   Object object;
   Checksum payload_sum;
   Extents extents;
-  std::string name_space = {};  // The name of the object's, or empty (replicas/owners.h).
+  // The name of the object's, or empty (replicas/owners.h). A catalogue's entries share one copy of it.
+  absl::Cord name_space = {};
   Horizons horizons{};
   std::string notebook = {};  // Only in entries that a Disk makes for itself, and does not list.
   uint64_t sequence = 0;      // For a Disk, to put what it has read in order.
@@ -66,6 +68,13 @@ struct DiskContents {
   std::string notebook = {};  // The last that was stored, or empty.
   // It was given the final horizons, though it may have had no room for their entry.
   bool opened_whole = false;
+};
+
+// How far a Disk::Zero got.
+struct Zeroing {
+  uint64_t passed_bytes = 0;
+  absl::Status status = {};  // If it is not OK, any of those bytes may be left.
+  bool overwrote = false;    // The file system had no quicker way.
 };
 
 // Clients' reads take a replica off the disk in *stretches*, which begin at multiples of their size. That is
@@ -92,6 +101,7 @@ class Disk {
   // DataLoss means that the bytes did not match the entry's sum, and ResourceExhausted that the disk is full.
   using Done = std::function<void(Instant now, absl::Status status)>;
   using Loaded = std::function<void(Instant now, const absl::StatusOr<StrideSums>& sums)>;
+  using Zeroed = std::function<void(Instant now, const Zeroing& zeroing)>;
   using Fetched = std::function<void(Instant now, const absl::StatusOr<DiskBuffer::Shared>& buffer)>;
 
   virtual ~Disk() = default;
@@ -119,8 +129,9 @@ class Disk {
   virtual void Load(CatalogueEntry entry, Pieces into, Loaded loaded) = 0;
   // Durably deletes an entry, if it exists. Its extents must not be rewritten before this has succeeded.
   virtual void Erase(ReplicaId replica, Done done) = 0;
-  // Makes the extents read as zeros. No entry may list them. A crash may undo it.
-  virtual void Zero(Extents extents, Done done) = 0;
+  // Makes the extents read as zeros, in order, for as long as one short step lasts. It passes at least one
+  // sector. No entry may list them. A crash may undo it.
+  virtual void Zero(Extents extents, Zeroed zeroed) = 0;
   // Reads the sector at `offset`, writes the same bytes back and makes them durable. Nobody else may write it
   // meanwhile.
   // One that is free is not read, and gets zeros: a drive mends a bad sector only when it is written.

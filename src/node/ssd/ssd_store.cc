@@ -45,8 +45,7 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents,
   if (contents->entries.empty() || contents->opened_whole) MakeHorizonsFinal();
   found_notebook_ = std::move(contents->notebook);
   table_.OpenDrive(drive_, contents->capacity_bytes, kSectorBytes);
-  if (!KVTARN_MUTANT("restart_forgets_wipes"))
-    wiper_.Freed(now, {{0, table_.drive(drive_).space.capacity_bytes()}});
+  if (!KVTARN_MUTANT("restart_forgets_wipes")) wiper_.Opened(now);
   restoring_ = {
       .contents = *std::move(contents), .standings = std::move(standings), .began = now, .used = now};
   walked_ = ReplicaId{};
@@ -66,7 +65,7 @@ void SsdStore::Restore(const CatalogueEntry& entry) {
     if (same == nullptr || !same->IsOn(drive_)) Erase(entry.replica);
     return;
   }
-  table_.owners().Learn(entry.object.key.name_space, entry.name_space);
+  table_.owners().Learn(entry.object.key.name_space, std::string(entry.name_space));
   replica->last_used = replica->rank = restoring_.used -= 1us;
   const Standings& standings = *restoring_.standings;
   if (const auto kept = std::ranges::lower_bound(standings, replica->id, {}, &Standing::replica);
@@ -116,7 +115,7 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
   Disk::Loaded done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
   if (to.tier == wire::SSD) {
     to.catalogued = true;
-    disk_.Store({to.id, to.object, from.payload_sum, to.extents, table_.OwnerOf(to).name},
+    disk_.Store({to.id, to.object, from.payload_sum, to.extents, absl::Cord(table_.OwnerOf(to).name)},
                 AsConst(in_memory.bytes(0, size)), WithoutSums(std::move(done)));
   } else {
     disk_.Load({from.id, from.object, from.payload_sum, from.extents}, in_memory.bytes(0, size),
@@ -236,11 +235,11 @@ void SsdStore::WipeSome(Instant now) {
   const Extents extents = wiper_.Next(now);
   if (extents.empty()) return;
   KVTARN_REACHED("free_space_wiped");
-  disk_.Zero(extents, [this, extents](Instant then, const absl::Status& status) {
-    wiper_.Finished(then, extents, status.ok());
-    if (status.ok()) return;
+  disk_.Zero(extents, [this](Instant then, const Zeroing& zeroing) {
+    wiper_.Finished(then, zeroing);
+    if (zeroing.status.ok()) return;
     KVTARN_LOG(kWarn, "SSD's free space could not be wiped; trying again",
-               {"error", std::string(status.message())});
+               {"error", std::string(zeroing.status.message())});
   });
 }
 

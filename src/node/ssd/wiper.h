@@ -6,46 +6,60 @@
 // has used most of it again by then. Nor does a node know what an earlier process left, so it begins with the
 // whole drive.
 //
-// Space is taken from the allocator while it is wiped, so no replica can be given it.
+// What has been freed is wiped in passes, in the order of its offsets and with neighbours joined, since a
+// file system's work goes by the range and hardly by the byte. Space is taken from the allocator while it is
+// wiped, so no replica can be given it.
 #pragma once
 
-#include <deque>
-
 #include "base/timing.h"
+#include "near/stretches.h"
 #include "node/replicas/replica_table.h"
+#include "node/ssd/disk.h"
 
 namespace kvtarn::node {
 
 class Wiper {
  public:
   Wiper(ReplicaTable& table, DriveId drive, const Timing& timing)
-      : table_(table), drive_(drive), delay_(timing.max_lease) {}
+      : table_(table), drive_(drive), period_(timing.max_lease / 2) {}
 
+  void Opened(Instant now);
   void Freed(Instant now, const Extents& extents);
-  // What to wipe now, if anything. There is no more until Finished has been called with it.
+  // What to wipe now, if anything. There is no more until Finished has been called.
   Extents Next(Instant now);
-  void Finished(Instant now, const Extents& extents, bool wiped);
+  void Finished(Instant now, const Zeroing& zeroing);
 
-  Instant due() const {
-    return began_ || waiting_.empty() ? kNever : std::max(waiting_.front().due, rest_until_);
-  }
+  Instant due() const;
   // At most so much is yet to be wiped.
-  uint64_t bytes_left() const { return bytes_left_; }
+  uint64_t bytes_left() const;
 
  private:
-  struct Waiting {
-    Instant due;
-    Extent extent;  // Any part of it may be in use again.
+  struct Pass {
+    Instant due() const { return left.total_bytes() > 0 ? begins : kNever; }
+
+    near::Stretches left;
+    Instant begins{};
   };
 
-  void Add(Instant due, Extent extent);
+  // When the next pass over freed space may begin.
+  Instant NextPeriod() const;
+  // Gives the first stretch of that pass a younger one that follows it. Returns whether there was one.
+  bool JoinYounger();
 
   ReplicaTable& table_;
   DriveId drive_;
-  Duration delay_;
-  std::deque<Waiting> waiting_;
-  uint64_t bytes_left_ = 0;
-  std::optional<Instant> began_;
+  Duration period_;
+  // What has been freed moves on by one of these three in each period. Any part may be in use again.
+  near::Stretches fresh_;
+  near::Stretches waiting_;
+  Pass freed_;
+  Instant next_period_{};
+  Pass whole_drive_;  // The two passes take turns, so that neither waits for the other.
+
+  // Of the step that is under way, or was the last.
+  Pass* pass_ = &freed_;
+  Extents lent_;
+  Instant began_{};
   Instant rest_until_{};
 };
 

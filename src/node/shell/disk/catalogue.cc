@@ -1,6 +1,7 @@
 #include "node/shell/disk/catalogue.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 #include <sqlite3.h>
 #include <sys/stat.h>
@@ -267,14 +268,17 @@ absl::Status Catalogue::Scan(std::vector<CatalogueEntry>& entries, Progress* pro
   entries.clear();
   entries.reserve(expected);
   bool garbled = false;
+  absl::flat_hash_set<absl::Cord> names;
   const Statement select = Prepare(database_.get(), "SELECT id, row, sum FROM replicas");
   if (!select) return LastError();
   int step;
   while ((step = sqlite3_step(select.get())) == SQLITE_ROW) {
     std::optional<CatalogueEntry> row = Decode(select);
     garbled |= !row;
-    if (row && progress != nullptr) progress->records += RecordsOfList(row->object);
-    if (row) entries.push_back(std::move(*row));
+    if (!row) continue;
+    if (progress != nullptr) progress->records += RecordsOfList(row->object);
+    row->name_space = *names.insert(row->name_space).first;
+    entries.push_back(std::move(*row));
   }
   const absl::Status scanned = step == SQLITE_DONE ? absl::OkStatus() : LastError();
 

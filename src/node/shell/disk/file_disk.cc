@@ -5,12 +5,15 @@
 #include "base/check.h"
 #include "base/log.h"
 #include "base/status.h"
+#include "net/clock.h"
 
 namespace kvtarn::node {
 namespace {
 
 // Half of the least that the segments leave for the catalogue.
 constexpr uint64_t kLeastRoomBytes = 8 << 20;
+
+constexpr Duration kZeroingStep = 10ms;
 
 // The notebook is in two entries, far apart so that no bad page takes both.
 constexpr ReplicaId kNotebookEntry{(uint64_t{1} << 63) + 1};
@@ -103,7 +106,7 @@ absl::StatusOr<DiskContents> FileDisk::OpenFiles(PoolId pool) {
   const bool has_ring = ring != nullptr;
   auto segments =
       Segments::Open(folder_.path(), wanted_bytes_, has_ring ? std::move(ring) : MakeThreadQueue(report),
-                     Segments::kSegmentBytes, EndOf(contents.entries));
+                     Segments::kSegmentBytes, EndOf(contents.entries), &progress_.steps);
   if (!segments.ok()) return segments.status();
   segments_ = *std::move(segments);
   contents.capacity_bytes = segments_->capacity_bytes();
@@ -176,9 +179,10 @@ void FileDisk::Load(CatalogueEntry entry, Pieces into, Loaded loaded) {
 
 void FileDisk::Erase(ReplicaId replica, Done done) { committer_->Erase(replica, OnActor(std::move(done))); }
 
-void FileDisk::Zero(Extents extents, Done done) {
-  Enqueue([this, extents = std::move(extents), done = OnActor(std::move(done))](const Buffers& buffers) {
-    done(segments_->Zero(extents, buffers.for_writes));
+void FileDisk::Zero(Extents extents, Zeroed zeroed) {
+  Enqueue([this, extents = std::move(extents), zeroed = std::move(zeroed)](const Buffers& buffers) {
+    const Zeroing zeroing = segments_->Zero(extents, buffers.for_writes, Now() + kZeroingStep);
+    logic_.post([zeroed, zeroing](Instant now) { zeroed(now, zeroing); });
   });
 }
 

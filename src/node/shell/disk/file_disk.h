@@ -38,7 +38,7 @@ class FileDisk final : public Disk {
   void StoreNotebook(std::string notebook, Done done) override;
   void Load(CatalogueEntry entry, Pieces into, Loaded loaded) override;
   void Erase(ReplicaId replica, Done done) override;
-  void Zero(Extents extents, Done done) override;
+  void Zero(Extents extents, Zeroed zeroed) override;
   void Rewrite(uint64_t offset, bool is_free, Done done) override;
   void Read(ReplicaId replica, const Extents& extents, uint64_t offset, uint64_t length,
             Fetched fetched) override;

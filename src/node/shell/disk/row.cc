@@ -63,7 +63,7 @@ Object FromRow(const CatalogueRow::Object& stored) {
 void ToRow(const CatalogueEntry& entry, CatalogueRow* row) {
   ToRow(entry.object, row->mutable_object());
   ToRow(entry.payload_sum, row->mutable_payload_sum());
-  if (!entry.name_space.empty()) row->set_name_space(entry.name_space);
+  if (!entry.name_space.empty()) row->set_name_space(std::string(entry.name_space));
   for (const Extent& extent : entry.extents) {
     row->add_extents(extent.offset);
     row->add_extents(extent.length);

@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/log.h"
+#include "net/clock.h"
 #include "node/shell/disk/folder.h"
 #include "node/shell/disk/zeroing.h"
 
@@ -70,7 +71,8 @@ bool Resize(const net::Fd& file, const struct stat& before, off_t length) {
 
 absl::StatusOr<std::unique_ptr<Segments>> Segments::Open(const fs::path& folder, uint64_t wanted_bytes,
                                                          std::unique_ptr<IoQueue> queue,
-                                                         uint64_t segment_bytes, uint64_t used_bytes) {
+                                                         uint64_t segment_bytes, uint64_t used_bytes,
+                                                         std::atomic<uint64_t>* progress) {
   const uint64_t length = LengthFor(folder, wanted_bytes, used_bytes, segment_bytes);
   const uint64_t capacity = length / kSectorBytes * kSectorBytes;
   if (capacity == 0) return absl::ResourceExhaustedError("the disk is full: no room in " + folder.string());
@@ -89,9 +91,12 @@ absl::StatusOr<std::unique_ptr<Segments>> Segments::Open(const fs::path& folder,
   for (; segments->capacity_bytes_ < capacity; ++index) {
     const uint64_t bytes = std::min(segment_bytes, capacity - segments->capacity_bytes_);
     if (absl::Status added = segments->AddFile(SegmentPath(folder, index), bytes); !added.ok()) return added;
+    if (progress != nullptr) ++*progress;
   }
   segments->unsynced_ = std::make_unique<std::atomic<bool>[]>(index);
-  for (std::error_code ignored; fs::remove(SegmentPath(folder, index), ignored);) ++index;
+  for (std::error_code ignored; fs::remove(SegmentPath(folder, index), ignored); ++index) {
+    if (progress != nullptr) ++*progress;
+  }
   return segments;
 }
 
@@ -164,17 +169,23 @@ absl::Status Segments::Write(const Extents& extents, uint64_t offset, std::span<
   return absl::OkStatus();
 }
 
-absl::Status Segments::Zero(const Extents& extents, std::span<std::byte> buffer) {
-  absl::Status status;
+Zeroing Segments::Zero(const Extents& extents, std::span<std::byte> buffer, Instant until) {
+  Zeroing zeroing;
   for (const Extent& extent : extents) {
     for (const Part& part : PartsOf({extent}, 0, extent.length)) {
       const File& file = files_[part.file];
-      if (const int error = ZeroRange(file.fd.get(), {part.position, part.length}, buffer))
-        status.Update(FileError("wipe", file.path, error));
-      unsynced_[part.file] = true;
+      for (uint64_t at = 0; at < part.length;) {
+        const ZeroedHead head = ZeroHead(file.fd.get(), {part.position + at, part.length - at}, buffer);
+        if (head.had_data) unsynced_[part.file] = true;
+        if (head.error != 0) zeroing.status.Update(FileError("wipe", file.path, head.error));
+        zeroing.overwrote |= head.overwrote;
+        zeroing.passed_bytes += head.bytes;
+        at += head.bytes;
+        if (Now() >= until) return zeroing;
+      }
     }
   }
-  return status;
+  return zeroing;
 }
 
 std::vector<Segments::Part> Segments::PartsOf(const Extents& extents, uint64_t offset, uint64_t bytes) const {

@@ -19,11 +19,13 @@ class Segments {
   static constexpr uint64_t kSegmentBytes = uint64_t{16} << 30;
 
   // Grows or shrinks the files to `wanted_bytes`, or to what the file system has room for. But it never
-  // takes anything off their first `used_bytes`, where the replicas are.
+  // takes anything off their first `used_bytes`, where the replicas are. `progress` is counted up as the work
+  // goes on.
   static absl::StatusOr<std::unique_ptr<Segments>> Open(const std::filesystem::path& folder,
                                                         uint64_t wanted_bytes, std::unique_ptr<IoQueue> queue,
                                                         uint64_t segment_bytes = kSegmentBytes,
-                                                        uint64_t used_bytes = 0);
+                                                        uint64_t used_bytes = 0,
+                                                        std::atomic<uint64_t>* progress = nullptr);
 
   uint64_t capacity_bytes() const { return capacity_bytes_; }
   bool direct() const { return direct_; }
@@ -36,8 +38,8 @@ class Segments {
             std::function<void(absl::Status)> done);
   // Writes as Move does, but on this thread, which saves three wake-ups. Blocks.
   absl::Status Write(const Extents& extents, uint64_t offset, std::span<std::byte> bytes);
-  // As Disk::Zero. `buffer` is fit for direct I/O. Blocks.
-  absl::Status Zero(const Extents& extents, std::span<std::byte> buffer);
+  // As Disk::Zero, in a step that ends soon after `until`. `buffer` is fit for direct I/O. Blocks.
+  Zeroing Zero(const Extents& extents, std::span<std::byte> buffer, Instant until);
   // Makes every finished write durable. Blocks.
   absl::Status Sync();
   // Whether any of the files has lost its name.

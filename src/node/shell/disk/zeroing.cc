@@ -13,6 +13,10 @@
 namespace kvtarn::node {
 namespace {
 
+// At a time, since the file's reads may have to wait.
+constexpr off_t kMostMarked = 256 << 20;
+constexpr off_t kMostOverwritten = 64 << 20;
+
 // ext4 and XFS only note that the range is unwritten. btrfs would take new space for it, and keep the old.
 bool MarkUnwritten(int fd, off_t begin, off_t end) {
   struct statfs system = {};
@@ -40,18 +44,20 @@ int Overwrite(int fd, uint64_t begin, uint64_t end, std::span<std::byte> buffer)
 
 }  // namespace
 
-int ZeroRange(int fd, Extent range, std::span<std::byte> buffer) {
+ZeroedHead ZeroHead(int fd, Extent range, std::span<std::byte> buffer) {
+  const auto first = static_cast<off_t>(range.offset);
   const auto last = static_cast<off_t>(range.offset + range.length);
-  for (auto end = static_cast<off_t>(range.offset); end < last;) {
-    const off_t begin = lseek(fd, end, SEEK_DATA);
-    if (begin < 0) return errno == ENXIO ? 0 : errno;
-    if (begin >= last) break;
-    end = std::min(lseek(fd, begin, SEEK_HOLE), last);
-    if (end < 0) return errno;
-    if (MarkUnwritten(fd, begin, end)) continue;
-    if (const int error = Overwrite(fd, begin, end, buffer)) return error;
-  }
-  return 0;
+  const auto up_to = [&](off_t end) { return static_cast<uint64_t>(std::min(end, last) - first); };
+  const off_t begin = lseek(fd, first, SEEK_DATA);
+  if (begin >= last || (begin < 0 && errno == ENXIO)) return {.bytes = range.length};
+  const off_t hole = begin < 0 ? begin : lseek(fd, begin, SEEK_HOLE);
+  if (hole < 0) return {.bytes = up_to(first + kMostOverwritten), .error = errno};
+
+  if (const off_t end = std::min({hole, last, begin + kMostMarked}); MarkUnwritten(fd, begin, end))
+    return {.bytes = up_to(end), .had_data = true};
+  const off_t end = std::min({hole, last, begin + kMostOverwritten});
+  return {
+      .bytes = up_to(end), .had_data = true, .overwrote = true, .error = Overwrite(fd, begin, end, buffer)};
 }
 
 }  // namespace kvtarn::node

@@ -7,8 +7,15 @@
 
 namespace kvtarn::node {
 
-// Returns zero, or an errno. It neither frees the range's space nor fills a hole. The range and `buffer` must
-// be fit for direct I/O. Blocks.
-int ZeroRange(int fd, Extent range, std::span<std::byte> buffer);
+struct ZeroedHead {
+  uint64_t bytes = 0;  // Never zero.
+  bool had_data = false;
+  bool overwrote = false;
+  int error = 0;  // An errno, if any of those bytes may be left.
+};
+
+// Zeroes as much of the range's beginning as can be done in a moment. It neither frees the range's space nor
+// fills a hole. The range and `buffer` must be fit for direct I/O. Blocks.
+ZeroedHead ZeroHead(int fd, Extent range, std::span<std::byte> buffer);
 
 }  // namespace kvtarn::node

@@ -35,6 +35,19 @@ std::vector<ReplicaId> CheckedIds(const std::vector<CatalogueEntry>& entries) {
   return ids;
 }
 
+TEST(Catalogue, ItsEntriesShareTheMemoryOfTheirName) {
+  const Scratch folder;
+  std::vector<CatalogueEntry> entries = {EntryFor(ReplicaId{1}), EntryFor(ReplicaId{2})};
+  for (CatalogueEntry& entry : entries) entry.name_space = std::string(500, 'n');
+  std::vector<CatalogueEntry> read;
+  ASSERT_EQ(Catalogue::Open(folder.path(), read).value().Commit({.added = entries}), absl::OkStatus());
+  ASSERT_TRUE(Catalogue::Open(folder.path(), read).ok());
+  ASSERT_EQ(read.size(), 2);
+  EXPECT_EQ(read[1].name_space, entries[1].name_space);
+  EXPECT_EQ(static_cast<const void*>(read[0].name_space.Flatten().data()),
+            read[1].name_space.Flatten().data());
+}
+
 TEST(Catalogue, MatchesAListThroughChangesAndCrashes) {
   Random random(1);
   auto folder = std::make_unique<Scratch>();

@@ -70,7 +70,10 @@ class FakeDisk final : public Disk {
     });
   }
 
-  void Zero(Extents extents, Done done) override {
+  void Zero(Extents extents, Zeroed zeroed) override {
+    uint64_t passed = 0;
+    for (const Extent& extent : extents) passed += extent.length;
+    const Done done = [=](Instant now, const absl::Status& status) { zeroed(now, {passed, status}); };
     Enqueue(done, [this, extents] {
       for (const Extent& extent : extents) std::fill_n(&bytes[extent.offset], extent.length, std::byte{});
       return absl::OkStatus();

@@ -34,6 +34,34 @@ class SegmentsTest : public testing::TestWithParam<std::unique_ptr<IoQueue> (*)(
   Scratch folder_;
 };
 
+// The node gives up a drive whose opening shows no progress.
+TEST_P(SegmentsTest, EachFileThatIsMadeOrDeletedCountsAsProgress) {
+  std::atomic<uint64_t> progress = 0;
+  ASSERT_TRUE(Segments::Open(folder_.path(), 5 * kSegment, GetParam()([] {}), kSegment, 0, &progress).ok());
+  EXPECT_EQ(progress.exchange(0), 5);
+  ASSERT_TRUE(Segments::Open(folder_.path(), kSegment, GetParam()([] {}), kSegment, 0, &progress).ok());
+  EXPECT_EQ(progress, 5);
+}
+
+TEST_P(SegmentsTest, ZeroesAsFarAsItSaysAndNoFurther) {
+  const std::unique_ptr<Segments> segments = Open(3 * kSegment);
+  Buffer written, read, scratch;
+  written.fill(std::byte{1});
+  const Extents whole = {{0, sizeof written}};
+  ASSERT_TRUE(Move(*segments, IoDirection::kWrite, whole, 0, written));
+  const Extents extents = {{kSectorBytes, kSectorBytes}, {14 * kSectorBytes, 4 * kSectorBytes}};
+
+  EXPECT_EQ(segments->Zero(extents, scratch, Instant::min()).passed_bytes, kSectorBytes);
+  std::fill_n(&written[kSectorBytes], kSectorBytes, std::byte{});
+  ASSERT_TRUE(Move(*segments, IoDirection::kRead, whole, 0, read));
+  EXPECT_TRUE(read == written);
+
+  EXPECT_EQ(segments->Zero(extents, scratch, kNever).passed_bytes, 5 * kSectorBytes);
+  std::fill_n(&written[14 * kSectorBytes], 4 * kSectorBytes, std::byte{});
+  ASSERT_TRUE(Move(*segments, IoDirection::kRead, whole, 0, read));
+  EXPECT_TRUE(read == written);
+}
+
 TEST_P(SegmentsTest, MovesBytesAcrossExtentsAndFiles) {
   const Extents extents = {
       {40 * kSectorBytes, kSectorBytes}, {14 * kSectorBytes, 20 * kSectorBytes}, {0, 3 * kSectorBytes}};
