@@ -1,7 +1,7 @@
 # Erasing what was removed
 
 This was built for b32ecbc, which was never released, and the figures are of that. The wiping of drives and kept memory shipped in 0.6.0.
-[Near copies, free memory and a full btrfs](erasing-copies.md) came later. Erasing one member of a run has not shipped, and `tests/bugs/removed_member_not_erased.py` is expected to fail.
+[Near copies, free memory and a full btrfs](erasing-copies.md) came later. One member of a run is erased [in its place](#in-its-place), and not as that commit did it.
 
 A minute and a restart after a Clear, the SSDs still had the bytes of 173 of 173 objects. A removed member of a run stayed until the whole run went.
 
@@ -39,6 +39,20 @@ It was left out twice, since it cannot be brought over in parts. In b32ecbc it c
 
 The second and third rewrite the very lines that a second parity was changing at the same time, and a mistake there loses live keys. Both parities work byte by byte within a stride, so the design should carry over. That has not been tried.
 
+### In its place
+
+That is what shipped. A copy needs room and a ticket for each replica, and the objections to zeroing in place all had small answers:
+
+| Objection | Answer |
+|---|---|
+| Readers rely on it that a replica never changes | Its sum changes only while it has no pin, and after the run's leases. A copy that spans the change fails its check, and is made again. |
+| Row and payload cannot change atomically | The row comes first. It names the erased members, which count as zeros whatever their sectors hold. |
+| Buffers' labels | Reads from a drive get zeros for those members, whatever the buffer has. |
+| Pieces are not erased at one moment | A rebuilt piece is checked against each live member, and its node erases the rest again. A leader ignores a complaint about a member that it has dropped since. |
+
+It needs no room, so it works in a full pool. The leader only repeats which members are dropped, until each node has confirmed that.
+The row has a new field and no new format: an older release would miss the zeroed key, and could not repair its run.
+
 ## What it costs
 
 `kvtarn bench replay --scale 0.05 --real-disk --seconds 25`, on five cores of a busy machine and ext4, in turns. Only the servers differed.
@@ -49,3 +63,19 @@ The second and third rewrite the very lines that a second parity was changing at
 | With erasure | 1.35, 1.24, 1.13 | 1.34, 1.22, 1.20 | 13.2, 12.0, 11.4 |
 
 The same build had given means of 1.07, 1.11 and 1.18 minutes earlier, so this shows only that there is no large cost. No large drive was tried.
+
+## At full size
+
+Measured on four cores of a busy machine, and scaled to a node of 96 GB and 2 TB. Of the 30 s, up to 11 s pass before a drive is wiped at full speed. No such node was tried.
+
+| | Measured | At full size |
+|---|---|---|
+| Memory | 5 GiB were zero 12 s after a Clear, at 1.1 s a GiB | 105 s, where the manual allows 209 s |
+| The walk after a start | 15 TB of empty XFS, in under 12 s | 2 s |
+| All of a drive, ext4 in memory | 0.12 ms a GiB | 0.2 s |
+| The same, XFS in memory | 6.2 ms a GiB | 12 s |
+| The same, ext4 on a virtual disk, mounted with `discard` | 121 ms a GiB, since the kernel waits for the device to discard each range | **225 s** |
+| Ranges that have live neighbours, on those three | 11, 200 and 400 µs each | 19 s are enough for 1,700,000, 95,000 and 47,000 of them |
+
+The drives' rows are of `fallocate` alone. So the bound is missed on a device that discards slowly, and by a Clear that leaves more ranges than that. Every other chunk of 40 MB makes 25,000.
+Wiping several files at once might gain a few times. It was not tried.

@@ -190,7 +190,9 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
   }
 
   if (verdict.outcome() == wire::Verdict::PUBLISHED) {
-    if (replica != nullptr) replica->dropped |= verdict.dropped();
+    if (replica != nullptr)
+      member_eraser_.Drop(now, *replica, verdict.dropped(),
+                          FromMicros(std::min(verdict.retry_after_us(), ToMicros(2 * config_.timing.grace))));
     const bool sound = replica != nullptr && replica->state == ReplicaState::kPublished && !replica->damaged;
     if (!sound || !verdict.needs_no_answer()) ReportOn(key, id);
   } else if (verdict.outcome() == wire::Verdict::FREE) {
@@ -301,6 +303,7 @@ void StorageNode::ReportOn(const Key& key, ReplicaId id, const StrideSums* verif
     sessions_.Report(key, id, wire::ReplicaReport::DAMAGED);
   } else {
     wire::ReplicaReport& report = sessions_.Report(key, id, wire::ReplicaReport::HELD);
+    report.set_dropped(replica->dropped);
     if (verified == nullptr) return;
     ToWire(replica->payload_sum, report.mutable_verified_sum());
     if (!replica->object.is_run()) return;
@@ -346,6 +349,7 @@ Instant StorageNode::Poll(Instant now) {
   if (taking_up()) TakeUpKept(now);
   TendNotebooks(now);
   const Instant purger_due = purger_.Poll(now);
+  const Instant eraser_due = member_eraser_.Poll(now);
   // Until a kept replica is taken up, its memory looks free, and a loan would wipe it.
   if (!taking_up()) table_.SettleLoan();
   reservation_queue_.Grant(now);
@@ -385,7 +389,7 @@ Instant StorageNode::Poll(Instant now) {
   const uint64_t lent = relays_.bytes() - std::min(relays_.bytes(), relays_.displacing_bytes() +
                                                                         eviction_rule_.RoomToDisplace());
   const Shortfall shortfall = headroom_.Measure(routine_waits, may_evict || relays_.began_displacing(), lent);
-  Instant next = std::min({ssd_due, purger_due, drainer_due, evictor_.Poll(now, shortfall)});
+  Instant next = std::min({ssd_due, purger_due, eraser_due, drainer_due, evictor_.Poll(now, shortfall)});
   if (!outbox().batches().empty() || reservation_queue_.size() > 0 || drainer_.draining() ||
       relays_.bytes() > 0)
     rest_.Stir();

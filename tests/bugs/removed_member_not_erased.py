@@ -1,4 +1,4 @@
-"""One key that is removed from a run stays on the drive for as long as the others are live.
+"""One key that was removed from a run stayed on the drive for as long as the others were live.
 
 This removes such a key and a plain one, and waits until the plain one has been erased.
 Passes if the member has been erased too.

@@ -3,6 +3,7 @@
 import signal
 from collections.abc import Callable
 
+import kvtarn
 from harness import KIB, MIB, Pool, missing, save, wait_until
 from harness.marks import marked, marks_in
 
@@ -29,6 +30,27 @@ def test_a_remove_a_clear_and_an_age_erase_their_objects_and_no_others(make_pool
     pool.run("max-age", "old", "1s")
     wait_until(lambda: marks_in(pool.dir) == set(stored["stays"]), "the bytes to go", PROMISED_S)
     assert not missing(pool.client(namespace="stays"), stored["stays"])
+    assert pool.total("damaged_replicas") == 0
+
+
+def test_a_removed_member_of_a_run_is_erased_and_its_neighbours_outlive_a_kill(make_pool: MakePool) -> None:
+    pool = make_pool(meta=1, nodes=1, replicas=1, memory="8MiB", ssd="64MiB")
+    client = pool.client()
+    keys = kvtarn.group_keys(kvtarn.chunk_keys(range(256 * 4)))
+    run = {key: marked(str(n), 700 * KIB + 16) for n, key in enumerate(keys)}  # They share sectors.
+    assert all(result.cached for result in client.publish(keys, list(run.values())))
+    save(client, "filler", 16, MIB)
+    wait_until(lambda: marks_in(pool.dir) == set("0123"), "the run to reach the drive")
+
+    for place, left in (1, "023"), (2, "03"):
+        assert client.remove(keys[place])
+        del run[keys[place]]
+        wait_until(lambda left=left: marks_in(pool.dir) == set(left), "the bytes to go", PROMISED_S)
+    pool.kill("store-a")
+    pool.restart("store-a")
+    pool.wait_healthy()
+    wait_until(lambda: pool.total("unchecked_replicas") == 0, "the drive to be read back")
+    assert not missing(client, run)
     assert pool.total("damaged_replicas") == 0
 
 

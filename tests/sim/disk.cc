@@ -1,5 +1,6 @@
 #include "sim/disk.h"
 
+#include "node/replicas/erased_members.h"
 #include "sim/bytes.h"
 
 namespace kvtarn::sim {
@@ -78,6 +79,34 @@ void SimDisk::Store(node::CatalogueEntry entry, ConstPieces payload, Done done) 
   });
 }
 
+void SimDisk::Relist(node::CatalogueEntry entry, Done done) {
+  Step([=, this](Instant now, bool fails) {
+    if (full_) return done(now, absl::ResourceExhaustedError("no space left on device"));
+    if (!fails || stage_.scheduler.Chance(0.5)) {
+      std::erase_if(now_.catalogue, [&](const auto& other) { return other.replica == entry.replica; });
+      now_.catalogue.push_back(entry);
+    }
+    done(now, fails ? DiskError() : absl::OkStatus());
+  });
+}
+
+void SimDisk::ZeroErased(node::CatalogueEntry entry, Done done) {
+  Step([=, this](Instant now, bool fails) {
+    const bool was_corrupt = Corrupts(entry.replica);
+    if (!fails || stage_.scheduler.Chance(0.5))
+      node::ZeroMembers(entry.object, entry.erased, At(entry.extents, entry.object.piece_bytes()));
+    if (Corrupts(entry.replica) && !was_corrupt)
+      stage_.scheduler.Fail("wiped", owner_.name(), " has wiped a member that its drive lists");
+    done(now, fails ? DiskError() : absl::OkStatus());
+  });
+}
+
+std::vector<std::byte> SimDisk::PayloadOf(const node::CatalogueEntry& entry) {
+  std::vector<std::byte> payload = Gather(AsConst(At(entry.extents, entry.object.piece_bytes())));
+  node::ZeroMembers(entry.object, entry.erased, {payload});
+  return payload;
+}
+
 void SimDisk::StoreNotebook(std::string notebook, Done done) {
   Step([=, this](Instant now, bool fails) {
     if (!fails || stage_.scheduler.Chance(0.5)) now_.notebook = notebook;
@@ -88,10 +117,10 @@ void SimDisk::StoreNotebook(std::string notebook, Done done) {
 void SimDisk::Load(node::CatalogueEntry entry, Pieces into, Loaded loaded) {
   Step([=, this](Instant now, bool fails) {
     if (fails) return loaded(now, DiskError());
-    const ConstPieces payload = AsConst(At(entry.extents, entry.object.piece_bytes()));
-    CopyInto(into, 0, Gather(payload));
+    const std::vector<std::byte> payload = PayloadOf(entry);
+    CopyInto(into, 0, payload);
     PayloadSummer summer(0, entry.object.piece_bytes(), entry.object.grid());
-    for (const auto piece : payload) summer.Add(piece);
+    summer.Add(payload);
     if (summer.sum() != entry.payload_sum) return loaded(now, absl::DataLossError("wrong sum"));
     loaded(now, summer.stride_sums());
   });
@@ -170,8 +199,8 @@ void SimDisk::Tear() {
 
 bool SimDisk::Corrupts(ReplicaId replica) {
   const auto entry = std::ranges::find(now_.catalogue, replica, &node::CatalogueEntry::replica);
-  return entry != now_.catalogue.end() && PayloadSum(AsConst(At(entry->extents, entry->object.piece_bytes())),
-                                                     0, entry->object.grid()) != entry->payload_sum;
+  return entry != now_.catalogue.end() &&
+         PayloadSum({PayloadOf(*entry)}, 0, entry->object.grid()) != entry->payload_sum;
 }
 
 void SimDisk::Wipe() {

@@ -16,6 +16,8 @@ class SimDisk final : public node::Disk {
 
   void Open(PoolId pool, Opened opened) override;
   void Store(node::CatalogueEntry entry, ConstPieces payload, Done done) override;
+  void Relist(node::CatalogueEntry entry, Done done) override;
+  void ZeroErased(node::CatalogueEntry entry, Done done) override;
   void StoreNotebook(std::string notebook, Done done) override;
   void Load(node::CatalogueEntry entry, Pieces into, Loaded loaded) override;
   void Erase(ReplicaId replica, Done done) override;
@@ -43,6 +45,7 @@ class SimDisk final : public node::Disk {
   bool Corrupts(ReplicaId replica);
   // Whether it has only zeros, but for the space that the catalogue lists.
   bool IsWiped() const;
+  std::span<const std::byte> bytes() const { return now_.bytes; }
 
   void Damage(ReplicaId replica);
   // From now until the node restarts, this share of operations fail, or never end.
@@ -62,6 +65,8 @@ class SimDisk final : public node::Disk {
     std::string notebook;
   };
 
+  // As a Load gives it.
+  std::vector<std::byte> PayloadOf(const node::CatalogueEntry& entry);
   Pieces At(const node::Extents& extents, uint64_t size_bytes);
   // `step` is told whether it is to fail.
   void Step(std::function<void(Instant now, bool fails)> step);

@@ -42,6 +42,18 @@ const std::vector<std::byte>& ReplicaFacts::RightBytes() const {
   return object->pieces[piece()];
 }
 
+bool ReplicaFacts::MayHave(uint64_t offset, std::span<const std::byte> bytes) const {
+  const std::vector<std::byte>& right = RightBytes();
+  if (offset + bytes.size() > right.size()) return false;
+  if (object->dropped == 0) return std::memcmp(&right[offset], bytes.data(), bytes.size()) == 0;
+  const uint64_t stride = right.size() / object->puts.size();
+  for (uint64_t at = offset; const std::byte byte : bytes) {
+    if (byte != right[at] && (object->dropped & OnlyMember(at / stride)) == 0) return false;
+    ++at;
+  }
+  return true;
+}
+
 PutFacts* ObjectFacts::PutOf(const Key& of) const {
   const auto place = static_cast<size_t>(std::ranges::find(keys, of) - keys.begin());
   return place < puts.size() && puts[place]->key.key == of ? puts[place] : nullptr;
@@ -124,6 +136,9 @@ void Ledger::Sent(const wire::Message& message, Process& to) {
     if (report.state() == wire::ReplicaReport::HELD && just_freed && facts.confirmed_at == kNotYet)
       facts.confirmed_at = scheduler_.now();
   }
+  for (const auto& verdict : message.verdicts()) {
+    if (verdict.dropped() != 0) replica(verdict.replica()).object->dropped |= verdict.dropped();
+  }
   for (const auto& order : message.copy_orders())
     AddReplica(object(order.object().id()), order.replica(), &to);
   for (const auto& answer : message.lookup_answers()) {
@@ -190,8 +205,7 @@ void Ledger::CheckServed(const Process& node, const wire::Read& request, uint64_
   const ObjectFacts* facts = served.object;
   if (facts != nullptr && facts->garbled) return;
   const bool right = facts != nullptr && !facts->puts.empty() && facts->key == FromWire(request.key()) &&
-                     offset + bytes.size() <= served.RightBytes().size() &&
-                     std::memcmp(&served.RightBytes()[offset], bytes.data(), bytes.size()) == 0;
+                     served.MayHave(offset, bytes);
   if (!right) scheduler_.Fail("served", node.name(), " gave other bytes for replica ", request.replica());
 }
 

@@ -206,7 +206,8 @@ void NodeHost::Scrub() {
         facts->object->garbled || facts->object->puts.empty())
       continue;
     const node::Pin pin(node_->table(), *replica);
-    if (Gather(AsConst(pin.bytes(0, replica->object.piece_bytes()))) != facts->RightBytes()) {
+    if (replica->object.piece_bytes() != facts->RightBytes().size() ||
+        !facts->MayHave(0, Gather(AsConst(pin.bytes(0, replica->object.piece_bytes()))))) {
       scheduler_.Fail("overwritten", name(), " holds other bytes for replica ", Raw(facts->id));
     }
   }

@@ -47,6 +47,7 @@ class RecordTable {
   // Positions below this may hold a record.
   Position end() const { return rows_.size(); }
   bool Holds(Position position) const { return rows_[position].wanted_replicas != 0; }
+  bool HasDropped(Position position) const { return Holds(position) && rows_[position].has_dropped; }
   Record At(Position position) const;
   Holdings HoldingsAt(Position position) const;
   Instant LeasedUntil(Position position) const;

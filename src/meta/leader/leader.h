@@ -26,8 +26,8 @@ struct Leader {
   Instant Poll() {
     leadership.racks().FollowLabels();
     return std::min({bars.Poll(), rebuild.Poll(), claims.Poll(), confirmations.Poll(), copies.Poll(),
-                     drains.Poll(), inventories.Poll(), removals.Poll(), purges.Poll(), wishes.Poll(),
-                     fan_out.Poll()});
+                     drains.Poll(), inventories.Poll(), removals.Poll(), removals.dropped_members().Poll(),
+                     purges.Poll(), wishes.Poll(), fan_out.Poll()});
   }
 
   // Chores are the work that grows with the index: walking it to sweep, count and repair it. They are done in

@@ -1,5 +1,7 @@
 #include "node/copies/copier.h"
 
+#include <numeric>
+
 #include "base/parity.h"
 #include "base/probe.h"
 
@@ -7,6 +9,8 @@ namespace kvtarn::node {
 namespace {
 
 constexpr size_t kMostCopies = 1024;
+
+Checksum Total(const StrideSums& sums) { return std::accumulate(sums.begin(), sums.end(), Checksum{}); }
 
 const wire::Location& SourceOf(const wire::CopyOrder& order, size_t index) {
   return index == 0 ? order.source() : order.xor_with(static_cast<int>(index - 1));
@@ -80,7 +84,6 @@ std::unique_ptr<Reservation> Copier::Reserve(Instant now, const wire::CopyOrder&
   Replica& counterpart = reservation->replica();
   source->counterpart = id;
   counterpart.counterpart = source->id;
-  counterpart.payload_sum = source->payload_sum;
   return reservation;
 }
 
@@ -234,13 +237,14 @@ void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
   const bool whole = ending == Ending::kDelivered && result.bytes == PieceBytesOf(order.object());
   if (whole) copy.spent = now - copy.ordered_at;
   // A source must give the same bytes in each pass, or the check of one would say nothing of the next.
-  std::optional<Checksum>& known_sum =
-      copy.sums.at(FromWire(order.object()).PieceOf(ReplicaId{source.replica()}));
-  const bool sound = result.sum == result.stored_sum && result.sum == known_sum.value_or(result.sum);
+  StrideSums& known_sums = copy.sums.at(FromWire(order.object()).PieceOf(ReplicaId{source.replica()}));
+  const bool sound =
+      result.sum == result.stored_sum && (known_sums.empty() || result.sum == Total(known_sums));
   if (whole && sound && reservation->state() == Reservation::State::kOpen) {
-    known_sum = copy.fetched_sums.emplace_back(result.sum);
+    known_sums = copy.fetched_sums.empty() ? result.stride_sums : result.arrived_stride_sums;
+    copy.fetched_sums.push_back(result.sum);
     if (std::ssize(copy.fetched_sums) > order.xor_with_size()) {
-      copy.sums.at(copy.to_make.back()) = result.xored_sum;
+      copy.sums.at(copy.to_make.back()) = result.stride_sums;
       copy.to_make.pop_back();
       copy.fetched_sums.clear();
     }
@@ -251,7 +255,8 @@ void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
       copy.transfer.reset();
       return;
     }
-    if (order.xor_with().empty() || AddsUp(copy)) {
+    const std::optional<uint32_t> wrong = order.xor_with().empty() ? std::nullopt : WrongMember(copy);
+    if (!wrong) {
       table_.Seal(reservation->replica(), order.xor_with().empty() ? result.sum : result.xored_sum);
       copy.next_report = now;
       return;
@@ -259,32 +264,48 @@ void Copier::Fetched(Instant now, ReplicaId id, const PartResult& result) {
     // Every source is what its node says it is, so no recheck would find the fault. The sources are in the
     // order of their pieces, which makes this one a parity if any was among them.
     KVTARN_REACHED("rebuilt_piece_does_not_add_up");
-    Complain(order, source, /*wrong_object=*/true);
+    Complain(order, source, wrong);
   }
 
   KVTARN_REACHED("copy_failed");
   Report(order, wire::CopyProgress::FAILED);
-  if ((whole && !sound) || ending == Ending::kBadCopy) Complain(order, source, /*wrong_object=*/false);
+  if ((whole && !sound) || ending == Ending::kBadCopy) Complain(order, source, std::nullopt);
 }
 
-// Whether the data pieces, the rebuilt one among them, are those that the writer's checksum was made from
-// (R13).
-bool Copier::AddsUp(const Copy& copy) const {
+// Nothing, if the data pieces, the rebuilt one among them, are those that the writer's checksum was made from
+// (R13). Where members may have been erased, the others' own checksums must show that.
+std::optional<uint32_t> Copier::WrongMember(const Copy& copy) const {
   KVTARN_REACHED("piece_rebuilt");
   const Object object = FromWire(copy.order.object());
-  std::vector<Checksum> sums(object.data_pieces);
-  for (size_t piece = 0; piece < sums.size(); ++piece) sums[piece] = copy.sums.at(piece).value_or(Checksum{});
-  const bool lacks_two = copy.sums.at(object.data_pieces) && copy.sums.at(object.data_pieces + 1);
-  return MatchesPieces(object.checksum, sums) || KVTARN_MUTANT("rebuilt_piece_unchecked") ||
-         (lacks_two && KVTARN_MUTANT("one_of_two_lost_pieces_unchecked"));
+  const auto matches = [&](const Checksum& checksum, const auto& sum_of) {
+    std::vector<Checksum> sums(object.data_pieces);
+    for (size_t piece = 0; piece < sums.size(); ++piece) sums[piece] = sum_of(copy.sums.at(piece));
+    return MatchesPieces(checksum, sums);
+  };
+  const bool lacks_two =
+      !copy.sums.at(object.data_pieces).empty() && !copy.sums.at(object.data_pieces + 1).empty();
+  if (matches(object.checksum, Total) || KVTARN_MUTANT("rebuilt_piece_unchecked") ||
+      (lacks_two && KVTARN_MUTANT("one_of_two_lost_pieces_unchecked")))
+    return std::nullopt;
+  const std::span<const RunMember> members = object.members.list();
+  const MemberSet dropped = KVTARN_MUTANT("erased_run_checked_whole") ? 0 : copy.order.dropped();
+  for (uint32_t place = 0; place < members.size(); ++place) {
+    const auto of_member = [&](const StrideSums& sums) {
+      return place < sums.size() ? sums[place] : Checksum{};
+    };
+    if ((dropped & OnlyMember(place)) == 0 && !matches(members[place].checksum, of_member)) return place;
+  }
+  return dropped == 0 || members.empty() ? std::optional(0U) : std::nullopt;
 }
 
-void Copier::Complain(const wire::CopyOrder& order, const wire::Location& source, bool wrong_object) {
+void Copier::Complain(const wire::CopyOrder& order, const wire::Location& source,
+                      std::optional<uint32_t> wrong_member) {
   if (!TicketHolds(order)) return;
   auto& complaint = *outbox_.To(sessions_.LeaderOf(FromWire(order.object().key()))).add_complaints();
   *complaint.mutable_key() = order.object().key();
   complaint.set_replica(source.replica());
-  complaint.set_wrong_object(wrong_object);
+  complaint.set_wrong_object(wrong_member.has_value());
+  complaint.set_member(wrong_member.value_or(0));
 }
 
 void Copier::Report(const wire::CopyOrder& order, wire::CopyProgress::State state) {

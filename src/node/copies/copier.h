@@ -50,7 +50,7 @@ class Copier {
     // The pieces that it has yet to make, a pass for each, and the next one last.
     std::vector<uint32_t> to_make = {};
     // By piece: of the sources and of what earlier passes have made.
-    std::array<std::optional<Checksum>, kMaxPieces> sums = {};
+    std::array<StrideSums, kMaxPieces> sums = {};
     Instant next_report;
     Duration spent = {};  // From the order until bytes last came.
   };
@@ -64,8 +64,9 @@ class Copier {
   void Fetch(Copy& copy);
   void Watch(Instant now, Copy& copy);
   void Fetched(Instant now, ReplicaId id, const PartResult& result);
-  bool AddsUp(const Copy& copy) const;
-  void Complain(const wire::CopyOrder& order, const wire::Location& source, bool wrong_object);
+  std::optional<uint32_t> WrongMember(const Copy& copy) const;
+  void Complain(const wire::CopyOrder& order, const wire::Location& source,
+                std::optional<uint32_t> wrong_member);
   void Report(const wire::CopyOrder& order, wire::CopyProgress::State state);
   bool TicketHolds(const wire::CopyOrder& order) const;
 

@@ -29,7 +29,8 @@ struct Replica {
 
   ReplicaId id{};
   Object object;
-  MemberSet dropped = 0;  // As in wire::Verdict. It lasts as long as this process.
+  MemberSet dropped = 0;  // As in wire::Verdict.
+  MemberSet erased = 0;   // Those of them that read as zeros, and are summed as such. Only these are stored.
   Checksum payload_sum;   // Set once any byte is readable.
   wire::Tier tier = wire::MEMORY;
   DriveId drive{};  // If it is on SSD.

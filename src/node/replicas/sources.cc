@@ -1,5 +1,7 @@
 #include "node/replicas/sources.h"
 
+#include "node/replicas/erased_members.h"
+
 namespace kvtarn::node {
 namespace {
 
@@ -41,7 +43,43 @@ class MemorySource final : public Source {
   uint64_t end_;
 };
 
+class MaskedSource final : public Source {
+ public:
+  MaskedSource(std::unique_ptr<Source> source, const Replica& replica, uint64_t offset)
+      : source_(std::move(source)), run_(replica.object), erased_(replica.erased), next_(offset) {}
+
+  Slice Next(Instant now, uint64_t most) override {
+    Slice slice = source_->Next(now, most);
+    const ConstPieces stored = std::exchange(slice.bytes, {});
+    const uint64_t begin = next_, end = begin + SizeOf(stored);
+    const auto keep_until = [&](uint64_t until) {
+      for (const auto piece : kvtarn::Slice(stored, next_ - begin, until - next_))
+        slice.bytes.push_back(piece);
+      next_ = until;
+    };
+    for (const Extent& range : RangesOfMembers(run_, erased_, {begin, end - begin})) {
+      keep_until(range.offset);
+      AppendZeros(slice.bytes, range.length);
+      next_ += range.length;
+    }
+    keep_until(end);
+    return slice;
+  }
+
+ private:
+  std::unique_ptr<Source> source_;
+  Object run_;
+  MemberSet erased_;
+  uint64_t next_;
+};
+
 }  // namespace
+
+std::unique_ptr<Source> WithoutErased(std::unique_ptr<Source> source, const Replica& replica,
+                                      uint64_t offset) {
+  if (replica.erased == 0) return source;
+  return std::make_unique<MaskedSource>(std::move(source), replica, offset);
+}
 
 std::unique_ptr<Source> RefuseRead(wire::TransferStatus status, bool unreadable) {
   return std::make_unique<Refusal>(status, unreadable);

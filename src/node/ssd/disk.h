@@ -53,6 +53,8 @@ struct CatalogueEntry {
   Object object;
   Checksum payload_sum;
   Extents extents;
+  MemberSet erased =
+      0;  // These members count as zeros, in its sum and in a Load, whatever their sectors hold.
   // The name of the object's, or empty (replicas/owners.h). A catalogue's entries share one copy of it.
   absl::Cord name_space = {};
   Horizons horizons{};
@@ -122,6 +124,10 @@ class Disk {
 
   // Makes the payload durable, and only then its entry. After a failure the entry may exist all the same.
   virtual void Store(CatalogueEntry entry, ConstPieces payload, Done done) = 0;
+  // Durably replaces a stored entry by one with more `erased`. After a failure the disk has either.
+  virtual void Relist(CatalogueEntry entry, Done done) = 0;
+  // Puts zeros in the place of a stored entry's `erased`, where there are none. A crash may undo it.
+  virtual void ZeroErased(CatalogueEntry entry, Done done) = 0;
   // Durably replaces the node's notebook. It is kept in the catalogue, so it goes back in time only if the
   // entries do. After a failure the disk has the old notebook or the new. One call at a time.
   virtual void StoreNotebook(std::string notebook, Done done) = 0;

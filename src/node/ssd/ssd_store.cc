@@ -74,6 +74,8 @@ void SsdStore::Restore(const CatalogueEntry& entry) {
     replica->rank = restoring_.began - kept->rank;
     replica->merit = std::min(kept->merit, Recency::kMostMerit);
   }
+  replica->dropped = replica->erased = entry.erased;
+  eraser_.Restored(*replica);
   scrubber_.Restored(*replica, restoring_.contents.closed_cleanly);
   events_.restored(*replica);
 }
@@ -110,24 +112,25 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
   // Nobody can read what the disk is to write to, and nobody can write to what it is to read.
   KVTARN_INVARIANT(from.state >= ReplicaState::kSealed && to.state == ReplicaState::kReserved);
   scrubber_.NoteOtherWork();
+  to.payload_sum = from.payload_sum;
+  to.dropped = to.erased = from.erased;
   const uint64_t size = from.object.piece_bytes();
   const Pin in_memory(table_, from.tier == wire::MEMORY ? from : to);
   Disk::Loaded done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
   if (to.tier == wire::SSD) {
     to.catalogued = true;
-    disk_.Store({to.id, to.object, from.payload_sum, to.extents, absl::Cord(table_.OwnerOf(to).name)},
-                AsConst(in_memory.bytes(0, size)), WithoutSums(std::move(done)));
+    disk_.Store(EntryOf(table_, to), AsConst(in_memory.bytes(0, size)), WithoutSums(std::move(done)));
   } else {
-    disk_.Load({from.id, from.object, from.payload_sum, from.extents}, in_memory.bytes(0, size),
-               std::move(done));
+    disk_.Load(EntryOf(table_, from), in_memory.bytes(0, size), std::move(done));
   }
 }
 
 std::unique_ptr<Source> SsdStore::Read(Instant now, Replica& replica, const wire::Read& request, Party reader,
                                        Store::Wake wake) {
   scrubber_.NoteOtherWork();
-  return reads_.Open(now, Pin(table_, replica), request.offset(), request.length(),
-                     {reader, request.job().id()}, std::move(wake));
+  return WithoutErased(reads_.Open(now, Pin(table_, replica), request.offset(), request.length(),
+                                   {reader, request.job().id()}, std::move(wake)),
+                       replica, request.offset());
 }
 
 void SsdStore::Recheck(ReplicaId id) {
@@ -139,8 +142,7 @@ void SsdStore::Probe(Replica* replica) {
   ProbeWrite(replica);
   if (replica == nullptr) return;
   ++probes_;
-  disk_.Load({replica->id, replica->object, replica->payload_sum, replica->extents}, {},
-             Begin({.from = Pin(table_, *replica), .probes = true}));
+  disk_.Load(EntryOf(table_, *replica), {}, Begin({.from = Pin(table_, *replica), .probes = true}));
 }
 
 // The sector is a free one, or else the replica's. An error does not count toward giving the drive up: a mere
@@ -217,8 +219,7 @@ void SsdStore::Verified(Replica& replica, bool sound) {
 }
 
 void SsdStore::Check(Replica& replica, bool scrubs) {
-  disk_.Load({replica.id, replica.object, replica.payload_sum, replica.extents}, {},
-             Begin({.from = Pin(table_, replica), .scrubs = scrubs}));
+  disk_.Load(EntryOf(table_, replica), {}, Begin({.from = Pin(table_, replica), .scrubs = scrubs}));
 }
 
 void SsdStore::Erase(ReplicaId id) {
@@ -277,7 +278,8 @@ Instant SsdStore::Poll(Instant now) {
   if (storing_horizons_ == Storing::kWanted) StoreHorizons(kSpareHorizonsEntry);
   for (Replica* replica : scrubber_.Next(now)) Check(*replica, /*scrubs=*/true);
   WipeSome(now);
-  return scrubber_.doubting() ? now : std::min(scrubber_.due(), wiper_.due());
+  const Instant eraser_due = eraser_.Poll(now);
+  return scrubber_.doubting() ? now : std::min({scrubber_.due(), wiper_.due(), eraser_due});
 }
 
 void SsdStore::KeepNotebook(Instant now, const std::shared_ptr<const std::string>& notebook) {
@@ -343,6 +345,7 @@ size_t SsdStore::CountStranded() const {
   if (!failed()) return 0;
   absl::btree_set<ReplicaId> stranded;
   if (rewritten_) stranded.insert(rewritten_->replica().id);
+  for (const auto& [id, pin] : eraser_.pinned()) stranded.insert(id);
   for (const auto& [operation, work] : work_) {
     stranded.insert(work.from.replica().id);
     if (work.to) stranded.insert(work.to->replica().id);

@@ -12,6 +12,7 @@
 #include "node/replicas/sources.h"
 #include "node/ssd/disk.h"
 #include "node/ssd/disk_health.h"
+#include "node/ssd/drive_eraser.h"
 #include "node/ssd/scrubber.h"
 #include "node/ssd/ssd_reads.h"
 #include "node/ssd/wiper.h"
@@ -76,6 +77,8 @@ class SsdStore {
   // These two are for a sealed replica on the SSD. Neither touches the outbox.
   std::unique_ptr<Source> Read(Instant now, Replica& replica, const wire::Read& request, Party reader,
                                Store::Wake wake);
+  // As DriveEraser::Add.
+  bool EraseMembers(const Replica& replica, MemberSet members) { return eraser_.Add(replica, members); }
   // Ends in Events::checked, unless the queue is full: then its readers will complain again.
   void Recheck(ReplicaId id);
   // Shows that the drive works: reads back `replica`, if there is one, and durably rewrites a sector. It does
@@ -149,6 +152,7 @@ class SsdStore {
   SsdReads reads_;
   Scrubber scrubber_;
   Wiper wiper_{table_, drive_, timing_};
+  DriveEraser eraser_{table_, disk_, timing_, std::bind_front(&SsdStore::Recheck, this)};
   absl::btree_map<DiskHealth::Operation, Work> work_;
   std::vector<ReplicaId> erase_again_;
   std::optional<Horizons> horizons_;

@@ -536,7 +536,9 @@ void SsdTier::FillStats(Instant now, wire::NodeStats& stats) const {
     stats.set_ssd_loan_bytes(stats.ssd_loan_bytes() + Budget(drive.id, now).LoanBytes(now));
     stats.set_ssd_behind(stats.ssd_behind() || behind() || store.read_queue().behind());
     stats.set_ssd_bytes(stats.ssd_bytes() + held.space.capacity_bytes());
-    stats.set_ssd_unwiped_bytes(stats.ssd_unwiped_bytes() + store.unwiped_bytes());
+    // A dropped replica keeps its space, and is not the wiper's, until its entry has been erased.
+    const uint64_t held_back = held.space.capacity_bytes() - held.space.free_bytes() - held.bytes;
+    stats.set_ssd_unwiped_bytes(stats.ssd_unwiped_bytes() + store.unwiped_bytes() + held_back);
     stats.set_ssd_used_bytes(stats.ssd_used_bytes() + held.bytes);
     stats.set_unchecked_replicas(stats.unchecked_replicas() + store.unchecked_replicas());
     stats.set_unchecked_bytes(stats.unchecked_bytes() + held.unchecked_bytes);

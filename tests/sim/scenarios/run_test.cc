@@ -1,6 +1,7 @@
 // Runs: every promise is still one about each key (docs/runs.md).
 #include <gmock/gmock.h>
 
+#include "sim/bytes.h"
 #include "sim/scenarios/scenario.h"
 #include "wire/convert.h"
 
@@ -65,6 +66,23 @@ class Runs : public Scenario {
     ASSERT_TRUE(AwaitReady());
   }
 
+  // Whether a running node has a piece of that member, on a drive or in a replica in memory.
+  bool IsStored(const ObjectFacts& run, size_t member) {
+    return std::ranges::any_of(run.replicas, [&](const ReplicaFacts* facts) {
+      if (!facts->node->running()) return false;
+      const size_t stride = facts->RightBytes().size() / run.keys.size();
+      const auto has_it = [&](std::span<const std::byte> bytes) {
+        return !std::ranges::search(bytes, std::span(facts->RightBytes()).subspan(member * stride, stride))
+                    .empty();
+      };
+      if (std::ranges::any_of(HostOf(*facts).disks(), has_it, &SimDisk::bytes)) return true;
+      if (!facts->held || facts->on_ssd) return false;
+      node::ReplicaTable& table = HostOf(*facts).node().table();
+      const node::Pin pin(table, *table.Find(facts->id));
+      return has_it(Gather(AsConst(pin.bytes(0, pin.replica().object.piece_bytes()))));
+    });
+  }
+
   static void Damage(ReplicaFacts& facts, uint64_t member) {
     facts.lost = facts.object->garbled = true;
     node::ReplicaTable& table = HostOf(facts).node().table();
@@ -82,6 +100,76 @@ TEST_F(Runs, AnyOfItsKeysAreReadInAnyOrder) {
   EXPECT_EQ(ObjectOf(run[0]).data_pieces, 4U);
   for (const Items& wanted : {run, {run[2]}, {run[3], run[0]}, {run[0], run[2], run[2], Saved(), run[1]}})
     EXPECT_THAT(Restore(wanted, /*past_gaps=*/false), Each(true));
+}
+
+TEST_F(Runs, ARemovedKeyIsErasedAfterALeaseAndTheRestCanStillBeRepaired) {
+  Boot(kPieces);
+  const Items run = SavedRun();
+  const ObjectFacts& object = ObjectOf(run[0]);
+  ASSERT_EQ(Lookup(run[1]), StopReason::kNone);
+  Remove(run[1]);
+  RunFor(kTiming.lookup_lease * 3 / 4);
+  EXPECT_TRUE(IsStored(object, 1));
+  RunFor(3s);
+  EXPECT_FALSE(IsStored(object, 1));
+  for (const size_t piece : {0, 1}) {
+    object.replicas[piece]->node->Kill();
+    RunFor(20s);
+    EXPECT_EQ(world().UnderReplicated(), 0);
+  }
+  EXPECT_FALSE(IsStored(object, 1));
+  EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
+}
+
+TEST_F(Runs, ARepairThatWasOrderedBeforeAKeyWasErasedCostsTheRestNothing) {
+  Boot(kPieces);
+  const Items run = SavedRun();
+  const ObjectFacts& object = ObjectOf(run[0]);
+  Remove(run[1]);
+  RunFor(kTiming.max_lease + 3s);
+  bool ordered = false;
+  world().network.filter = [&](Packet& packet) {
+    if (packet.message->copy_orders().empty() || std::exchange(ordered, true)) return true;
+    packet.message = std::make_shared<wire::Message>(*packet.message);
+    packet.message->mutable_copy_orders(0)->clear_dropped();
+    return true;
+  };
+  object.replicas[0]->node->Kill();
+  RunFor(30s);
+  ASSERT_TRUE(ordered);
+  EXPECT_EQ(world().UnderReplicated(), 0);
+  EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
+}
+
+TEST_F(Runs, AnHeirHasARemovedKeyErasedAndTheRestStayOnSsd) {
+  Boot({.nodes = 2, .ssd_bytes = 64 * node::kSectorBytes});
+  const Items run = SavedRun();
+  const ObjectFacts& object = ObjectOf(run[0]);
+  for (int filler = 0; filler < 12; ++filler) Saved();
+  Remove(run[2]);
+  leader().Kill();
+  ASSERT_TRUE(IsStored(object, 2));
+  RunFor(15s);
+  EXPECT_FALSE(IsStored(object, 2));
+  Restart(Nodes());
+  RunFor(3s);
+  EXPECT_THAT(Restore(run), ElementsAre(true, true, false, true));
+}
+
+// Its bar never reaches etcd.
+TEST_F(Runs, AKeyThatWasErasedForAFailedRemoveMissesAfterARebuild) {
+  Boot(kPieces);
+  const Items run = SavedRun();
+  for (MetaHost& server : world().metas) world().etcd.Cut(server);
+  EXPECT_FALSE(world().ConfirmsRemove(client(), run[1], 2s));
+  RunFor(kTiming.max_lease + 3s);
+  ASSERT_FALSE(IsStored(ObjectOf(run[0]), 1));
+  for (MetaHost& server : world().metas) server.Kill();
+  RunFor(30s);
+  for (MetaHost& server : world().metas) world().etcd.Mend(server);
+  Rebuild();
+  EXPECT_EQ(Lookup(run[1]), StopReason::kMiss);
+  EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
 }
 
 TEST_F(Runs, OneThatPartlyExistsStoresTheRest) {

@@ -181,8 +181,9 @@ void CopyTickets::Send(const Object& object, Slot target, const CopyTicket& tick
   order.set_protects(ticket.protects);
   order.set_into_room(ticket.into_room);
   order.set_for_writer(blamed_.Says(object.key, object.id));
-  if (ticket.purpose == wire::CopyOrder::REPAIR)
-    order.set_name_space(std::string(leadership_.namespaces().NameOf(object.key.name_space)));
+  if (ticket.purpose != wire::CopyOrder::REPAIR) return;
+  order.set_name_space(std::string(leadership_.namespaces().NameOf(object.key.name_space)));
+  if (object.is_run()) order.set_dropped(leadership_.index().Find(object.key).value().dropped);
 }
 
 CopyTickets::CopyTicket& CopyTickets::At(const Name& name) {

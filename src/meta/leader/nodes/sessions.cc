@@ -113,6 +113,11 @@ wire::Verdict& Sessions::TellVerdict(Slot slot, const Object& object, ReplicaId 
   const std::optional<Record> record = leadership_.index().Find(object.key);
   if (record && record->object.id == object.id && !KVTARN_MUTANT("nodes_hear_of_no_dropped_member"))
     verdict.set_dropped(record->dropped);
+  if (verdict.dropped() != 0 && !KVTARN_MUTANT("members_erased_under_lease")) {
+    const Instant now = leadership_.now();
+    verdict.set_retry_after_us(
+        ToMicros(std::max({record->leased_until, leadership_.OldLeasesEndAt(), now}) - now));
+  }
   return verdict;
 }
 

@@ -41,6 +41,7 @@ void Report(Leader& leader, Slot from, const wire::ReplicaReport& report) {
   for (Rechecks* rechecks : {&leader.rechecks, &leader.readers_rechecks}) rechecks->Hear(key, id, report);
   if (report.state() == wire::ReplicaReport::HELD) {
     leader.confirmations.Held(key, id);
+    leader.removals.dropped_members().Hear(key, id, report.dropped());
     return leader.drains.Resume(key);
   }
   const bool seal_was_false = leader.confirmations.NotHeld(key, id);

@@ -83,7 +83,9 @@ bool AddUp(Leader& leader, const Record& record, const Replica& accused, const w
     if (replica == nullptr) return;
     std::vector<Checksum> sums;
     for (const wire::ReplicaReport& report : reports) sums.push_back(FromWire(report.verified_sum()));
-    if (!AddsUp(object.checksum, sums, object.is_run() ? kRunBinding : FromWire(complaint.binding())))
+    // Once members may have been erased, only the others add up.
+    if (latest->dropped == 0 &&
+        !AddsUp(object.checksum, sums, object.is_run() ? kRunBinding : FromWire(complaint.binding())))
       return DropWrongReplica(leader, *latest, Replica(*replica));
     DropWrongMember(leader, *latest, complaint, reports);
   };
@@ -133,7 +135,12 @@ void Complain(Leader& leader, const wire::Complaint& complaint, bool from_node) 
   if (listed == nullptr) return;
   const Replica replica = *listed;
   counters.complaints_under_lease += record->leased_until > leader.leadership.now();
-  if (complaint.wrong_object() && from_node) return DropWrongReplica(leader, *record, replica);
+  if (complaint.wrong_object() && from_node) {
+    // The member may have been dropped, and erased from some sources, since the repair was ordered.
+    if (complaint.member() < kMaxRunMembers && (record->dropped & OnlyMember(complaint.member())) != 0)
+      return;
+    return DropWrongReplica(leader, *record, replica);
+  }
   if (complaint.does_not_unpack() && from_node) return DropUnpackable(leader, *record, complaint);
 
   // While a publish awaits its nodes, they are being asked anyway.

@@ -91,6 +91,7 @@ bool Bars::Reconcile(const wire::Inventory::Replica& offered) {
 void Bars::TellDropped(const Key& run, std::optional<Slot> only) {
   const std::optional<Record> record = leadership_.index().Find(run);
   if (!record) return;
+  removals_.dropped_members().Add(run);
   for (const Replica& replica : record->replicas) {
     if (only.value_or(replica.slot) != replica.slot || !sessions_.IsOpen(replica.slot)) continue;
     sessions_.TellVerdict(replica.slot, record->object, replica.id, wire::Verdict::PUBLISHED)

@@ -8,7 +8,7 @@
 // Room for bars is bounded, and so a Remove that finds none is refused. A tenant may take no more of the room
 // than it leaves free for the others.
 //
-// A run's replicas keep the bytes of a member that is superseded or damaged, where a plain object's would be
+// A run's replicas still list a member that is superseded or damaged, where a plain object's would be
 // freed. So such a member gets a bar too, which covers its run and nothing younger. These bars have a
 // room of their own. A member that finds none is dropped without one, and its run stays. The run's nodes are
 // told too, as they would be told to free a plain object, since a bar may find no room or no etcd.

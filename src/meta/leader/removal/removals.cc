@@ -143,6 +143,7 @@ void Removals::DropKey(Record& record, Cause cause, uint32_t place) {
   NoteDepartures(record, key, cause);
   record.dropped |= key;
   leadership_.Commit(DropMembers{record.object.key, key});
+  dropped_members_.Add(record.object.key);
 }
 
 void Removals::NoteDepartures(const Record& record, MemberSet keys, Cause cause) {

@@ -21,6 +21,7 @@
 
 #include <deque>
 
+#include "meta/leader/removal/dropped_members.h"
 #include "meta/leader/removal/free_windows.h"
 #include "meta/leader/removal/stand_ins.h"
 #include "meta/leader/timers.h"
@@ -71,6 +72,7 @@ class Removals {
   void DropAll(Record& record, Cause cause);
   // Takes one live key out of its object. The replicas go with the last.
   void DropKey(Record& record, Cause cause, uint32_t place);
+  DroppedMembers& dropped_members() { return dropped_members_; }
 
   // Has a replica that the index does not list on that node freed, as soon as that is safe.
   void Condemn(const Key& key, ReplicaId replica, const std::string& node, Cause cause,
@@ -128,6 +130,7 @@ class Removals {
   Timers<ReplicaId> restarting_;  // Their nodes are being waited for.
   Timers<ReplicaId> in_line_;     // They wait for room in a window.
   FreeWindows windows_;
+  DroppedMembers dropped_members_{leadership_, sessions_};
   // Tombstones whose nodes have confirmed. Erasing one is not worth a round, so it waits to share another's.
   absl::btree_set<ReplicaId> freed_;
   std::deque<Departure> departures_;

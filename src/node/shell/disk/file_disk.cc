@@ -160,6 +160,16 @@ void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
   });
 }
 
+void FileDisk::Relist(CatalogueEntry entry, Done done) {
+  committer_->Add(std::move(entry), committer_->failed_flushes(), OnActor(std::move(done)));
+}
+
+void FileDisk::ZeroErased(CatalogueEntry entry, Done done) {
+  Enqueue([this, entry = std::move(entry), done = OnActor(std::move(done))](const Buffers& buffers) {
+    done(ZeroErasedMembers(*segments_, buffers.for_writes, entry));
+  });
+}
+
 void FileDisk::StoreNotebook(std::string notebook, Done done) {
   const uint64_t failed_flushes = committer_->failed_flushes();
   committer_->Add(CatalogueEntry{.replica = kSpareNotebookEntry, .notebook = notebook}, failed_flushes,

@@ -64,6 +64,7 @@ void ToRow(const CatalogueEntry& entry, CatalogueRow* row) {
   ToRow(entry.object, row->mutable_object());
   ToRow(entry.payload_sum, row->mutable_payload_sum());
   if (!entry.name_space.empty()) row->set_name_space(std::string(entry.name_space));
+  row->set_erased(entry.erased);
   for (const Extent& extent : entry.extents) {
     row->add_extents(extent.offset);
     row->add_extents(extent.length);
@@ -75,6 +76,7 @@ void ToRow(const CatalogueEntry& entry, CatalogueRow* row) {
 CatalogueEntry FromRow(ReplicaId replica, const CatalogueRow& row) {
   CatalogueEntry entry{replica, FromRow(row.object()), FromRow(row.payload_sum())};
   entry.name_space = row.name_space();
+  entry.erased = row.erased() & FirstMembers(entry.object.member_count);
   for (int i = 0; i + 1 < row.extents_size(); i += 2) {
     entry.extents.push_back({row.extents(i), row.extents(i + 1)});
   }

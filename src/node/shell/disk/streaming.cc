@@ -6,14 +6,15 @@
 
 #include "base/status.h"
 #include "net/clock.h"
+#include "node/replicas/erased_members.h"
 
 namespace kvtarn::node {
 namespace {
 
 uint64_t Padded(uint64_t bytes) { return (bytes + kSectorBytes - 1) / kSectorBytes * kSectorBytes; }
 
-absl::Status Compare(const PayloadSummer& summer, const CatalogueEntry& entry) {
-  if (summer.sum() == entry.payload_sum) return absl::OkStatus();
+absl::Status Compare(const Checksum& sum, const CatalogueEntry& entry) {
+  if (sum == entry.payload_sum) return absl::OkStatus();
   return absl::DataLossError("the bytes do not match their checksum");
 }
 
@@ -56,7 +57,7 @@ absl::Status WritePayload(Segments& segments, std::span<std::byte> buffer, const
     const std::span<std::byte> staged = Stage(Slice(payload, offset, buffer.size()), buffer.data(), summer);
     KVTARN_TRY(segments.Write(entry.extents, offset, staged));
   }
-  return Compare(summer, entry);
+  return Compare(summer.sum(), entry);
 }
 
 absl::StatusOr<StrideSums> ReadPayload(Segments& segments, Staging& buffers, Staging& shared,
@@ -83,8 +84,30 @@ absl::StatusOr<StrideSums> ReadPayload(Segments& segments, Staging& buffers, Sta
       from += piece.size();
     }
   }
-  KVTARN_TRY(Compare(summer, entry));
-  return summer.stride_sums();
+  ZeroMembers(entry.object, entry.erased, into);
+  StrideSums sums = summer.stride_sums();
+  KVTARN_TRY(Compare(SumWithout(entry.object, entry.erased, sums), entry));
+  return sums;
+}
+
+// A sector that a member shares with a live one is written back with the same live bytes.
+absl::Status ZeroErasedMembers(Segments& segments, std::span<std::byte> buffer, const CatalogueEntry& entry) {
+  for (const Extent& range : RangesOfMembers(entry.object, entry.erased, {0, entry.object.piece_bytes()})) {
+    const uint64_t end = range.offset + range.length;
+    for (uint64_t at = range.offset / kSectorBytes * kSectorBytes; at < end; at += buffer.size()) {
+      const std::span<std::byte> sectors = buffer.first(std::min<uint64_t>(buffer.size(), Padded(end) - at));
+      const auto read = std::make_shared<std::promise<absl::Status>>();
+      segments.Move(IoDirection::kRead, entry.extents, at, sectors,
+                    [read](absl::Status status) { read->set_value(std::move(status)); });
+      KVTARN_TRY(read->get_future().get());
+      const uint64_t first = std::max(at, range.offset);
+      const auto erased = sectors.subspan(first - at, std::min(end, at + sectors.size()) - first);
+      if (std::ranges::all_of(erased, [](std::byte byte) { return byte == std::byte{}; })) continue;
+      std::ranges::fill(erased, std::byte{});
+      KVTARN_TRY(segments.Write(entry.extents, at, sectors));
+    }
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace kvtarn::node

@@ -21,4 +21,7 @@ absl::Status WritePayload(Segments& segments, std::span<std::byte> buffer, const
 absl::StatusOr<StrideSums> ReadPayload(Segments& segments, Staging& buffers, Staging& shared,
                                        const CatalogueEntry& entry, const Pieces& into);
 
+// As Disk::ZeroErased. The buffer is of whole sectors. Blocks.
+absl::Status ZeroErasedMembers(Segments& segments, std::span<std::byte> buffer, const CatalogueEntry& entry);
+
 }  // namespace kvtarn::node

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "node/replicas/erased_members.h"
 #include "node/ssd/disk.h"
 
 namespace kvtarn::node {
@@ -41,6 +42,20 @@ class FakeDisk final : public Disk {
       if (PayloadSum(payload) != entry.payload_sum) return absl::DataLossError("bad source");
       Copy(payload, PiecesOf(entry.extents, entry.object.piece_bytes()));
       catalogue.push_back(entry);
+      return absl::OkStatus();
+    });
+  }
+
+  void Relist(CatalogueEntry entry, Done done) override {
+    Enqueue(done, [this, entry] {
+      *std::ranges::find(catalogue, entry.replica, &CatalogueEntry::replica) = entry;
+      return absl::OkStatus();
+    });
+  }
+
+  void ZeroErased(CatalogueEntry entry, Done done) override {
+    Enqueue(done, [this, entry] {
+      ZeroMembers(entry.object, entry.erased, PiecesOf(entry.extents, entry.object.piece_bytes()));
       return absl::OkStatus();
     });
   }

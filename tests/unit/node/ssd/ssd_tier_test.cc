@@ -497,6 +497,19 @@ TEST_F(StallTest, TheHeadroomIsRestoredOnlyOnceTheDiskHasRecovered) {
               testing::AllOf(testing::Not(IsEmpty()), testing::Each(wire::Eviction::WANTED)));
 }
 
+TEST_F(SsdTest, WhatAFullDiskCannotEraseCountsAsUnwiped) {
+  PutOnSsd(1);
+  for (int second = 0; second < 30; ++second) {
+    Crank();
+    Pass(1s);
+  }
+  ASSERT_EQ(Stats().ssd_unwiped_bytes(), 0);
+  disk_.error = absl::ResourceExhaustedError("full");
+  RuleOn(101, wire::Verdict::FREE);
+  Crank();
+  EXPECT_EQ(Stats().ssd_unwiped_bytes(), kSlotBytes);
+}
+
 // `kvtarn drain` waits for a count of zero.
 TEST_F(SsdTest, ErasuresThatADiskDiedOfHoldUpNoDrain) {
   PutOnSsd(1);
