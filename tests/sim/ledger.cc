@@ -137,7 +137,8 @@ void Ledger::Sent(const wire::Message& message, Process& to) {
       facts.confirmed_at = scheduler_.now();
   }
   for (const auto& verdict : message.verdicts()) {
-    if (verdict.dropped() != 0) replica(verdict.replica()).object->dropped |= verdict.dropped();
+    if (verdict.dropped() == 0) continue;
+    if (ObjectFacts* run = replica(verdict.replica()).object) run->dropped |= verdict.dropped();
   }
   for (const auto& order : message.copy_orders())
     AddReplica(object(order.object().id()), order.replica(), &to);
