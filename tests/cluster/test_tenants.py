@@ -76,7 +76,7 @@ def test_names_outlive_their_clients_and_every_metadata_server(make_pool):
     wait_until(lambda: objects_in(pool) == expected, "the rebuilt index to find the names")
 
 
-def test_a_pattern_clears_a_whole_tenant_for_good_even_if_its_names_are_lost(make_pool):
+def test_a_pattern_clears_a_whole_tenant_for_good_even_if_etcd_loses_its_names(make_pool):
     pool = make_pool(nodes=2, replicas=1)
     clients = {name: pool.client(namespace=name) for name in ("chat/old", "chat/new", "chat", "chatter/new")}
     objects = {name: save(client, "key", 20, KIB) for name, client in clients.items()}
@@ -92,7 +92,7 @@ def test_a_pattern_clears_a_whole_tenant_for_good_even_if_its_names_are_lost(mak
     pool.up()
     pool.wait_healthy()
 
-    assert all(name.startswith("#") for name in objects_in(pool))
+    assert objects_in(pool) == {"chat": 20, "chat/new": 20, "chatter/new": 20}  # The nodes have the names.
     for name in ("chat/old", "chat/new"):
         assert missing(pool.client(namespace=name), objects[name]) == list(objects[name])
     assert not missing(pool.client(namespace="chat/new"), later)
