@@ -42,15 +42,15 @@ def test_a_removed_member_of_a_run_is_erased_and_its_neighbours_outlive_a_kill(m
     save(client, "filler", 16, MIB)
     wait_until(lambda: marks_in(pool.dir) == set("0123"), "the run to reach the drive")
 
-    for place, left in (1, "023"), (2, "03"):
-        assert client.remove(keys[place])
-        del run[keys[place]]
-        wait_until(lambda left=left: marks_in(pool.dir) == set(left), "the bytes to go", PROMISED_S)
+    assert client.remove(keys[1])
+    wait_until(lambda: marks_in(pool.dir) == set("023"), "one member to go", PROMISED_S)
+    assert client.remove(keys[2])
+    wait_until(lambda: marks_in(pool.dir) == set("03"), "another to go", PROMISED_S)
     pool.kill("store-a")
     pool.restart("store-a")
     pool.wait_healthy()
     wait_until(lambda: pool.total("unchecked_replicas") == 0, "the drive to be read back")
-    assert not missing(client, run)
+    assert [client.get(key) for key in keys] == [run[keys[0]], None, None, run[keys[3]]]
     assert pool.total("damaged_replicas") == 0
 
 

@@ -47,12 +47,12 @@ uint64_t Wiper::bytes_left() const {
 }
 
 bool Wiper::JoinYounger() {
-  const uint64_t end = freed_.left.First().value().second;
-  const uint64_t further = std::max(fresh_.EndAround(end), waiting_.EndAround(end));
-  if (further == end) return false;
-  fresh_.Take(end, further);
-  waiting_.Take(end, further);
-  freed_.left.Include(end, further);
+  const uint64_t begin = freed_.left.First().value().second;
+  const uint64_t end = std::max(fresh_.EndAround(begin), waiting_.EndAround(begin));
+  if (end == begin) return false;
+  fresh_.Take(begin, end);
+  waiting_.Take(begin, end);
+  freed_.left.Include(begin, end);
   return true;
 }
 

@@ -28,7 +28,8 @@ void DroppedMembers::LookThroughSome() {
   const RecordTable& records = leadership_.index().records();
   next_look_ = leadership_.now() + kStepPeriod;
   for (uint32_t rows = 0; rows < kRowsPerStep && unseen_ > 0; ++rows) {
-    if (--unseen_ < records.end() && records.HasDropped(unseen_)) Add(records.At(unseen_).object.key);
+    --unseen_;
+    if (unseen_ < records.end() && records.HasDropped(unseen_)) Add(records.At(unseen_).object.key);
   }
 }
 
