@@ -35,10 +35,12 @@ class FileDisk final : public Disk {
   uint64_t listed_records() const override { return progress_.records; }
   bool deleted() const override { return lost_to_next_start_ || committer_->deleted(); }
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
+  void Relist(CatalogueEntry entry, Done done) override;
+  void ZeroErased(CatalogueEntry entry, Done done) override;
   void StoreNotebook(std::string notebook, Done done) override;
   void Load(CatalogueEntry entry, Pieces into, Loaded loaded) override;
   void Erase(ReplicaId replica, Done done) override;
-  void Zero(Extents extents, Done done) override;
+  void Zero(Extents extents, Zeroed zeroed) override;
   void Rewrite(uint64_t offset, bool is_free, Done done) override;
   void Read(ReplicaId replica, const Extents& extents, uint64_t offset, uint64_t length,
             Fetched fetched) override;
