@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kMostTimeForNeighbours = 2s;
 // A token or a peer that has been in line for this long has had its part in the link's measure.
 constexpr Duration kTimeToMeasure = 250ms;
+// A writer whose late ranges have not moved for this long takes nothing of the link. TCP would have repeated
+// them.
+constexpr Duration kSilenceOfAWriter = 250ms;
 // So many peers of one token are unlikely all to be slow.
 constexpr size_t kPeersThatProveARate = 4;
 // In a congested network, a process is overloaded if it has lately wanted this much of its pace.
@@ -23,6 +26,7 @@ constexpr double kTimeInABurst = 1.5;
 // Small restores that are each a little late have a very low pace, which says nothing of what a long line
 // would get. So a line is judged by this share of the link's best, at least.
 constexpr double kLeastShareOfTheLink = 1.0 / 32;
+constexpr uint64_t kTinyRestoresInARange = 8;
 
 bool HasYetToBegin(const Line::Work& work) {
   return work.job.optional && work.job.deadline != kNever && !work.begun;
@@ -62,16 +66,33 @@ double Channel::RateFor(Instant now, const Line& line, const Line::Strand& stran
 }
 
 // All of the line counts, since a restore that passed the others would only make those late. If all are
-// refused, nothing waits, and the pace is soon forgotten.
+// refused, nothing waits, and the pace is soon forgotten. A tiny one makes none late, so only those count
+// that it will not pass.
 bool Channel::WouldWaitTooLong(Instant now, const Line::Work& work, double pace) const {
   if (!KVTARN_MUTANT("small_restores_set_the_pace"))
     pace = std::max(pace, kLeastShareOfTheLink * WithinCap(gauge_.best_ever()));
-  const uint64_t bytes = lines_[kRestores].backlog();
+  const Line& line = lines_[kRestores];
+  const bool tiny = work.backlog <= settings_.least_range_bytes / kTinyRestoresInARange;
+  const uint64_t bytes = tiny ? line.BytesAhead(work) + work.backlog : line.backlog();
   const double others_demand = waits_.Demand(now, work.weighed_bytes);
   const bool overloaded = others_demand > pace * kDemandOfOverload;
   const double share = !overloaded ? kTimeInABurst : bytes > work.backlog ? kTimeInLine : kTimeAlone;
   return TimeToCarry(bytes, pace) > (work.job.deadline - now) * share &&
          !KVTARN_MUTANT("admission_ignores_waits");
+}
+
+void Channel::Suspect(const Flow& flow, Instant granted_at) {
+  if (inbound() && flow.demand.job.kind == wire::Job::PUT && !KVTARN_MUTANT("silent_writer_is_ahead"))
+    suspects_.emplace(std::max(granted_at, flow.strand->peer->moved_at), flow.id);
+}
+
+void Channel::FindSilentWriters(Instant now) {
+  while (!suspects_.empty() && suspects_.begin()->first <= now - kSilenceOfAWriter) {
+    const auto [since, id] = suspects_.extract(suspects_.begin()).value();
+    const Flow* flow = Find(id);
+    if (flow == nullptr || flow->progress.lapsed <= flow->progress.through) continue;
+    flow->strand->peer->moved_at > since ? Suspect(*flow, since) : LineOf(*flow).NoteSilent(*flow);
+  }
 }
 
 void Channel::JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions) {

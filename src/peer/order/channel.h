@@ -2,6 +2,7 @@
 // (docs/transfers.md).
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <cmath>
@@ -105,6 +106,8 @@ class Channel {
   // These are in admission.cc.
   double RateFor(Instant now, const Line& line, const Line::Strand& strand) const;
   bool WouldWaitTooLong(Instant now, const Line::Work& work, double pace) const;
+  void Suspect(const Flow& flow, Instant granted_at);
+  void FindSilentWriters(Instant now);
   void JudgeNewcomers(Instant now, LinkSchedule::Decisions& decisions);
   Instant TurnAwayLate(Instant now, LinkSchedule::Decisions& decisions);
   void TurnAway(const Line::Work& work, LinkSchedule::Decisions& decisions);
@@ -119,6 +122,8 @@ class Channel {
   std::array<Line, 2> lines_;
   std::array<std::deque<Granted>, 2> granted_;  // Oldest first. Some are through already.
   std::vector<FlowId> newcomers_;
+  absl::btree_set<std::pair<Instant, FlowId>>
+      suspects_;                            // Late writes, by when they were last known to move.
   Seats<Line::Rank, Line::Work> admitted_;  // Optional jobs, by when they must have begun.
   uint64_t restored_bytes_ = 0;             // Granted to restores since anything else was.
   Instant paced_until_;

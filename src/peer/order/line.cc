@@ -153,11 +153,23 @@ void Line::Update(Flow& flow, const Progress& progress, int64_t charge) {
 }
 
 void Line::Recount(Work& work) {
-  const uint64_t backlog = std::max(work.left_bytes, work.all_here ? work.job.lacking_bytes : 0);
+  const bool stands_still = work.strands.size() == 1 && work.strands.begin()->second.peer->silent;
+  const uint64_t backlog =
+      std::max(stands_still ? 0 : work.left_bytes, work.all_here ? work.job.lacking_bytes : 0);
   const uint64_t more = backlog - std::exchange(work.backlog, backlog);
   work.token->backlog += more;
   work.token->tenant->backlog += more;
   backlog_ += more;
+}
+
+void Line::NoteMoved(Instant now, const Flow& flow) {
+  flow.strand->peer->moved_at = now;
+  SetSilent(*flow.strand, false);
+}
+
+void Line::SetSilent(const Strand& strand, bool silent) {
+  if (std::exchange(strand.peer->silent, silent) == silent) return;
+  for (auto& [id, work] : strand.work->token->works) Recount(work);
 }
 
 // Any change seats the strand and its peer again. First unseats them if they still have no room.

@@ -85,6 +85,8 @@ class Line {
     using Key = std::tuple<Rank, uint64_t, uint64_t>;
 
     Instant since;  // When it last joined the line.
+    Instant moved_at = Instant::min();
+    bool silent = false;  // The jobs that depend on it alone then have no backlog.
     size_t strands = 0;
     uint64_t owed = 0;
     uint64_t counted = 0;
@@ -127,6 +129,10 @@ class Line {
   // `charge` is what the change costs the flow's token and tenant of their shares.
   void Update(Flow& flow, const Progress& progress, int64_t charge = 0);
 
+  // Of the flow's peer.
+  void NoteMoved(Instant now, const Flow& flow);
+  void NoteSilent(const Flow& flow) { SetSilent(*flow.strand, true); }
+
   // The flow to be granted next, if any.
   Flow* First(const PeerLimits& limits);
   // First passes over the pool's repairs while this holds.
@@ -152,6 +158,7 @@ class Line {
   Tenant& TenantFor(const LinkSchedule::Demand& demand);
   void Seat(Tenant& tenant, int64_t charge);
   void Recount(Work& work);
+  void SetSilent(const Strand& strand, bool silent);
   void Seat(Strand& strand, int64_t charge);
   void Seat(Token& token, Peer& peer, bool has_room, int64_t charge);
 

@@ -170,6 +170,26 @@ TEST(Window, ASlowWriterDoesNotHaveOthersOfItsTokenTurnedAway) {
   EXPECT_EQ(link.Moved(put), 100 * kMB);
 }
 
+TEST(Window, APausedWritersBytesAreAheadOfNobodyUntilTheyMoveAgain) {
+  ModelledLink link(kRate);
+  LinkSchedule& node = link.NewProcess(/*cap=*/4 * kMB);
+  const auto lets_in = [&] {
+    const auto put = link.Start(node, Optional(Put(10, {}, 1), link.now + 5s), 1);
+    link.Finish(put);
+    return !link.at(put[0]).turned_away;
+  };
+  const FlowId first = link.Start(node, Put(32 * kMB), 1)[0];
+  link.Start(node, Put(32 * kMB), 1);
+  link.Run(500ms);
+  EXPECT_FALSE(lets_in());
+  link.stalled_peers = {0};
+  link.Run(500ms);
+  EXPECT_TRUE(lets_in());
+  link.stalled_peers = {};
+  node.Through(link.now, first, link.at(first).through = link.at(first).granted);
+  EXPECT_FALSE(lets_in());
+}
+
 TEST_F(Fetcher, FollowsALinkThatSlowsAndRecovers) {
   const auto job = Start(Restore(100'000 * kMB));
   link_.bytes_per_s = kRate / 10;
@@ -416,6 +436,16 @@ TEST_F(Fetcher, SmallRestoresThatWereLateGetNoLargerOneRefused) {
   const auto job = Start(Optional(Restore(8 * kMB), link_.now + 5s));
   EXPECT_LT(link_.Finish(job), 5);
   EXPECT_FALSE(link_.at(job[0]).turned_away);
+}
+
+TEST_F(Fetcher, ATinyRestorePassesALineThatIsTooLongForOthers) {
+  link_.AddForeignTraffic(100 * kMB);
+  Start(Restore(100'000 * kMB));
+  link_.Run(3s);
+  EXPECT_EQ(link_.Finish(Start(Optional(Restore(kMB), link_.now + 5s))), 0);
+  const auto tiny = Start(Optional(Restore(24), link_.now + 5s));
+  EXPECT_LT(link_.Finish(tiny), 1);
+  EXPECT_EQ(link_.Moved(tiny), 24);
 }
 
 TEST_F(Fetcher, RestoresThatWaitForAFullUplinkDoNotKeepTheirServersPutsWaiting) {
