@@ -5,7 +5,7 @@
 | Change | Result |
 |---|---|
 | A client asks for 8,192 keys of its Lookup calls at a time. The newest call goes first once the oldest has waited 100 ms. | Of calls of 4,096 keys, 27 to 30 were answered in 0.5 s one after another. Of a burst of twice as many, 34 to 43 were (five rounds, `check` build). |
-| The same, always oldest first | Under lasting overload each call begins as its time ends. It is the mutant `oldest_lookup_first`. |
+| The same, always oldest first | Under lasting overload each call begins as its time ends. It is the mutant `oldest_call_first`. |
 | Servers take restores' lookups, and those of calls that have had other answers, before new ones | At twice the full load, three servers restored 104,000 chunks a second against 122,000 at the full load, which is 86%. Only 79,000, or 65%, had their answers within 0.5 s. They also stored 27,900 Puts. One run of b25cfaf, and none without this change. |
 
 ## A client that lies

@@ -8,4 +8,4 @@
 
 **Cost.** Later calls wait for it: up to 100 ms for the room, and as long again for its answers.
 
-**Test.** `LookupLine.ALargeCallIsNotPassedByAStreamOfSmallOnes`.
+**Test.** `CallLine.ShortAndLongCallsDoNotWaitForOneAnother`.

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kLeastTimeForWish = 5s;
 
 constexpr size_t kMaxCalls = 4096;
-// In all calls together. One turn may send or repeat a request for each, and no deadline is kept meanwhile.
+// In all calls together, most of which then wait in line.
 constexpr size_t kMaxKeys = 8 * kMaxKeysPerCall;
 
 // A call for which there was no room. It reports that, and does nothing else.
@@ -57,8 +57,7 @@ void ClientActor::Lookup(CallStart start, const std::vector<HashedKey>& keys,
   if (terms.intent == wire::Lookup::KEEP && terms.keep_for == 0s && lone_wishes_.calls > 0)
     DropLoneWishes(keys);
   Add(start.id, keys.size(),
-      std::make_unique<LookupCall>(context_, lookup_line_, start.now, start.deadline, keys, terms,
-                                   std::move(done)));
+      std::make_unique<LookupCall>(context_, start.now, start.deadline, keys, terms, std::move(done)));
 }
 
 void ClientActor::ProbeNear(CallStart start, const std::vector<HashedKey>& keys,
@@ -165,17 +164,20 @@ void ClientActor::OpenCall::CountIn(Load* other) {
 }
 
 void ClientActor::Add(CallId id, size_t keys, std::unique_ptr<Call> call) {
+  call->Enlist(id);
   calls_.emplace(id, OpenCall{std::move(call), keys}).first->second.CountIn(&own_);
 }
 
 void ClientActor::TurnAway(CallId id, std::function<void()> report) {
-  calls_.emplace(id, OpenCall{std::make_unique<TurnedAway>(context_, std::move(report)), 0});
+  calls_.emplace(id, OpenCall{std::make_unique<TurnedAway>(context_, std::move(report)), 0})
+      .first->second.call->Enlist(id);
 }
 
 void ClientActor::Cancel(CallId id) {
   const auto it = calls_.find(id);
   if (it == calls_.end()) return;
   const OpenCall& open = it->second;
+  context_.woken.insert(id);
   if (open.sequel) open.sequel->report_by = Instant::min();
   if (!open.sequel || open.sequel->wish == nullptr) open.call->GiveUp(StopReason::kTimeout);
 }
@@ -213,17 +215,18 @@ void ClientActor::Disconnected(Instant now, const Address& peer) {
   context_.pending_requests.Disconnected(now, peer);
 }
 
-Instant ClientActor::PollCall(Instant now, OpenCall& open) {
+Instant ClientActor::PollCall(Instant now, CallId id, OpenCall& open) {
   Instant wake = open.call->Poll(now);
   Sequel* sequel = open.sequel.get();
   if (sequel == nullptr || (sequel->wish == nullptr && !open.call->ended())) return wake;
   if (sequel->wish == nullptr) {
     const Instant deadline = std::max(sequel->report_by, now + kLeastTimeForWish);
     const LookupTerms terms{.intent = wire::Lookup::KEEP, .keep_for = sequel->keep_for, .insists = true};
-    auto wish = std::make_unique<LookupCall>(context_, lookup_line_, now, deadline, sequel->keys, terms,
-                                             [](const ReadResult&) {});
+    auto wish =
+        std::make_unique<LookupCall>(context_, now, deadline, sequel->keys, terms, [](const ReadResult&) {});
     sequel->wish = wish.get();
     open.call = std::move(wish);
+    open.call->Enlist(id);
     if (open.abandoned) open.call->GiveUp(StopReason::kTimeout);
     wake = open.call->Poll(now);
   }
@@ -235,19 +238,32 @@ Instant ClientActor::PollCall(Instant now, OpenCall& open) {
   return sequel->report ? std::min(wake, sequel->report_by) : wake;
 }
 
-Instant ClientActor::Poll(Instant now) {
-  Instant wake = kNever;
-  context_.woken = false;
-  for (auto it = calls_.begin(); it != calls_.end();) {
-    const Instant call_wake = PollCall(now, it->second);
-    if (it->second.call->ended()) {
-      it->second.CountIn(nullptr);
-      it = calls_.erase(it);
-    } else {
-      wake = std::min(wake, call_wake);
-      ++it;
+// Each is polled once at most, in the order of their names.
+void ClientActor::PollDueCalls(Instant now) {
+  absl::btree_set<CallId>& woken = context_.woken;
+  for (auto it = alarms_.begin(); it != alarms_.end() && it->first <= now; ++it) woken.insert(it->second);
+  CallId id{};
+  for (auto next = woken.begin(); next != woken.end(); next = woken.upper_bound(id)) {
+    id = woken.extract(next).value();
+    const auto found = calls_.find(id);
+    if (found == calls_.end()) continue;
+    OpenCall& open = found->second;
+    const Instant asked_for = PollCall(now, id, open);
+    if (const Instant wake = open.call->ended() ? kNever : asked_for; wake != open.wake_at) {
+      alarms_.erase({std::exchange(open.wake_at, wake), id});
+      if (wake != kNever) alarms_.emplace(wake, id);
+    }
+    if (open.call->ended()) {
+      open.CountIn(nullptr);
+      calls_.erase(found);
+      woken.erase(id);
     }
   }
+}
+
+Instant ClientActor::Poll(Instant now) {
+  PollDueCalls(now);
+  Instant wake = alarms_.empty() ? kNever : alarms_.begin()->first;
   if (calls_.empty()) context_.nodes.Trim();
   // Publishes share the staging. So each must hear when another begins to wait, and when there is room.
   const bool waiting = context_.staging_waiters > 0;
@@ -255,11 +271,12 @@ Instant ClientActor::Poll(Instant now) {
     for (auto& [id, open] : calls_) open.call->Nudge();
   }
   wake = std::min(wake, context_.rank.Poll(now));
-  wake = std::min(wake, lookup_line_.Poll(now));
+  for (CallLine* line : {&context_.lookup_line, &context_.restore_line, &context_.publish_line})
+    wake = std::min(wake, line->Poll(now));
   wake = std::min(wake, prober_.Poll(now));
   wake = std::min(wake, context_.pending_requests.Poll(now));
-  // A request that has just been given up wakes its call, whose turn in the loop above has passed.
-  return context_.woken ? now : wake;
+  // A call that has just been let begin, or whose request has been given up, needs another turn.
+  return context_.woken.empty() ? wake : now;
 }
 
 }  // namespace kvtarn::client

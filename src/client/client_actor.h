@@ -76,7 +76,8 @@ class ClientActor final : public Actor {
     size_t keys;
     Load* load = nullptr;
     std::unique_ptr<Sequel> sequel = {};
-    bool abandoned = false;  // With its sequel.
+    bool abandoned = false;    // With its sequel.
+    Instant wake_at = kNever;  // As in `alarms_`.
   };
 
   std::function<void(ReadResult)> Remembering(const std::vector<HashedKey>& keys,
@@ -85,16 +86,17 @@ class ClientActor final : public Actor {
   static std::unique_ptr<Sequel> KeepAfter(const PublishRequest& request, Instant deadline,
                                            std::function<void(std::vector<PutResult>)>& done);
   void DropLoneWishes(const std::vector<HashedKey>& keys);
-  Instant PollCall(Instant now, OpenCall& open);
+  Instant PollCall(Instant now, CallId id, OpenCall& open);
+  void PollDueCalls(Instant now);
   void Add(CallId id, size_t keys, std::unique_ptr<Call> call);
   void TurnAway(CallId id, std::function<void()> report);
 
   Context context_;
-  LookupLine lookup_line_{context_.settings.timing.resend};
   Prober prober_{context_.nodes, context_.mover, context_.pending_requests, context_.settings.timing,
                  context_.settings.machine};
   PromptMemory prompts_;
   absl::btree_map<CallId, OpenCall> calls_;
+  absl::btree_set<std::pair<Instant, CallId>> alarms_;
   Load own_;
   Load lone_wishes_;
   bool short_of_staging_ = false;  // Some publish was, in the last turn.

@@ -27,14 +27,12 @@ StopReason OutcomeOf(const Key& key, const Answer& answer) {
   return usable ? StopReason::kNone : StopReason::kUnavailable;
 }
 
-LookupCall::LookupCall(Context& context, LookupLine& line, Instant now, Instant deadline,
-                       const std::vector<HashedKey>& keys, LookupTerms terms,
-                       std::function<void(ReadResult)> done)
+LookupCall::LookupCall(Context& context, Instant now, Instant deadline, const std::vector<HashedKey>& keys,
+                       LookupTerms terms, std::function<void(ReadResult)> done)
     : Call(context, deadline),
       keys_(keys),
       terms_(terms),
-      line_(line),
-      place_(line.Join(now, keys.size(), [this](Instant then) { Ask(then); })),
+      place_(context.lookup_line.Join(now, keys.size(), now + timing().resend, [this] { Wake(); })),
       outcomes_(keys.size()),
       open_(keys.size()),
       done_(std::move(done)) {}
@@ -117,10 +115,11 @@ void LookupCall::Drop(const absl::flat_hash_set<Key>& keys) {
   }
 }
 
-Instant LookupCall::Advance(Instant /*now*/) {
+Instant LookupCall::Advance(Instant now) {
+  if (CallLine::MayBegin(place_) && !std::exchange(asked_, true)) Ask(now);
   if (open_ > 0) return kNever;
   End();
-  line_.Leave(place_);
+  context_.lookup_line.Leave(place_);
   ++context_.counters.lookups;
   ReadResult result = Summarise(outcomes_);
   result.in_memory = result.count - std::distance(on_ssd_.begin(), on_ssd_.lower_bound(result.count));

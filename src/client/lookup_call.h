@@ -5,7 +5,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "client/call.h"
-#include "client/lookup_line.h"
 
 namespace kvtarn::client {
 
@@ -26,8 +25,8 @@ struct LookupTerms {
 
 class LookupCall final : public Call {
  public:
-  LookupCall(Context& context, LookupLine& line, Instant now, Instant deadline,
-             const std::vector<HashedKey>& keys, LookupTerms terms, std::function<void(ReadResult)> done);
+  LookupCall(Context& context, Instant now, Instant deadline, const std::vector<HashedKey>& keys,
+             LookupTerms terms, std::function<void(ReadResult)> done);
 
   // It asks no more about these keys.
   void Drop(const absl::flat_hash_set<Key>& keys);
@@ -44,8 +43,8 @@ class LookupCall final : public Call {
 
   const std::vector<HashedKey> keys_;
   const LookupTerms terms_;
-  LookupLine& line_;
-  LookupLine::Place place_;
+  CallLine::Place place_;
+  bool asked_ = false;
   std::vector<Tag> tags_ = std::vector<Tag>(keys_.size());
   std::vector<bool> settled_ = std::vector<bool>(keys_.size());
   std::vector<StopReason> outcomes_;

@@ -64,6 +64,7 @@ class RestoreCall final : public Call {
   void Expire(StopReason why) override;
   Instant Advance(Instant now) override;
 
+  Instant WaitInLine(Instant now);
   void Review(Instant now, size_t chunk);
   void ReviewOne(Instant now, size_t chunk);
   ChunkRead& ReadOf(size_t chunk) { return chunk_reads_[lookups_[chunk].read]; }
@@ -89,6 +90,7 @@ class RestoreCall final : public Call {
 
   const Job job_;
   Stopwatch stopwatch_{job_.began_at};
+  const CallLine::Place place_;
   const bool in_step_;  // As in NearSlots::Terms.
   const Instant started_at_;
   const Instant wait_until_;
