@@ -384,15 +384,17 @@ PutResult Client::Put(std::string_view key, std::span<const std::byte> data, con
 }
 
 std::optional<std::vector<std::byte>> Client::Get(std::string_view key, const CallOptions& options) {
-  std::vector<std::byte> bytes;
+  // This runs on the client's thread, where a vector would touch every page while all other calls wait.
+  std::unique_ptr<std::byte[]> memory;
+  std::span<std::byte> bytes;
   const auto allocate = [&](size_t size) {
-    bytes.resize(size);
-    return std::span(bytes);
+    memory = std::make_unique_for_overwrite<std::byte[]>(size);
+    return bytes = {memory.get(), size};
   };
   const auto result = impl_->Await<ReadResult>([&](auto done) { GetAsync(key, allocate, done, options); });
   if (result.stopped_by == StopReason::kSize) throw std::bad_alloc();
   if (result.count == 0) return std::nullopt;
-  return bytes;
+  return std::vector(bytes.begin(), bytes.end());
 }
 
 bool Client::Remove(std::string_view key, const CallOptions& options) {
