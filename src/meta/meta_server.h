@@ -1,6 +1,7 @@
 // A metadata server: replication and the index, as one actor.
 #pragma once
 
+#include "meta/congestion.h"
 #include "meta/control/restitution.h"
 #include "meta/leaves.h"
 #include "meta/replicator.h"
@@ -72,6 +73,7 @@ class MetaServer : public Actor {
   absl::btree_map<Address, std::pair<NamespaceId, std::string>> early_clients_;
   absl::btree_map<Address, wire::MapRequest> early_map_requests_;  // A command asks only once.
   Replicator replicator_;
+  Congestion congestion_;
   Leaves leaves_;
   Rivals rivals_;
   bool held_back_ = false;

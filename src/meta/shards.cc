@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "base/probe.h"
 #include "meta/index/apply_queue.h"
 #include "meta/lanes.h"
 #include "meta/leader/nodes/examiners.h"
@@ -126,6 +127,8 @@ void Shards::Overwhelmed() { server_->overwhelmed_until = server_->now + server_
 
 void Shards::HasUnread(Duration period) { server_->unread = period; }
 
+void Shards::SetCongested(bool congested) { server_->congested = congested; }
+
 absl::btree_set<Address> Shards::TakeMisdirected() {
   absl::btree_set<Address> clients;
   for (Lane& lane : *lanes_) {
@@ -163,7 +166,10 @@ Instant Shards::Poll(Instant now) {
 }
 
 void Shards::Tick(Instant now) {
-  for (const NodeId node : server_->fleet.Tick(now, server_->unread)) {
+  // Heartbeats may be held up on their way here, just as they are in the inbox.
+  const bool excused = server_->congested && !KVTARN_MUTANT("congestion_makes_nodes_absent");
+  const Duration on_the_way = excused ? server_->timing.node_absent : 0s;
+  for (const NodeId node : server_->fleet.Tick(now, server_->unread + on_the_way)) {
     server_->placement.Forget(node);
     for (Lane& lane : *lanes_) lane.NoteLoss(node);
   }

@@ -70,6 +70,7 @@ class Shards : public Replicated {
   void Overwhelmed();
   // As in wire/actor.h.
   void HasUnread(Duration period);
+  void SetCongested(bool congested);
   // Call it at the end of every turn, before replication sends what was appended. Returns when to call again.
   Instant Poll(Instant now);
 

@@ -70,8 +70,9 @@ struct ServerState {
   uint32_t shards_led = 0;
   Instant overwhelmed_until{};
   Duration unread{};
-  Instant now{};  // Of the event being handled.
-  Today today{};  // Read in each turn.
+  bool congested = false;  // As in wire::Pong.
+  Instant now{};           // Of the event being handled.
+  Today today{};           // Read in each turn.
 
   Epoch unwitnessed_before{};  // As in PoolRecord.
 
