@@ -10,7 +10,6 @@ Address Routes::Receive(const Address& from, const wire::Message& message) {
   auto [address, relay] = SplitVia(from);
   if (const auto found = servers_.find(address); found != servers_.end()) {
     Server& server = found->second;
-    if (relay.empty() && server.relay.empty() && Late(server.pinged_since)) late_answer_at_ = awake_;
     if (relay != server.relay && message.has_pong() && (relay.empty() || Silent(server))) {
       server.relay = relay;
       if (relay.empty()) {
@@ -28,6 +27,7 @@ Address Routes::Receive(const Address& from, const wire::Message& message) {
     if (relay == server.relay) server.unanswered_since = server.pinged_since = std::nullopt;
   }
   if (message.has_pong()) crowded_ = message.pong().crowded();
+  if (message.pong().congested() && !KVTARN_MUTANT("congestion_sets_off_detours")) congested_at_ = awake_;
   for (const Address& heard : message.pong().hears()) {
     const auto found = servers_.find(heard);
     if (relay.empty() && found != servers_.end() && WantsDetour(found->second))

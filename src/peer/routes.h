@@ -13,9 +13,10 @@
 //      meant for it goes that way.
 //   4. The direct way is still pinged, and is taken again as soon as a pong comes back on it.
 //
-// A network that drops packets silences ways too. Each try costs two servers a connection, so thousands of
-// callers could then keep them swamped. If a server says that it has so many, step 2 waits two periods more
-// for a while after a ping was answered late, and detours that fail are tried ever less often.
+// A network that drops packets silences ways too. Each ping costs a server two more packets, and each detour
+// two servers a connection, so the callers would keep them swamped. While a server says that it is congested,
+// steps 1 and 2 therefore wait far longer. Then, or if it has a crowd of callers, detours that fail are tried
+// ever less often.
 //
 // The rest of the logic knows nothing of this. It addresses servers, and is told which server spoke.
 #pragma once
@@ -51,6 +52,8 @@ class Routes {
   bool cut_off() const { return Silence(unanswered_since_) > 2 * timing_.Failover(); }
   // A server has so many callers that each should spare it packets.
   bool crowded() const { return crowded_; }
+  // Some server has lately said so.
+  bool congested() const { return congested_at_ && Silence(congested_at_) < 20 * period(); }
   void ForgetSilence() { unanswered_since_.reset(); }
 
  private:
@@ -71,14 +74,14 @@ class Routes {
   // Returns the servers that it pings on the direct way.
   std::vector<Address> Review(const std::vector<Address>& known);
   Duration Silence(Since since) const { return since ? awake_ - *since : Duration::zero(); }
-  bool Late(Since since) const { return Silence(since) > period() / 2; }
-  bool Silent(Since since) const { return Silence(since) > period() * 3 / 2; }
+  bool Late(Since since) const { return Silence(since) > period() * (congested() ? 5 : 1) / 2; }
+  bool Silent(Since since) const { return Silence(since) > period() * (congested() ? 15 : 3) / 2; }
   bool Silent(const Server& server) const {
-    const bool lossy = crowded_ && late_answer_at_ && Silence(late_answer_at_) < 20 * period();
-    return Silent(server.unanswered_since) && Silence(server.pinged_since) > period() * (lossy ? 5 : 1) / 2;
+    return Silent(server.unanswered_since) && Late(server.pinged_since);
   }
   bool WantsDetour(const Server& server) const {
-    return Silent(server) && (!crowded_ || !server.tried_at || Silence(server.tried_at) >= server.rest);
+    const bool rests = crowded_ || congested();
+    return Silent(server) && (!rests || !server.tried_at || Silence(server.tried_at) >= server.rest);
   }
   void NoteTry(Server& server) const;
   Duration period() const { return timing_.node_heartbeat; }
@@ -87,7 +90,7 @@ class Routes {
   Random& random_;
   absl::btree_map<Address, Server> servers_;
   Since unanswered_since_;  // By any server.
-  Since late_answer_at_;
+  Since congested_at_;
   bool crowded_ = false;  // As in the latest pong.
   // A clock that leaves out long gaps between turns, so that a process which was paused blames nobody.
   Duration awake_{};

@@ -39,5 +39,33 @@ TEST_F(Overload, NoNodeIsAbsentThoughItsProbesAreShed) {
   EXPECT_EQ(Get(saved), StopReason::kNone);
 }
 
+TEST_F(Overload, LossOfPacketsSetsOffNoDetourAndMakesNoNodeAbsent) {
+  Boot({.nodes = 40});
+  const Item saved = Saved();
+  MetaHost& server = leader();
+  NodeHost& unlucky = world().nodes.front();
+  bool silenced = false;
+  uint64_t packets = 0, detoured = 0;
+  world().network.filter = [&](const Packet& packet) {
+    if (&packet.to != &server || packet.message->node().empty()) return true;
+    detoured += packet.relay != nullptr && &packet.from != &unlucky;
+    return ++packets % 3 != 0 && !(silenced && &packet.from == &unlucky);
+  };
+  const auto absent = [&] {
+    return std::ranges::count(server.Status().nodes(), false, &wire::NodeStatus::up);
+  };
+  RunFor(5s);
+  ASSERT_TRUE(RunUntil([&] { return absent() == 0; }));
+  detoured = 0;
+  silenced = true;
+  RunFor(kTiming.node_absent + kTiming.node_heartbeat);
+  EXPECT_EQ(absent(), 0);
+  EXPECT_EQ(detoured, 0);
+  EXPECT_EQ(Get(saved), StopReason::kNone);
+  RunFor(kTiming.node_absent);
+  EXPECT_EQ(absent(), 1);
+  StopHolding();
+}
+
 }  // namespace
 }  // namespace kvtarn::sim

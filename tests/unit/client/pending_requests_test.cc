@@ -128,6 +128,14 @@ TEST_F(SlowAnswers, CostNoMoreRequestsUntilAnHeirCouldHaveTakenOver) {
   EXPECT_GT(AskAndWait(450ms), 2);
 }
 
+TEST_F(SlowAnswers, OfACongestedServerAreAwaitedLongerStill) {
+  wire::Message message;
+  message.mutable_pong()->set_congested(true);
+  pending_requests_.Receive(now_, "old", message);
+  EXPECT_EQ(AskAndWait(580ms), 1);
+  EXPECT_GT(AskAndWait(750ms), 2);
+}
+
 TEST_F(SlowAnswers, AreForgottenOnceAnswersAreQuickAgain) {
   AskAndWait(280ms);
   for (int i = 0; i < 120; ++i) AskAndWait(50ms);

@@ -20,7 +20,9 @@ class RoutesTest : public testing::Test {
       for (const Address& server : servers_) outbox_.To(server).mutable_heartbeat();
       routes_.Poll(now_, servers_, outbox_);
       for (const auto& [peer, batch] : outbox_.Take()) {
-        if (peer == "b" && batch->ping()) Pong("b");
+        if (peer != "b" || !batch->ping()) continue;
+        ++pings_;
+        Pong("b");
       }
       routes_.Poll(now_, servers_, outbox_);
       for (const auto& [peer, batch] : outbox_.Take()) {
@@ -34,12 +36,15 @@ class RoutesTest : public testing::Test {
     wire::Message message;
     message.mutable_pong()->add_hears(from == "b" ? "a" : "b");
     message.mutable_pong()->set_crowded(crowded_);
+    message.mutable_pong()->set_congested(congested_);
     routes_.Receive(from, message);
   }
 
   const std::vector<Address> servers_{"a", "b"};
   Instant now_ = Instant{} + 1h;
   bool crowded_ = true;
+  bool congested_ = false;
+  int pings_ = 0;  // Of "b".
   Random random_{1};
   Routes routes_{kTiming, random_};
   Outbox outbox_;
@@ -61,15 +66,24 @@ TEST_F(RoutesTest, OneThatWorksEndsThat) {
   EXPECT_EQ(Pass(1s).at(0), 500ms);
 }
 
-TEST_F(RoutesTest, AfterALateAnswerTheFirstTryWaitsLonger) {
-  Pass(500ms);
-  Pong("b");
-  Pass(250ms);
+TEST_F(RoutesTest, WhileAServerIsCongestedPingsAreFewAndTheFirstTryWaitsLonger) {
+  crowded_ = false;
+  Pass(2s);
+  const int usual_pings = std::exchange(pings_, 0);
+  congested_ = true;
   Pong("a");
-  EXPECT_EQ(Pass(2s).at(0), 1s);
+  EXPECT_TRUE(Pass(2s).empty());
+  EXPECT_LE(pings_, usual_pings / 3);
+  const std::vector<Duration> tries = Pass(1min);
+  EXPECT_EQ(tries.at(0), 0s);
+  EXPECT_LE(tries.size(), 25);
+  congested_ = false;
+  Pass(6s);
+  Pong("a");
+  EXPECT_EQ(Pass(2s).at(0), 500ms);
 }
 
-TEST_F(RoutesTest, NeitherHoldsUpACallerOfServersThatHaveFew) {
+TEST_F(RoutesTest, ACallerOfServersThatHaveFewDoesNotRest) {
   crowded_ = false;
   EXPECT_EQ(Pass(1min).size(), 238);
   Pong("a");
