@@ -1,4 +1,4 @@
-"""The C++ client's blocking Get fills its vector with zeros on the client's one thread, while other calls wait.
+"""The C++ client's Get fills its vector with zeros on the client's one thread, while other calls wait.
 
 Passes if that thread touches under a tenth of the pages of a Get of 64 MiB.
 """

@@ -84,6 +84,19 @@ TEST_F(LeaderTest, StoredWaitsForEveryNode) {
   EXPECT_EQ(Publish(publish)->outcome(), PublishAnswer::STORED);
 }
 
+TEST_F(LeaderTest, AWriterThatStillAsksGetsTimeForALateNode) {
+  AddNodes({"a", "b"});
+  const wire::Publish publish = Write(Claim(1, 1));
+  nodes_["b"].silent = true;
+  for (int i = 0; i < 2; ++i) {
+    EXPECT_FALSE(Publish(publish));
+    Pass(timing_.claim_term * 11 / 20);
+  }
+  nodes_["b"].silent = false;
+  Pass(timing_.claim_term);
+  EXPECT_EQ(heard_["publisher"].publish_answers().at(0).outcome(), PublishAnswer::STORED);
+}
+
 TEST_F(LeaderTest, NineHundredWritersHaveOneWinnerHoweverLongItsCopyTakes) {
   AddNodes({"a", "b"});
   const ClaimAnswer ticket = Claim(1, 1);

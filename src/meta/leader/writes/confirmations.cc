@@ -14,13 +14,18 @@ void Confirmations::Await(const Object& object, const Replicas& replicas, std::o
     } else if (writer && awaited.writer) {
       KVTARN_REACHED("publish_repeated_while_confirming");
       awaited.writer = std::move(writer);
+      // On a slow way, a round and a node's round trip together outlast a term.
+      const auto answers = [&](const Unconfirmed& each) { return sessions_.IsReachable(each.slot); };
+      if (std::ranges::all_of(awaited.replicas, answers) && !KVTARN_MUTANT("late_confirmation_is_given_up"))
+        awaited.give_up_at = awaited.began_at + 2 * leadership_.timing().claim_term;
       return;
     }
   }
   const auto [found, added] = awaited_.try_emplace(key);
   Awaited& awaited = found->second;
   awaited.object = object;
-  awaited.give_up_at = leadership_.now() + leadership_.timing().claim_term;
+  awaited.began_at = leadership_.now();
+  awaited.give_up_at = awaited.began_at + leadership_.timing().claim_term;
   if (writer) awaited.writer = std::move(writer);
   for (const Replica& replica : replicas) {
     if (std::ranges::find(awaited.replicas, replica.id, &Unconfirmed::replica) != awaited.replicas.end())

@@ -50,6 +50,7 @@ class Confirmations {
     std::optional<Caller> writer;
     int tells = 0;
     Instant repeat_at;
+    Instant began_at;
     Instant give_up_at;
   };
 
