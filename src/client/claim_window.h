@@ -1,8 +1,12 @@
 // How far ahead of its link a publish claims keys (docs/runs.md#writers-share-a-prompt).
 //
 // Keys that one writer has claimed can be written by no other. So each claims only what it will soon send,
-// and the writers of one prompt share it out. While the link's rate is not known, there is no bound.
+// and the writers of one prompt share it out. The rest it announces, for readers. While the link's rate is
+// not known, there is no bound.
 #pragma once
+
+#include <algorithm>
+#include <utility>
 
 #include "base/probe.h"
 #include "base/time.h"
@@ -17,6 +21,9 @@ class ClaimWindow {
   void FitToLink(uint64_t bytes_per_s) {
     bytes_ = bytes_per_s == 0 ? UINT64_MAX : bytes_per_s / (1s / kAhead);
   }
+
+  // Until the next FitToLink. Returns whether that is less.
+  bool ShrinkTo(uint64_t bytes) { return std::exchange(bytes_, std::min(bytes_, bytes)) > bytes; }
 
   // A Put that counted as `before` bytes now counts as `after`. Zero is for one that does not count.
   void Recount(uint64_t before, uint64_t after) {

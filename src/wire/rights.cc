@@ -51,9 +51,10 @@ wire::Pass ProofOfPass(const std::string& pool_token, const wire::Key& run, uint
   return pass;
 }
 
-// What is kept takes space from others, as a Put does.
+// What is kept takes space from others, as a Put does. An announcement makes others wait for one.
 Level LevelFor(const wire::Lookup& lookup) {
-  return lookup.intent() == wire::Lookup::KEEP ? Level::kWrite : Level::kRead;
+  const bool writes = lookup.intent() == wire::Lookup::KEEP || lookup.intent() == wire::Lookup::ANNOUNCE;
+  return writes ? Level::kWrite : Level::kRead;
 }
 
 // Whether `allowed` accepts the number of every field in the message. Reflection would visit the absent ones

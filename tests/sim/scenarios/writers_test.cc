@@ -99,6 +99,48 @@ TEST_F(Writers, OnePassesOverARivalThatHasDiedAndThenTakesItsKeys) {
   EXPECT_THAT(Await(second), Each(kStored));
 }
 
+TEST_F(Writers, AReaderWaitsForKeysThatAreNotYetClaimedButNotForADeadWriters) {
+  const Items tail(prompt_.end() - 8, prompt_.end());
+  std::optional<ReadResult> result;
+  const auto look_up = [&] {
+    result.reset();
+    client(2).Lookup(tail, 5s, [&](ReadResult given) { result = std::move(given); });
+    EXPECT_TRUE(RunUntil([&] { return result.has_value(); }));
+    return result.value().being_written;
+  };
+  BeginPublish(1, prompt_);
+  for (int i = 0; i < 10; ++i) {
+    RunFor(150ms);
+    EXPECT_THAT(look_up(), Each(true));
+  }
+  client(1).Kill();
+  RunFor(kTiming.claim_term + kTiming.resend);
+  EXPECT_THAT(look_up(), Each(false));
+
+  BeginPublish(0, prompt_);
+  RunFor(100ms);
+  result.reset();
+  client(2).wait = 10s;
+  client(2).Restore(tail, 20s, [&](ReadResult given) { result = std::move(given); });
+  ASSERT_TRUE(RunUntil([&] { return result.has_value(); }));
+  EXPECT_EQ(result.value().count, tail.size());
+}
+
+TEST_F(Writers, OneOnAFarSlowerLinkLeavesToItsRivalWhatItCannotStoreInTime) {
+  client(1).endpoint_settings.link.cap_bytes_per_s = kLinkBytesPerSecond / 12;
+  Restart({&client(1)});
+  RunFor(1s);
+  const Items prompt(prompt_.begin(), prompt_.begin() + 40);
+  const Results& sound = BeginPublish(0, prompt, 5s);
+  RunFor(100ms);
+  const Results& slow = BeginPublish(1, prompt, 5s);
+  EXPECT_THAT(Await(sound), Each(testing::AnyOf(kStored, kExists)));
+  Await(slow);
+  EXPECT_EQ(Cached(), prompt.size());
+  client(1).endpoint_settings = {};
+  Restart({&client(1)});
+}
+
 TEST_F(Writers, ALoneOneFillsItsLinkWithShortRunsAndFewFramesOfClaims) {
   const Results& results = BeginPublish(0, prompt_);
   RunFor(4200ms);

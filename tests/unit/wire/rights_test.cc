@@ -48,6 +48,8 @@ TEST(Rights, AReaderMayProbeButNotKeep) {
   ToWire(HashKey("chat", "key").key, lookup.mutable_key());
   lookup.set_intent(wire::Lookup::PROBE);
   EXPECT_TRUE(ReaderUnder("new").Screen(batch, batch.SerializeAsString()));
+  lookup.set_intent(wire::Lookup::ANNOUNCE);
+  EXPECT_FALSE(ReaderUnder("new").Screen(batch, batch.SerializeAsString()));
   lookup.set_intent(wire::Lookup::KEEP);
   EXPECT_FALSE(ReaderUnder("new").Screen(batch, batch.SerializeAsString()));
 }
