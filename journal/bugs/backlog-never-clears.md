@@ -15,5 +15,6 @@ A restore counts for less as it ages, just as it renews less often, so a slow li
 
 **Cost.** A restore can wait behind others of up to eight times its length that wait for a slow link or a silent server: 250 ms behind 4,096 keys, and 1 s behind 16,384.
 One that has not begun in four fifths of its time says "overloaded".
+Unloaded restores and publishes of 4 KiB to 16 MiB took as long as before, within the 15% by which three alternate runs on busy cores differed.
 
 **Tests.** `Backlog.*` in the simulator, and `CallLine.*`.

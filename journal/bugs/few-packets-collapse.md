@@ -11,6 +11,7 @@
 | Also no detours, and a sixth of the pings | 3,420 | 98% | 93% | 11 |
 | **Congested servers say so** | 3,310 | 99.97% | 93% | 15 |
 | **Also they wait 3 s for a heartbeat** | 3,300 | 100% | 95% | 1 |
+| Also [more time to confirm a publish](late_server_fails_puts.md) | 3,240 | 100% | 99.6% | 0 |
 
 **Cause.** Most packets were the nodes'. Each lost one looked like a cut. So nodes pinged, and took detours, whose packets reach the servers twice. The guard against that was only for large pools, and each caller had to tell loss from its own few pings.
 
