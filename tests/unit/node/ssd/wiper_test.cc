@@ -2,9 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <numeric>
-#include <random>
-
 namespace kvtarn::node {
 namespace {
 
@@ -47,12 +44,10 @@ class WiperTest : public testing::Test {
 
   // In no order, over ten seconds.
   void FreeMany(uint64_t count, uint64_t bytes, uint64_t stride) {
-    std::vector<uint64_t> order(count);
-    std::iota(order.begin(), order.end(), 0);
-    std::ranges::shuffle(order, std::mt19937(1));
+    constexpr uint64_t kPrime = 1'000'003;
     for (uint64_t i = 0; i < count; ++i) {
       RunUntil(kStart + Duration(10s) * static_cast<int64_t>(i) / static_cast<int64_t>(count));
-      Free({order[i] * stride, bytes});
+      Free({i * kPrime % count * stride, bytes});
     }
   }
 
