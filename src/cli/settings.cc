@@ -7,6 +7,7 @@
 #include <toml++/toml.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <numeric>
 
 #include "base/log.h"
@@ -53,6 +54,12 @@ std::string AsText(const toml::node& value) {
   return absl::StrJoin(items, ",");
 }
 
+// Of anything else, such as a date, AsText would say nothing.
+bool HasText(const toml::node& value) {
+  if (const auto* array = value.as_array()) return std::all_of(array->begin(), array->end(), HasText);
+  return value.is_string() || value.is_number() || value.is_boolean();
+}
+
 absl::Status ReadKey(const std::string& key, const toml::node& value, const std::string& place,
                      OtherKeys other_keys, std::list<Option>& options) {
   const std::string flag = "--" + absl::StrReplaceAll(key, {{"_", "-"}});
@@ -61,6 +68,8 @@ absl::Status ReadKey(const std::string& key, const toml::node& value, const std:
     if (option.name == "--config") continue;
     keys.insert(option.name.substr(2));
     if (option.name != flag || value.is_table()) continue;
+    if (!HasText(value))
+      return absl::InvalidArgumentError(absl::StrCat(place, ": ", key, ": put this value in quotes"));
     return option.given ? absl::OkStatus() : SetOption(option, AsText(value), place + ": " + key);
   }
   if (other_keys == OtherKeys::kPassOver) return absl::OkStatus();
@@ -103,8 +112,13 @@ absl::Status ReadSettings(const std::string& config_file, OtherKeys other_keys, 
   if (config_file.empty()) return absl::OkStatus();
   const absl::StatusOr<toml::table> table = ParseFile(config_file);
   KVTARN_TRY(table.status());
+  std::set<std::string> seen;
   for (const auto& [key, value] : *table) {
     const std::string place = absl::StrCat(config_file, ":", key.source().begin.line);
+    if (!seen.insert(absl::StrReplaceAll(std::string(key.str()), {{"_", "-"}})).second) {
+      return absl::InvalidArgumentError(
+          absl::StrCat(place, ": ", std::string(key.str()), " is given twice, in two spellings"));
+    }
     KVTARN_TRY(ReadKey(std::string(key.str()), value, place, other_keys, options));
   }
   return absl::OkStatus();

@@ -75,6 +75,8 @@ def test_a_bad_argument_is_named(arguments, named, tmp_path):
         ({}, "\nthreads = 1e9", "node.toml:2: threads"),
         ({}, 'rakc = "r1"', "'rakc'; did you mean 'rack'"),
         ({}, "[storage]\nthreads = 2", "'storage'"),
+        ({}, "tls-dir = 2027-01-01", "tls-dir: put this value in quotes"),
+        ({}, 'keep-memory = "1h"\nkeep_memory = "2h"', "given twice"),
         ({}, "threads = ", "node.toml:1"),
     ],
 )
