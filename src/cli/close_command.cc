@@ -1,4 +1,5 @@
 // close: telling the restart gate that the pool is being taken down on purpose.
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 
@@ -41,6 +42,11 @@ absl::Status Close(CloseFlags& flags) {
   }
   if (untold.size() == survey->meta.size())
     return absl::UnavailableError("no metadata server answers; see `kvtarn status`");
+  if (flags.cancel && !untold.empty()) {
+    return absl::UnavailableError(
+        absl::StrCat("the others are open, but ", absl::StrJoin(untold, " and "),
+                     " did not answer, and may still let every server stop. Restart it, or repeat this"));
+  }
   absl::PrintF("%s\n", flags.cancel ? "The pool is open: a server may stop only if the pool can spare it."
                                     : "The pool is closed: any server may stop at once.");
   if (!untold.empty()) absl::PrintF("If %s answers again, repeat this.\n", absl::StrJoin(untold, " or "));

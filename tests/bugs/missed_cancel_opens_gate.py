@@ -19,7 +19,7 @@ save(pool.client(), "k", 10, KIB)
 pool.run("close")
 if "control" not in sys.argv:
     pool.pause(late)
-pool.run("close", "--cancel")
+pool.run("close", "--cancel", code=0 if "control" in sys.argv else 3)
 pool.resume(late)
 time.sleep(3)
 pool.wait_healthy()

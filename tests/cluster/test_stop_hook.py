@@ -99,6 +99,16 @@ def test_without_etcd_a_hook_outlasts_a_silence_but_not_a_close(
             assert hook.wait(timeout=90) == 0
 
 
+def test_a_cancel_that_a_server_misses_is_not_confirmed(make_pool: Callable[..., Pool]) -> None:
+    pool = make_pool(meta=3, nodes=2)
+    pool.run("close")
+    with pool.paused("meta-a"):
+        assert "meta-a" in pool.run("close", "--cancel", code=3).stderr
+    wait_until(lambda: pool.run("close", "--cancel", code=None).returncode == 0, "a cancel that all hear")
+    pool.kill("meta-b", "meta-c")
+    pool.run("status", "--may-restart=store-a,store-b", code=3)
+
+
 def test_a_closed_pool_serves_and_says_so_until_it_is_opened(make_pool: Callable[..., Pool]) -> None:
     def may_all_stop() -> bool:
         return not pool.run("status", "--may-restart=store-a,store-b,meta-a,meta-b", code=None).returncode
