@@ -1,9 +1,9 @@
-# After a large scale-down, a death was repaired minutes late
+# After over half of the nodes had been drained and stopped, a death was repaired ten times as late
 
-**Still open. Found by** a tester of the core, by reading, and shown by a review of the records.
+**Found by** a reading of old leads, and then on real processes. Five of eight nodes left, and a sixth died. Nothing was repaired for 135 s, so another death lost 7 of 20 objects.
 
-**How it showed.** Five of eight nodes were drained and stopped, and a sixth was killed. When another was killed 25 s later, 7 of 20 objects were lost. With the drained nodes left running, none was.
+**Cause.** A server that hears under half of the nodes doubts itself, and slows its clocks. It counted the nodes that had left empty among those that it expected.
 
-**Cause.** A leader that hears under half of the nodes doubts its own hearing, and lets the grace period run ten times as slowly. `Fleet` counts drained and stopped nodes among those that it should hear.
+**Fix.** It does not.
 
-No fix has been tried. **Test.** `tests/bugs/scale_down_delays_repair.py` is expected to fail.
+**Test.** `RecoveryTest.NodesThatWereDrainedAndStoppedDelayNoRepair`, and `scale_down_delays_repair`.
