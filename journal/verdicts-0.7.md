@@ -168,7 +168,7 @@ The engines' leads have [their own page](engines-leads.md).
 
 | Lead | Verdict |
 |---|---|
-| Drained and stopped nodes delay repair | **Real, and a loss:** [7 of 20 objects](bugs/scale-down-delays-repair.md). |
+| Drained and stopped nodes delay repair | **A loss, now fixed:** [7 of 20 objects](bugs/scale-down-delays-repair.md). |
 | A missed `close --cancel` opens the gate | **Real:** [a false yes](bugs/missed-cancel-opens-gate.md). |
 | A date in a configuration file is empty, and a setting may have two spellings | Real, and run. `rack` and `tls-dir` are then ignored. A token is refused. |
 | A drain frees its replica on a duplicate that nobody has read back | True, by reading. If that duplicate has rotted, the object lacks one piece until a scrub finds it, as with any rot. R13 now says so. |
