@@ -199,7 +199,9 @@ If you read only three, read the first of each of the first three tables.
 - [The calendar goes by a vote, and holds what it doubts](calendar-by-vote.md)
 - [Checking a full pool on many machines](checking-a-full-fleet.md)
 - [What the fixes after 0.6.0 cost the main job](cost-of-the-fixes.md)
+- [What the engines' tester found misleading, or had no time for](engines-leads.md)
 - [One policy for a failed fetch](failed-fetches.md)
+- [A leader's death at the brief's size](failover-at-full-size.md)
 - [Half load at full size](half-load-at-full-size.md)
 - [One rule says which pool a caller means](one-rule-for-the-pool.md)
 - [Readers feed readers](readers-feed-readers.md)
@@ -210,4 +212,5 @@ If you read only three, read the first of each of the first three tables.
 - [The small run](the-small-run.md)
 - [A rebuild that too few nodes have witnessed](unwitnessed-rebuilds.md)
 - [A verdict on each bug that the records of 0.6.0 admitted](verdicts-0.7.md)
+- [Idle near copies, without a probe for each](watching-near-copies.md)
 - [Writers share a prompt, and a missed publish goes among the restores](writers-share-a-prompt.md)

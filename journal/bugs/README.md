@@ -488,78 +488,135 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 
 - [A Put's wait was added to its greatest age](age-counts-from-claim.md)
 - [A writer that avoided the empty nodes evicted from the full ones](avoiding-writer-evicts-beside-room.md)
+- [A client that fell behind never caught up](backlog-never-clears.md)
 - [A bad drive dropped a copy whose twin was stuck](bad-drive-drops-needed-piece.md)
+- [A large Clear was freed at 30 s for each million objects](big-clear-erases-late.md)
 - [The chart drained on after a taint was taken back, and never drained after one in a closed pool](chart-missed-changes-of-taint.md)
+- [The chart could not set `memory-dir`](chart-set-variables-twice.md)
+- [The chart brought back a metadata server that had been retired](chart-undid-retire.md)
 - [A client remembered only 32 nodes that it could not reach](client-forgets-unreachable-nodes.md)
 - [A reader's copy can evict the head of the prompt that it is reading](copy-evicts-own-prompt.md)
 - [Wrong state from vLLM's build for CPUs could reach the pool](cpu-state-only-warned-of.md)
+- [Without AMX, vLLM's state on a CPU was not packed, and nothing said so](cpu-state-stays-raw.md)
 - [A crowd's relays evicted saved objects](crowds-evict.md)
+- [A date in a settings file became an empty value](dates-in-settings-were-dropped.md)
+- [A client stood still while it freed its dead node's near copies](dead-node-freezes-client.md)
 - [`kvtarn depart --within 9m` gave up after a second](depart-gave-up-at-once.md)
 - [A drain waited for a stuck node to take its replicas](drain-counts-stuck-node.md)
+- [A drain said that it had too few nodes, when one was only late](drain-gave-up-on-late-nodes.md)
+- [A drain exited with 0 where stopping its node lost objects](drain-said-0-too-soon.md)
+- [Large drives and small replicas were wiped minutes late](drives-wiped-late.md)
+- [The image of an empty node was never deleted](empty-image-stayed.md)
 - [Failed loads could deadlock vLLM for a model with local attention](failed-loads-deadlock.md)
+- [A network that passed too few packets was offered ever more](few-packets-collapse.md)
+- [A server that downloaded its model as it started shared nothing](first-download-shares-nothing.md)
 - [The first machine to start set the calendar alone](first-machine-sets-calendar.md)
 - [A healthy vLLM server died at its first request if its token's file was empty just then](first-request-needs-token-file.md)
+- [A forked worker kept regions, slots and a keeper's place](forked-child-keeps-near-copies.md)
+- [`recover --from-ssd` forgets retired servers' addresses (open)](from_ssd_forgets_addresses.md)
 - [A node's old drive evicted beside its new ones](full-drive-evicts-beside-new-one.md)
 - [Full nodes evicted beside new ones that were over half of the pool](full-nodes-evict-beside-small-ones.md)
 - [In a full pool without SSDs, half of a crowd's restores timed out](full-pool-fails-crowd.md)
+- [In a full pool with SSDs, a third of a long prompt's readers timed out](full-ssd-pool-fails-readers.md)
 - [A drain made the gate's yes false while it was reserved](gate-ignored-drain.md)
+- [Large Gets in C++ made all other calls late](get_stalls_other_calls.md)
 - [Objects that were read every second were evicted while a holder was unheard](given-up-rack-loses-hot-objects.md)
 - [A glimpse of a link's rate made a sound network look congested](glimpse-taken-for-links-rate.md)
 - [Kept memory expired while its node greeted the metadata servers](greeting-outlasts-kept-memory.md)
 - [Puts replaced objects whose holder another server heard](heard-holder-replaced.md)
+- [What landed after a token had changed was never erased](hung-up-slots-unwiped.md)
 - [A client with a short timeout cannot put a stuck key again](hurried-reader-never-replaces.md)
 - [With large chunks, full nodes evict while small new ones have room](large-chunks-evict-early.md)
+- [A sound drive was given up while it was being allocated](large-drive-called-failed.md)
 - [In a pool of over 32 nodes, a fifth with room did not stop evictions](large-pool-ignores-new-fifth.md)
 - [Witnesses that took over 12 s did not stop a Remove from being undone](late-witnesses-undo-remove.md)
+- [Puts ended as "unknown" for as long as their metadata server was late](late_server_fails_puts.md)
 - [The manual's cure for a lent drive left its owner down](lent-drive-keeps-owner-down.md)
 - [Behind LMCache, a request for one image was answered from the state of another](lmcache-31-bits-of-image.md)
+- [The guide to LMCache could not be followed](lmcache-guide-cannot-start.md)
+- [Behind LMCache, two requests with one id were kept apart only by 32 random bits](lmcache-ids-collide.md)
+- [Behind LMCache, a pinned `--revision` ended all sharing](lmcache-pinned-revision.md)
 - [Behind LMCache, a reused request id got another prompt's keys](lmcache-reused-request-id.md)
 - [Beside vLLM 0.32's offloading, one prompt's state was saved under another's keys](load-overwrites-offloading.md)
 - [A node that was loading its memory blamed its address](loading-node-blames-address.md)
+- [While only the nodes were out of reach, every hit waited](loads-wait-for-silent-nodes.md)
 - [Lookups named a stuck node's piece, and hid its repaired copy](lookup-hides-repaired-piece.md)
 - [An overloaded metadata server shed heartbeats, and called sound nodes absent](lookups-make-nodes-absent.md)
+- [A node that 0.6.0 had run for a moment made the next rebuild free whole objects](lost-wait-splits-object.md)
 - [A greatest age was confirmed past servers that still answered](max-age-skips-fence.md)
 - [An old metadata server that stops late lets the pool open before memory is loaded](mismatch-opens-before-memory.md)
 - [A node that was turned away rewrote its kept memory](mismatch-rewrites-memory.md)
 - [A second restart during a mismatch lost kept memory](mismatch-second-restart.md)
+- [A server that missed `close --cancel` let every node go](missed-cancel-opens-gate.md)
+- [A pool whose metadata servers all moved stayed down, and `status` did not say why](moved_server_waits_for_retire.md)
+- [A confirmed Clear of a prefix erased nothing](nameless-never-erased.md)
+- [Idle clients took all of a node's descriptors](near-clients-take-descriptors.md)
+- [Idle clients took a node past its bound on memory](near-clients-take-memory.md)
 - [Near copies were charged to the engine's container](near-copies-charged-to-engine.md)
+- [A near probe denied the copy of a key that was put again](near-probe-misses-new-copy.md)
 - [Restores evicted saved objects for their near copies](near-reads-evict.md)
 - [Nodes that join during the wait for witnesses never count](newcomers-never-count.md)
+- [Beside a full node, ranks each fetched the whole prompt](node-stops-ranks-sharing.md)
 - [A running node never learned of a quota](nodes-never-hear-of-quota.md)
 - [One wrong clock set the pool's time](one-clock-sets-calendar.md)
 - [An outage raised `Rejected`](outage-raises-rejected.md)
+- [Packing objects of many sizes took twice the stated memory](packing-takes-twice-its-memory.md)
 - [One paused node timed out other servers' restores](paused-reader-times-out-others.md)
+- [Idle nodes refused everybody's Puts for a second after a writer was paused](paused-writer-refuses-puts.md)
 - [A client's repeated pauses added up to congestion](pauses-add-up-to-congestion.md)
 - [A popular relay's copy lost its long life after a minute](popular-copy-loses-its-life.md)
 - [Idle clients' probes used up their token's budget on a node](probes-spend-tokens-budget.md)
 - [With a multimodal model, no server could load what a `kv_producer` saved](producer-shares-nothing.md)
 - [A quota charged one left-over piece as a whole object](quota-charges-fragments.md)
 - [Raising a greatest age brought back what had expired](raised-age-revives-expired.md)
+- [`--max-rate 10Gb` allowed 80 Gbit/s](rate-in-bits-taken-as-bytes.md)
 - [A read-only token could read and forge others' near copies](read-only-token-sees-near-copies.md)
 - [A Put replaced an object that clients could read](readable-object-replaced.md)
+- [Read-only clients missed a quarter of their near copies](readers-miss-near-copies.md)
+- [A restore crossed the link twice when another tenant wanted its share](recall-reads-twice.md)
 - [One late transfer fails whole relay trees for 3 s](relay-bans-late-source.md)
 - [A busy relay kept all the readers below it waiting until their timeout](relay-keeps-readers-waiting.md)
 - [Removed ages of single namespaces filled the record](removed-ages-fill-record.md)
+- [A removed member of a run stayed on the nodes](removed-member-not-erased.md)
+- [A chart that was rendered and applied could not be upgraded](rendered-chart-could-not-upgrade.md)
 - [Repair read from a slow node that it could do without](repair-stays-with-slow-source.md)
 - [An address that was written three times chose another pool](repeated-address-picks-pool.md)
+- [Repeating a lost raise of a greatest age freed the tenant's objects](repeated-raise-frees-objects.md)
 - [The report of a run on many machines divided by zero](report-divides-by-no-time.md)
+- [After over half of the nodes had been drained and stopped, a death was repaired ten times as late](scale-down-delays-repair.md)
 - [The chart's drain never began under two of the autoscalers that it named](scale-down-never-drained.md)
+- [A machine that scaled down during a roll made it fail](scale-down-stopped-roll.md)
 - [`kvtarn.serve` answered "timeout" for ever to nine namespaces in turn](serve-never-warmed-nine.md)
+- [`/prefetch` took 0.8 s of its 0.5](serve-prefetch-was-late.md)
+- [`kvtarn.serve` failed every namespace after the 35th, under a limit of 1,024 files](serve-ran-out-of-descriptors.md)
 - [One small request with no token took gigabytes in `kvtarn.serve`](serve-took-all-memory.md)
+- [SGLang's servers that differed in a harmless setting shared nothing](sglang-harmless-separates.md)
+- [SGLang left a hole if the refused save was its last, or if the pool evicted a page](sglang-next-turn-leaves-hole.md)
+- [In SGLang, a short prompt waited for other requests' slow restores](sglang-short-prompts-wait.md)
 - [SGLang could take old weights from its daemon under a new revision](sglang-weight-daemon.md)
+- [Slow callers could shut routers out of `kvtarn.serve`](slow-callers-held-serve.md)
+- [A writer on a slow link made a sound one's publish fail in the middle](slow-cowriter-cuts-prompt.md)
 - [After one stall, the pool kept a slow etcd from answering](slow-etcd-never-recovers.md)
+- [One reader behind a bad link timed out the other readers of a prompt](slow-reader-times-out-others.md)
+- [Cleared bytes stayed under a slow restore of other keys](slow-restore-keeps-cleared.md)
 - [A client went back to nodes that passed only its small packets](small-packets-fool-prober.md)
 - [After a split of the nodes, the smaller side could store nothing](smaller-side-cannot-put.md)
+- [A sole metadata server polls without rest once etcd and all its nodes are gone](sole-server-polls-without-etcd.md)
+- [On vLLM 0.32, a pipeline that speculated held its saves' blocks for ever](speculating-pipeline-never-saves.md)
 - [Two stalled requests made `kvtarn.serve` answer 503 to everybody](stalled-bodies-blocked-routers.md)
+- [Plain reading evicted half of a tenant's objects](steady-readers-evict-quota.md)
 - [Under systemd, no stop hook could read the token](stop-hooks-had-no-token.md)
 - [A key on stuck nodes existed for every writer, and no reader could get it](stuck-key-exists.md)
 - [Two stuck nodes passed each other's trials](stuck-pair-vouches-for-itself.md)
 - [Two tests failed now and then](tests-that-counted-on-luck.md)
+- [A restore of 24 bytes was refused as "overloaded"](tiny-restore-refused.md)
 - [A trial waited behind its examiner's hung write](trial-waits-behind-hung-write.md)
 - [With `trust_engine`, a restart of LMCache gave old state the edited files' name](trusted-engine-outlives-edit.md)
+- [With `trust_engine`, an engine that had read an undone edit shared its state](trusted-engine-read-undone-edit.md)
 - [Two reports of loss that had no cause](unexplained-losses.md)
 - [Packed bytes that did not unpack kept their key](unpackable-object-stays.md)
 - [A member whose bar was never saved gave its earlier bytes](unsaved-bar-revives-member.md)
+- [A restore with `wait` missed the later chunks of a running publish](wait-misses-unclaimed-keys.md)
 - [While one unit's stop hook waited, systemd did not restart the machine's other servers](waiting-hook-blocked-restarts.md)
 - [Wanted publishes with a long timeout made restores time out](wanted-publish-starves-restores.md)
 - [vLLM died when the pool began to refuse its token](withdrawn-token-kills-vllm.md)
