@@ -42,13 +42,15 @@ const std::vector<std::byte>& ReplicaFacts::RightBytes() const {
   return object->pieces[piece()];
 }
 
-bool ReplicaFacts::MayHave(uint64_t offset, std::span<const std::byte> bytes) const {
+bool ReplicaFacts::MayHave(Time now, uint64_t offset, std::span<const std::byte> bytes) const {
   const std::vector<std::byte>& right = RightBytes();
   if (offset + bytes.size() > right.size()) return false;
-  if (object->dropped == 0) return std::memcmp(&right[offset], bytes.data(), bytes.size()) == 0;
+  MemberSet erasable = 0;
+  for (const auto& [members, from] : object->dropped) erasable |= now >= from ? members : 0;
+  if (erasable == 0) return std::memcmp(&right[offset], bytes.data(), bytes.size()) == 0;
   const uint64_t stride = right.size() / object->puts.size();
   for (uint64_t at = offset; const std::byte byte : bytes) {
-    if (byte != right[at] && (object->dropped & OnlyMember(at / stride)) == 0) return false;
+    if (byte != right[at] && (erasable & OnlyMember(at / stride)) == 0) return false;
     ++at;
   }
   return true;
@@ -138,7 +140,11 @@ void Ledger::Sent(const wire::Message& message, Process& to) {
   }
   for (const auto& verdict : message.verdicts()) {
     if (verdict.dropped() == 0) continue;
-    if (ObjectFacts* run = replica(verdict.replica()).object) run->dropped |= verdict.dropped();
+    ObjectFacts* run = replica(verdict.replica()).object;
+    if (run == nullptr) continue;
+    const Time from = scheduler_.now() + FromMicros(verdict.retry_after_us());
+    Time& earliest = run->dropped.try_emplace(verdict.dropped(), from).first->second;
+    earliest = std::min(earliest, from);
   }
   for (const auto& order : message.copy_orders())
     AddReplica(object(order.object().id()), order.replica(), &to);
@@ -206,7 +212,7 @@ void Ledger::CheckServed(const Process& node, const wire::Read& request, uint64_
   const ObjectFacts* facts = served.object;
   if (facts != nullptr && facts->garbled) return;
   const bool right = facts != nullptr && !facts->puts.empty() && facts->key == FromWire(request.key()) &&
-                     served.MayHave(offset, bytes);
+                     served.MayHave(scheduler_.now(), offset, bytes);
   if (!right) scheduler_.Fail("served", node.name(), " gave other bytes for replica ", request.replica());
 }
 

@@ -44,7 +44,7 @@ struct ReplicaFacts {
   // What it should hold, once its object's Put is known.
   const std::vector<std::byte>& RightBytes() const;
   // Whether these are right at that offset. Any are, of a member that may have been erased.
-  bool MayHave(uint64_t offset, std::span<const std::byte> bytes) const;
+  bool MayHave(Time now, uint64_t offset, std::span<const std::byte> bytes) const;
 
   ReplicaId id{};
   ObjectFacts* object = nullptr;
@@ -77,7 +77,8 @@ struct ObjectFacts {
   std::vector<Key> keys;                       // Its own, or a run's members'.
   std::vector<PutFacts*> puts;                 // One for each, once its first piece is sent.
   std::vector<ReplicaFacts*> replicas;
-  MemberSet dropped = 0;  // As a leader has told some node.
+  // Members that a leader has told some node to erase, each with the end of the leases that it named.
+  std::map<MemberSet, Time> dropped;
   bool packed = false;
   bool stored = false;             // A leader has said so.
   bool garbled = false;            // Somewhere, on purpose.

@@ -207,7 +207,7 @@ void NodeHost::Scrub() {
       continue;
     const node::Pin pin(node_->table(), *replica);
     if (replica->object.piece_bytes() != facts->RightBytes().size() ||
-        !facts->MayHave(0, Gather(AsConst(pin.bytes(0, replica->object.piece_bytes()))))) {
+        !facts->MayHave(scheduler_.now(), 0, Gather(AsConst(pin.bytes(0, replica->object.piece_bytes()))))) {
       scheduler_.Fail("overwritten", name(), " holds other bytes for replica ", Raw(facts->id));
     }
   }

@@ -55,6 +55,14 @@ TEST(CallLine, ACallThatGetsNoAnswerHoldsUpTheNextOnlyBriefly) {
   EXPECT_TRUE(woken);
 }
 
+TEST(CallLine, TheLargestCallHoldsUpTheNextTwiceAsLong) {
+  CallLine line(kMost, kPatience);
+  line.Join(kStart, 2 * kMost, kNever, [] {});
+  const auto next = line.Join(kStart, 2 * kMost, kNever, [] {});
+  line.Poll(kStart + 2 * kPatience);
+  EXPECT_TRUE(CallLine::MayBegin(next));
+}
+
 TEST(CallLine, ShortAndLongCallsDoNotWaitForOneAnother) {
   for (const auto& [many, lone] : {std::pair<size_t, size_t>{64, kMost + 1}, {kMost, 1}, {kMost, 2000}}) {
     CallLine line(kMost);
