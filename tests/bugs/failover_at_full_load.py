@@ -1,7 +1,7 @@
 """At the full target load on three metadata servers, a call may wait over a second when one is killed.
 
 The survivors shed requests just after the takeover, and a claim that is shed again and again backs off. An
-engine's lookup may also outlast its 0.5 s. See journal/bugs/stand-in-holds-claims.md.
+engine's lookup may also outlast its 0.5 s. See journal/failover-at-full-size.md.
 
 It needs 32 cores and nothing else running, so it is not in cases.txt. Arguments replace the load's flags.
 Passes if, in ten kills, no call fails or waits a second.
