@@ -505,6 +505,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A drain waited for a stuck node to take its replicas](drain-counts-stuck-node.md)
 - [A drain said that it had too few nodes, when one was only late](drain-gave-up-on-late-nodes.md)
 - [A drain exited with 0 where stopping its node lost objects](drain-said-0-too-soon.md)
+- [A drain exited with 0 on old counts if its node was cut off from the metadata servers](cut-off-drain-says-0.md)
 - [Large drives and small replicas were wiped minutes late](drives-wiped-late.md)
 - [The image of an empty node was never deleted](empty-image-stayed.md)
 - [Failed loads could deadlock vLLM for a model with local attention](failed-loads-deadlock.md)

@@ -170,7 +170,13 @@ class Standstill {
     }
     if (node.replicas_needed() == 0) awaited_.clear();
     const auto stays = [&](const std::string& name) { return staying.contains(name); };
-    const bool settled = survey.shards > 0 &&
+    // A node that a leader does not hear cannot ask, and keeps its old counts.
+    const auto is_it_and_up = [&](const wire::NodeStatus& each) {
+      return each.name() == flags.name && each.up();
+    };
+    const bool heard =
+        std::ranges::any_of(survey.nodes, is_it_and_up) && !survey.unreachable_holders.contains(flags.name);
+    const bool settled = heard && survey.shards > 0 &&
                          survey.unserved_shards() + survey.rebuilding_shards + survey.attaching_shards == 0 &&
                          std::ranges::none_of(survey.unreachable_holders, stays);
     if (std::exchange(staying_, staying) != staying || !settled) since_ = Now();
