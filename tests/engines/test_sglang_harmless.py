@@ -41,10 +41,10 @@ def test_no_harmless_flag_changes_a_fact_as_the_arguments_are_resolved() -> None
     }
 
 
-def test_real_servers_of_other_sizes_and_names_have_the_same_facts(tmp_path: Path, shared_pool: Pool) -> None:
+def test_real_servers_of_other_sizes_have_the_same_facts(tmp_path: Path, shared_pool: Pool) -> None:
     """The scheduler derives more settings as it starts."""
     model = new_llama(tmp_path / "model")
-    flags = ["--max-running-requests=8", "--max-total-tokens=8192", "--served-model-name=other"]
+    flags = ["--max-running-requests=8", "--max-total-tokens=8192"]
     flags += [
         "--chunked-prefill-size=1024",
         "--mem-fraction-static=0.5",

@@ -33,7 +33,7 @@ def test_an_edit_in_the_models_folder_separates_servers(extra: Extra, tmp_path: 
     assert namespace(extra, model_path=model) != before
 
 
-def test_the_served_name_does_not_separate_servers_but_the_weights_and_the_pages_format_do(
+def test_the_served_name_the_weights_and_the_pages_format_separate_servers(
     extra: Extra, tmp_path: Path
 ) -> None:
     def served_as(name: str, format_: str = "dtype_bfloat16") -> str:
@@ -44,10 +44,11 @@ def test_the_served_name_does_not_separate_servers_but_the_weights_and_the_pages
 
     model = new_llama(tmp_path / "model")
     before = served_as("chat")
-    assert served_as("chat-eu") == before != served_as("chat", "dtype_float8_e5m2")
+    assert served_as("chat") == before != served_as("chat", "dtype_float8_e5m2")
+    assert served_as("tuned") != before  # Its weights may differ where the sample does not look.
     weights = model / "model.safetensors"
     weights.write_bytes(weights.read_bytes()[::-1])
-    assert served_as("tuned") != before
+    assert served_as("chat") != before
 
 
 def test_an_edit_of_a_drafts_configuration_separates_servers(extra: Extra, tmp_path: Path) -> None:

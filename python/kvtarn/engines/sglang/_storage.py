@@ -258,15 +258,12 @@ class KvtarnStorage(HiCacheStorage):
         if server["load_format"] == "dummy":
             settings["weights_seed"] = [server["random_seed"], config.tp_size]
         path = server["model_path"]
-        served_name = server["served_model_name"] or path
-        # SGLang's name for the model is its served name, and then the format and type of its pages.
-        settings["format"] = (config.model_name or "").removeprefix(served_name)
-        model = _identity.model_name(self._settings, path, served_name)
-        aliases = {path: model}
+        aliases = {path: _identity.model_name(self._settings, path, server["served_model_name"] or path)}
         facts = _identity.facts_of(
             settings, _identity.harmless(__package__, self._settings.harmless), aliases, _launched_at()
         )
-        return _identity.namespace(self._settings, "sglang", model, facts)
+        # This begins with the served name, which may be all that tells two fine-tunings at one path apart.
+        return _identity.namespace(self._settings, "sglang", config.model_name or "", facts)
 
 
 def _model_files(server: dict[str, Any]) -> dict[str, dict[str, str]]:
