@@ -614,6 +614,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A trial waited behind its examiner's hung write](trial-waits-behind-hung-write.md)
 - [With `trust_engine`, a restart of LMCache gave old state the edited files' name](trusted-engine-outlives-edit.md)
 - [With `trust_engine`, an engine that had read an undone edit shared its state](trusted-engine-read-undone-edit.md)
+- [An entry in `trust_engine` outlived an edit that a new download undid](trust-survives-new-download.md)
 - [Two reports of loss that had no cause](unexplained-losses.md)
 - [Packed bytes that did not unpack kept their key](unpackable-object-stays.md)
 - [A member whose bar was never saved gave its earlier bytes](unsaved-bar-revives-member.md)

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import shutil
 import time
 from collections.abc import Callable
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from kvtarn.engines import _files, _identity, _versions
+from kvtarn.engines._lmcache_trust import Trust
 
 
 def files_of(folder: Path) -> dict[str, str]:
@@ -93,6 +95,30 @@ def test_a_branch_may_not_go_back_to_an_older_snapshot_as_a_server_starts(tmp_pa
     before = facts_since(older, began)
     write(branch, "a" * 40)
     assert facts_since(older, began) != before == facts_since(older, moment(tmp_path))
+
+
+@pytest.mark.parametrize("how", ["whole", "file", "branch"])
+def test_trust_outlasts_a_download_of_nothing_but_not_one_that_undoes_a_change(
+    tmp_path: Path, how: str
+) -> None:
+    snapshot = download(cache := tmp_path / "cache", "a" * 40, "config.json", "{}")
+    branch, began = write(cache / "refs/main", "a" * 40), moment(tmp_path)
+    with pytest.raises(LookupError) as refusal:
+        Trust([], "", []).digest_of(str(snapshot))
+    digest = re.findall(r'add "(\w+)@', str(refusal.value))[0]
+    trust = Trust([f"{digest}@{began!r}"], "", [])
+    write(branch, "a" * 40)
+    assert trust.digest_of(str(snapshot)) == digest
+    if how == "branch":
+        shutil.rmtree(download(cache, "b" * 40, "config.json", "{ }"))
+    else:
+        write(snapshot / "config.json", "edited")
+        (snapshot / "config.json").unlink()
+        if how == "whole":
+            shutil.rmtree(cache)
+        download(cache, "a" * 40, "config.json", "{}")
+    with pytest.raises(LookupError, match=digest):
+        trust.digest_of(str(snapshot))
 
 
 def test_a_setting_that_names_a_file_has_its_contents(tmp_path: Path) -> None:

@@ -58,9 +58,24 @@ def of_models(
 
 def of_words(words: list[str], since: float = math.inf) -> dict[str, dict[str, str]]:
     """The files and the models that the words of a command line name, at any revision that it names."""
-    revisions = [None, *(word for flag, word in itertools.pairwise(words) if flag.endswith("revision"))]
-    named = [Source(word, one) for word in words if not _is_other_thing(word) for one in revisions]
-    return of_models({"@".join(filter(None, source)): source for source in named}, None, since)
+    return of_models({"@".join(filter(None, source)): source for source in _named_by(words)}, None, since)
+
+
+def were_downloaded(words: list[str], since: float) -> bool:
+    """Whether a snapshot that these words name has since gained, lost or replaced a file, or stood aside for
+    another. The functions above take that for the engine's own download."""
+    for source in _named_by(words):
+        name = str(source.name)
+        for folder in filter(_is_snapshot, [Path(name)] if os.path.isdir(name) else _snapshots(source, None)):
+            if any(_has_changed(one, since) for one in filter(os.path.isdir, [folder, *_entries(folder)])):
+                return True
+            # A download that finds nothing new may rewrite a branch too.
+            branches = (folder / "../../refs").rglob("*")
+            if _has_changed(folder.resolve().parent, since) and any(
+                _has_changed(one, since) for one in branches
+            ):
+                return True
+    return False
 
 
 def configurations(model: str) -> list[Path]:
@@ -79,6 +94,11 @@ def of_file(path: object, since: float = math.inf) -> str | None:
         return None
     contents = _hashes(Path(path))[0]
     return CHANGED if _has_changed(Path(path), since) else contents
+
+
+def _named_by(words: list[str]) -> list[Source]:
+    revisions = [None, *(word for flag, word in itertools.pairwise(words) if flag.endswith("revision"))]
+    return [Source(word, one) for word in words if not _is_other_thing(word) for one in revisions]
 
 
 def _is_other_thing(word: str) -> bool:

@@ -26,8 +26,10 @@ class Trust:
     def digest_of(self, model: str) -> str:
         """Of the files that the model and the command line name. Raises unless an entry holds for them."""
         present = self._digest(model, now := time.time())
-        if not any(present == digest == self._digest(model, since) for digest, since in self._entries):
-            if self._digest(model, self._offered_at.setdefault(model, now)) != present:
+        if not any(
+            digest == present and self._holds(model, digest, since) for digest, since in self._entries
+        ):
+            if not self._holds(model, present, self._offered_at.setdefault(model, now)):
                 self._offered_at[model] = now
             raise LookupError(
                 f"it is not known which files of {model} its engine has read, so its state is not shared. If "
@@ -35,6 +37,11 @@ class Trust:
                 f'"{present}@{self._offered_at[model]:.6f}" to the list in trust_engine'
             )
         return present
+
+    def _holds(self, model: str, digest: str, since: float) -> bool:
+        return self._digest(model, since) == digest and not _files.were_downloaded(
+            [model, *self._words], since
+        )
 
     def _digest(self, model: str, since: float) -> str:
         files = {"files": _files.of_words([model, *self._words], since)}
