@@ -510,6 +510,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [The image of an empty node was never deleted](empty-image-stayed.md)
 - [Failed loads could deadlock vLLM for a model with local attention](failed-loads-deadlock.md)
 - [A network that passed too few packets was offered ever more](few-packets-collapse.md)
+- [One server's congestion made sound nodes absent at another](congestion-elsewhere-makes-nodes-absent.md)
 - [A server that downloaded its model as it started shared nothing](first-download-shares-nothing.md)
 - [The first machine to start set the calendar alone](first-machine-sets-calendar.md)
 - [A healthy vLLM server died at its first request if its token's file was empty just then](first-request-needs-token-file.md)

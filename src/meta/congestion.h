@@ -17,6 +17,8 @@ class Congestion {
 
   void NoteHeartbeat(Instant now, uint64_t incarnation);
   bool Holds(Instant now) const { return now < until_; }
+  // Whether a node may still be slow to take a detour round this server. It remembers a pong for 20 periods.
+  bool HeldLately(Instant now) const { return now < until_ + 20 * period_; }
 
  private:
   void EndSpan(Instant now);

@@ -8,6 +8,8 @@ namespace kvtarn {
 Address Routes::Receive(const Address& from, const wire::Message& message) {
   unanswered_since_.reset();
   auto [address, relay] = SplitVia(from);
+  const bool is_congested = message.pong().congested() && !KVTARN_MUTANT("congestion_sets_off_detours");
+  if (is_congested) congested_at_ = awake_;
   if (const auto found = servers_.find(address); found != servers_.end()) {
     Server& server = found->second;
     if (relay != server.relay && message.has_pong() && (relay.empty() || Silent(server))) {
@@ -25,9 +27,9 @@ Address Routes::Receive(const Address& from, const wire::Message& message) {
       }
     }
     if (relay == server.relay) server.unanswered_since = server.pinged_since = std::nullopt;
+    if (is_congested) server.congested_at = awake_;
   }
   if (message.has_pong()) crowded_ = message.pong().crowded();
-  if (message.pong().congested() && !KVTARN_MUTANT("congestion_sets_off_detours")) congested_at_ = awake_;
   for (const Address& heard : message.pong().hears()) {
     const auto found = servers_.find(heard);
     if (relay.empty() && found != servers_.end() && WantsDetour(found->second))
@@ -60,7 +62,7 @@ Instant Routes::Poll(Instant now, const std::vector<Address>& known, Outbox& out
     if (!server.relay.empty()) {
       const Address way = Via(server.relay, address);
       if (wire::Message* batch = outbox.Readdress(address, way)) batch->set_detoured(true);
-      if (review && Late(server.unanswered_since)) outbox.To(way).set_ping(true);
+      if (review && Late(server)) outbox.To(way).set_ping(true);
     }
     if (!server.relay_to_try.empty() && !KVTARN_MUTANT("no_detours")) {
       outbox.To(Via(std::exchange(server.relay_to_try, {}), address)).set_ping(true);
@@ -98,11 +100,11 @@ std::vector<Address> Routes::Review(const std::vector<Address>& known) {
       server.unanswered_since = server.pinged_since = std::nullopt;
       continue;
     }
-    if (Late(server.unanswered_since) || !server.relay.empty()) pinged.push_back(address);
-    if (Late(server.unanswered_since) && !server.pinged_since) server.pinged_since = awake_;
+    if (Late(server) || !server.relay.empty()) pinged.push_back(address);
+    if (Late(server) && !server.pinged_since) server.pinged_since = awake_;
     help_wanted |= WantsDetour(server);
   }
-  if (Silent(unanswered_since_)) return known;
+  if (Silent(unanswered_since_, congested_at_)) return known;
 
   std::vector<Address> helpers;
   for (const Address& address : known) {

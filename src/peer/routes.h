@@ -15,8 +15,8 @@
 //
 // A network that drops packets silences ways too. Each ping costs a server two more packets, and each detour
 // two servers a connection, so the callers would keep them swamped. While a server says that it is congested,
-// steps 1 and 2 therefore wait far longer. Then, or if it has a crowd of callers, detours that fail are tried
-// ever less often.
+// steps 1 and 2 therefore wait far longer for it, but not for the others: only it waits longer for
+// heartbeats. Then, or if it has a crowd of callers, detours that fail are tried ever less often.
 //
 // The rest of the logic knows nothing of this. It addresses servers, and is told which server spoke.
 #pragma once
@@ -53,7 +53,7 @@ class Routes {
   // A server has so many callers that each should spare it packets.
   bool crowded() const { return crowded_; }
   // Some server has lately said so.
-  bool congested() const { return congested_at_ && Silence(congested_at_) < 20 * period(); }
+  bool congested() const { return Lately(congested_at_); }
   void ForgetSilence() { unanswered_since_.reset(); }
 
  private:
@@ -68,16 +68,25 @@ class Routes {
     Duration used_at{};      // When the logic last had something for it.
     Since tried_at;          // A detour, unless one has worked since.
     Duration rest{};         // From then until the next try.
+    Since congested_at;
   };
 
   void NoteSent(const Outbox& outbox);
   // Returns the servers that it pings on the direct way.
   std::vector<Address> Review(const std::vector<Address>& known);
   Duration Silence(Since since) const { return since ? awake_ - *since : Duration::zero(); }
-  bool Late(Since since) const { return Silence(since) > period() * (congested() ? 5 : 1) / 2; }
-  bool Silent(Since since) const { return Silence(since) > period() * (congested() ? 15 : 3) / 2; }
+  // A server's own patience outlasts this (meta/congestion.h).
+  bool Lately(Since congested_at) const { return congested_at && Silence(congested_at) < 20 * period(); }
+  bool Late(Since since, Since congested_at) const {
+    return Silence(since) > period() * (Lately(congested_at) ? 5 : 1) / 2;
+  }
+  bool Late(const Server& server) const { return Late(server.unanswered_since, server.congested_at); }
+  bool Silent(Since since, Since congested_at) const {
+    return Silence(since) > period() * (Lately(congested_at) ? 15 : 3) / 2;
+  }
   bool Silent(const Server& server) const {
-    return Silent(server.unanswered_since) && Late(server.pinged_since);
+    return Silent(server.unanswered_since, server.congested_at) &&
+           Late(server.pinged_since, server.congested_at);
   }
   bool WantsDetour(const Server& server) const {
     const bool rests = crowded_ || congested();

@@ -37,6 +37,8 @@ TEST_F(CongestionTest, HoldsSoonAfterManyHeartbeatsAreLateAndForAWhileLonger) {
   PassQuietly(9s);
   EXPECT_TRUE(PassQuietly(2s));
   EXPECT_FALSE(PassQuietly(1s));
+  EXPECT_TRUE(congestion_.HeldLately(now_ + 2s));
+  EXPECT_FALSE(congestion_.HeldLately(now_ + 5s));
 }
 
 TEST_F(CongestionTest, NeitherPausesNorCutsNorAFewLossyNodesBringItAbout) {

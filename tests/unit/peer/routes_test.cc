@@ -83,6 +83,14 @@ TEST_F(RoutesTest, WhileAServerIsCongestedPingsAreFewAndTheFirstTryWaitsLonger) 
   EXPECT_EQ(Pass(2s).at(0), 500ms);
 }
 
+TEST_F(RoutesTest, OneServersCongestionDelaysNoDetourRoundAnother) {
+  crowded_ = false;
+  congested_ = true;  // Only "b" says so.
+  Pass(250ms);
+  Pong("b");
+  EXPECT_EQ(Pass(2s).at(0), 250ms);
+}
+
 TEST_F(RoutesTest, ACallerOfServersThatHaveFewDoesNotRest) {
   crowded_ = false;
   EXPECT_EQ(Pass(1min).size(), 238);
