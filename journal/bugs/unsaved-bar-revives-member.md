@@ -10,7 +10,9 @@ This needs neither etcd nor room for a bar.
 
 **Cost.** Eight bytes for each replica on a node, and a verdict to each holder when a member is replaced.
 
-**What remains.** The node keeps this only in its process, and the verdict is not repeated. If it restarts too before etcd has the bar, the key returns: the case `restarted` is expected to fail.
-Storing it was not tried. That takes a field in kept memory, and a rewrite of the row of a replica that is already on SSD.
+At first the node kept this only in its process, so the key returned if it restarted too. It is now stored in kept memory, and in the replica's row on SSD, which is rewritten.
+That is one more write to the catalogue for each such verdict. Release 0.6.0 ignores the field.
 
-**Tests.** `tests/bugs/unsaved_bar_revives_member.py`, and `Runs.AKeyThatWasPutAgainDoesNotReturnThoughEtcdNeverHadItsBar`.
+**What remains.** A node that never hears the verdict, or crashes before that write, knows no better. Nor does the node of a plain object that misses its FREE.
+
+**Tests.** `tests/bugs/unsaved_bar_revives_member.py`, `Runs.AKeyThatWasPutAgainDoesNotReturnThoughEtcdNeverHadItsBar`, and `RestartedRuns`.

@@ -188,7 +188,10 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
   }
 
   if (verdict.outcome() == wire::Verdict::PUBLISHED) {
-    if (replica != nullptr) replica->dropped |= verdict.dropped();
+    if (replica != nullptr && (verdict.dropped() & ~replica->dropped) != 0) {
+      replica->dropped |= verdict.dropped();
+      if (replica->tier == wire::SSD) ssd_.store(replica->drive).NoteDropped(id);
+    }
     const bool sound = replica != nullptr && replica->state == ReplicaState::kPublished && !replica->damaged;
     if (!sound || !verdict.needs_no_answer()) ReportOn(key, id);
   } else if (verdict.outcome() == wire::Verdict::FREE) {

@@ -78,6 +78,16 @@ void SimDisk::Store(node::CatalogueEntry entry, ConstPieces payload, Done done) 
   });
 }
 
+void SimDisk::Amend(node::CatalogueEntry entry, Done done) {
+  Step([=, this](Instant now, bool fails) {
+    if (!fails || stage_.scheduler.Chance(0.5)) {
+      std::erase_if(now_.catalogue, [&](const auto& other) { return other.replica == entry.replica; });
+      now_.catalogue.push_back(entry);
+    }
+    done(now, fails ? DiskError() : absl::OkStatus());
+  });
+}
+
 void SimDisk::StoreNotebook(std::string notebook, Done done) {
   Step([=, this](Instant now, bool fails) {
     if (!fails || stage_.scheduler.Chance(0.5)) now_.notebook = notebook;

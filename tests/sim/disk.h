@@ -16,6 +16,7 @@ class SimDisk final : public node::Disk {
 
   void Open(PoolId pool, Opened opened) override;
   void Store(node::CatalogueEntry entry, ConstPieces payload, Done done) override;
+  void Amend(node::CatalogueEntry entry, Done done) override;
   void StoreNotebook(std::string notebook, Done done) override;
   void Load(node::CatalogueEntry entry, Pieces into, Loaded loaded) override;
   void Erase(ReplicaId replica, Done done) override;

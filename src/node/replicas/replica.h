@@ -29,7 +29,7 @@ struct Replica {
 
   ReplicaId id{};
   Object object;
-  MemberSet dropped = 0;  // As in wire::Verdict. It lasts as long as this process.
+  MemberSet dropped = 0;  // As in wire::Verdict. It is stored with the replica.
   Checksum payload_sum;   // Set once any byte is readable.
   wire::Tier tier = wire::MEMORY;
   DriveId drive{};  // If it is on SSD.

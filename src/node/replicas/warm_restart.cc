@@ -22,12 +22,14 @@ std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now) {
   kept.reserve(keep.size());
   absl::btree_set<NamespaceId> named;
   for (const Replica* replica : keep) {
-    kept.push_back({.entry = {replica->id, replica->object, replica->payload_sum, replica->extents},
-                    .counterpart = replica->counterpart,
-                    .idle = now - replica->last_used,
-                    .depth = replica->depth,
-                    .merit = replica->merit,
-                    .was_read = replica->was_read});
+    kept.push_back(
+        {.entry =
+             {replica->id, replica->object, replica->payload_sum, replica->extents, {}, replica->dropped},
+         .counterpart = replica->counterpart,
+         .idle = now - replica->last_used,
+         .depth = replica->depth,
+         .merit = replica->merit,
+         .was_read = replica->was_read});
     // With the first of its replicas, so that any head of the list has all the names that it needs.
     if (named.insert(replica->object.key.name_space).second)
       kept.back().entry.name_space = table.OwnerOf(*replica).name;
@@ -57,6 +59,7 @@ void TakeUpSome(std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor
     if (replica == nullptr) continue;
     KVTARN_REACHED("memory_taken_up");
     table.owners().Learn(entry.object.key.name_space, entry.name_space);
+    if (!KVTARN_MUTANT("memory_forgets_dropped_members")) replica->dropped = entry.dropped;
     replica->counterpart = kept->counterpart;
     replica->depth = kept->depth;
     replica->merit = std::min(kept->merit, Recency::kMostMerit);

@@ -53,6 +53,7 @@ struct CatalogueEntry {
   Checksum payload_sum;
   Extents extents;
   std::string name_space = {};  // The name of the object's, or empty (replicas/owners.h).
+  MemberSet dropped = 0;        // As in Replica.
   Horizons horizons{};
   std::string notebook = {};  // Only in entries that a Disk makes for itself, and does not list.
   uint64_t sequence = 0;      // For a Disk, to put what it has read in order.
@@ -112,6 +113,8 @@ class Disk {
 
   // Makes the payload durable, and only then its entry. After a failure the entry may exist all the same.
   virtual void Store(CatalogueEntry entry, ConstPieces payload, Done done) = 0;
+  // Durably replaces an entry that is listed, and that nobody erases meanwhile. It names the same bytes.
+  virtual void Amend(CatalogueEntry entry, Done done) = 0;
   // Durably replaces the node's notebook. It is kept in the catalogue, so it goes back in time only if the
   // entries do. After a failure the disk has the old notebook or the new. One call at a time.
   virtual void StoreNotebook(std::string notebook, Done done) = 0;

@@ -8,7 +8,8 @@ namespace kvtarn::node {
 namespace {
 
 constexpr size_t kMostWaitingChecks = 4096;
-constexpr int kMostChecks = 2;  // At once.
+constexpr size_t kMostAmendments = 256;  // At once.
+constexpr int kMostChecks = 2;           // At once.
 constexpr int64_t kNotebookBytesPerSecond = 64 << 10;
 
 Disk::Done WithoutSums(Disk::Loaded loaded) {
@@ -67,6 +68,7 @@ void SsdStore::Restore(const CatalogueEntry& entry) {
     return;
   }
   table_.owners().Learn(entry.object.key.name_space, entry.name_space);
+  replica->dropped = entry.dropped;
   replica->last_used = replica->rank = restoring_.used -= 1us;
   const Standings& standings = *restoring_.standings;
   if (const auto kept = std::ranges::lower_bound(standings, replica->id, {}, &Standing::replica);
@@ -111,12 +113,13 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
   // Nobody can read what the disk is to write to, and nobody can write to what it is to read.
   KVTARN_INVARIANT(from.state >= ReplicaState::kSealed && to.state == ReplicaState::kReserved);
   scrubber_.NoteOtherWork();
+  to.dropped |= from.dropped;
   const uint64_t size = from.object.piece_bytes();
   const Pin in_memory(table_, from.tier == wire::MEMORY ? from : to);
   Disk::Loaded done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
   if (to.tier == wire::SSD) {
     to.catalogued = true;
-    disk_.Store({to.id, to.object, from.payload_sum, to.extents, table_.OwnerOf(to).name},
+    disk_.Store({to.id, to.object, from.payload_sum, to.extents, table_.OwnerOf(to).name, to.dropped},
                 AsConst(in_memory.bytes(0, size)), WithoutSums(std::move(done)));
   } else {
     disk_.Load({from.id, from.object, from.payload_sum, from.extents}, in_memory.bytes(0, size),
@@ -230,6 +233,25 @@ void SsdStore::Erase(ReplicaId id) {
   });
 }
 
+// The pin keeps the entry from being erased meanwhile. A failure does not count toward the drive's health.
+void SsdStore::AmendSome() {
+  while (amending_.size() < kMostAmendments && !to_amend_.empty()) {
+    Replica* replica = table_.Find(to_amend_.extract(to_amend_.begin()).value());
+    if (replica == nullptr || !replica->IsOn(drive_) || replica->state != ReplicaState::kPublished ||
+        KVTARN_MUTANT("drive_forgets_dropped_members"))
+      continue;
+    const DiskHealth::Operation operation = health_.Begin();
+    amending_.emplace(operation, Pin(table_, *replica));
+    disk_.Amend({replica->id, replica->object, replica->payload_sum, replica->extents,
+                 table_.OwnerOf(*replica).name, replica->dropped},
+                [this, operation, id = replica->id](Instant, const absl::Status& status) {
+                  health_.Forget(operation);
+                  amending_.erase(operation);
+                  if (!status.ok()) amend_again_.push_back(id);
+                });
+  }
+}
+
 // It does not count toward the drive's health: a fault in free space must not cost replicas that can still be
 // read.
 void SsdStore::WipeSome(Instant now) {
@@ -275,6 +297,7 @@ Instant SsdStore::Poll(Instant now) {
   }
 
   if (!usable()) return walked_ ? now : kNever;
+  AmendSome();
   if (storing_horizons_ == Storing::kWanted) StoreHorizons(kSpareHorizonsEntry);
   for (Replica* replica : scrubber_.Next(now)) Check(*replica, /*scrubs=*/true);
   WipeSome(now);
@@ -306,6 +329,7 @@ void SsdStore::Tick(Instant now) {
   if (takes_writes()) {
     for (size_t step = 0; step < kReplicasPerStep && !erase_again_.empty(); ++step, erase_again_.pop_back())
       Erase(erase_again_.back());
+    for (const ReplicaId id : std::exchange(amend_again_, {})) NoteDropped(id);
     if (storing_horizons_ == Storing::kWantedAtTick) storing_horizons_ = Storing::kWanted;
     if (health_.TakeCheckOfRoom()) CheckRoom();
   }
@@ -344,6 +368,7 @@ size_t SsdStore::CountStranded() const {
   if (!failed()) return 0;
   absl::btree_set<ReplicaId> stranded;
   if (rewritten_) stranded.insert(rewritten_->replica().id);
+  for (const auto& [operation, pin] : amending_) stranded.insert(pin.replica().id);
   for (const auto& [operation, work] : work_) {
     stranded.insert(work.from.replica().id);
     if (work.to) stranded.insert(work.to->replica().id);

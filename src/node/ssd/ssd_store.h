@@ -73,6 +73,8 @@ class SsdStore {
   // Copies and verifies between a sealed replica and the reserved space of another, in the other tier. Both
   // stay pinned until the disk has let go of them. Does not seal.
   void Copy(Replica& from, Replica& to, Copied copied);
+  // Rewrites the entry of a run that has lost more members, until that succeeds.
+  void NoteDropped(ReplicaId id) { to_amend_.insert(id); }
   // These two are for a sealed replica on the SSD. Neither touches the outbox.
   std::unique_ptr<Source> Read(Instant now, Replica& replica, const wire::Read& request, Party reader,
                                Store::Wake wake);
@@ -130,6 +132,7 @@ class SsdStore {
   void ProbeWrite(Replica* replica);
   void Verified(Replica& replica, bool sound);
   void Erase(ReplicaId id);
+  void AmendSome();
   void WipeSome(Instant now);
   void StoreHorizons(ReplicaId entry);
   void ReviewEvacuation();
@@ -151,6 +154,9 @@ class SsdStore {
   Wiper wiper_{table_, drive_, timing_};
   absl::btree_map<DiskHealth::Operation, Work> work_;
   std::vector<ReplicaId> erase_again_;
+  absl::btree_set<ReplicaId> to_amend_;
+  std::vector<ReplicaId> amend_again_;
+  absl::btree_map<DiskHealth::Operation, Pin> amending_;
   std::optional<Horizons> horizons_;
   enum class Storing { kNotWanted, kWanted, kWantedAtTick } storing_horizons_ = Storing::kNotWanted;
   absl::btree_set<ReplicaId> to_check_;

@@ -176,6 +176,40 @@ TEST_F(Runs, AKeyThatWasPutAgainDoesNotReturnThoughEtcdNeverHadItsBar) {
   EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
 }
 
+class RestartedRuns : public Runs {
+ protected:
+  void ExpectNoEarlierBytesThoughEtcdNeverHadTheBar(bool on_ssd) {
+    Boot({.replicas = 1, .block_bytes = 20, .ssd_bytes = on_ssd ? 1U << 20 : 0});
+    const Items run = SavedRun();
+    auto& early = static_cast<NodeHost&>(*HoldersOf(run[0]).front());
+    for (int puts = 0; on_ssd && puts < 200 && !ReplicasOf(run[0]).empty(); ++puts) {
+      Put(world().NewItem());
+      RunFor(10ms);
+    }
+    ASSERT_EQ(ReplicasOf(run[0]).empty(), on_ssd);
+    early.Pause();
+    RunFor(2 * kTiming.grace);
+    ASSERT_THAT(Publish({run[1]}), Each(kStored));
+    Process* late = ObjectOf(run[1]).replicas.front()->node;
+    for (MetaHost& server : world().metas) world().etcd.Cut(server);
+    early.Resume();
+    RunFor(3s);
+    late->Kill();
+    for (MetaHost& server : world().metas) server.Kill();
+    on_ssd ? early.Kill() : early.Terminate(30s);
+    RunFor(3s);
+    world().Heal();
+    ASSERT_TRUE(AwaitReady());
+    EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
+  }
+};
+
+TEST_F(RestartedRuns, ANodeKeepsWhichMembersAreLostWithItsMemory) {
+  ExpectNoEarlierBytesThoughEtcdNeverHadTheBar(false);
+}
+
+TEST_F(RestartedRuns, AndOnItsSsd) { ExpectNoEarlierBytesThoughEtcdNeverHadTheBar(true); }
+
 TEST_F(Runs, APromptThatPartsInMidRunFetchesOnlyItsOwnKeys) {
   Boot(kPieces);
   const Items group = world().NewGroup(6, kMemberBytes);

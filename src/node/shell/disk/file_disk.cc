@@ -157,6 +157,10 @@ void FileDisk::Store(CatalogueEntry entry, ConstPieces payload, Done done) {
   });
 }
 
+void FileDisk::Amend(CatalogueEntry entry, Done done) {
+  committer_->Add(std::move(entry), committer_->failed_flushes(), OnActor(std::move(done)));
+}
+
 void FileDisk::StoreNotebook(std::string notebook, Done done) {
   const uint64_t failed_flushes = committer_->failed_flushes();
   committer_->Add(CatalogueEntry{.replica = kSpareNotebookEntry, .notebook = notebook}, failed_flushes,

@@ -35,6 +35,7 @@ class FileDisk final : public Disk {
   uint64_t listed_records() const override { return progress_.records; }
   bool deleted() const override { return lost_to_next_start_ || committer_->deleted(); }
   void Store(CatalogueEntry entry, ConstPieces payload, Done done) override;
+  void Amend(CatalogueEntry entry, Done done) override;
   void StoreNotebook(std::string notebook, Done done) override;
   void Load(CatalogueEntry entry, Pieces into, Loaded loaded) override;
   void Erase(ReplicaId replica, Done done) override;

@@ -68,6 +68,7 @@ void ToRow(const CatalogueEntry& entry, CatalogueRow* row) {
     row->add_extents(extent.offset);
     row->add_extents(extent.length);
   }
+  row->set_dropped(entry.dropped);
   ToRow(entry.horizons, row->mutable_horizons());
   if (!entry.notebook.empty()) row->set_notebook(entry.notebook);
 }
@@ -78,6 +79,7 @@ CatalogueEntry FromRow(ReplicaId replica, const CatalogueRow& row) {
   for (int i = 0; i + 1 < row.extents_size(); i += 2) {
     entry.extents.push_back({row.extents(i), row.extents(i + 1)});
   }
+  entry.dropped = row.dropped();
   entry.horizons = FromRow(row.horizons());
   entry.notebook = row.notebook();
   return entry;

@@ -45,6 +45,15 @@ class FakeDisk final : public Disk {
     });
   }
 
+  void Amend(CatalogueEntry entry, Done done) override {
+    Enqueue(done, [this, entry] {
+      const auto listed = std::ranges::find(catalogue, entry.replica, &CatalogueEntry::replica);
+      KVTARN_CHECK(listed != catalogue.end());
+      *listed = entry;
+      return absl::OkStatus();
+    });
+  }
+
   void StoreNotebook(std::string text, Done done) override {
     Enqueue(done, [this, text] {
       notebook = text;
