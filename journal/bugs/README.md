@@ -537,6 +537,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Raising a greatest age brought back what had expired](raised-age-revives-expired.md)
 - [A read-only token could read and forge others' near copies](read-only-token-sees-near-copies.md)
 - [A Put replaced an object that clients could read](readable-object-replaced.md)
+- [A restored shorter age freed held objects](restored-age-frees-held-objects.md)
 - [One late transfer fails whole relay trees for 3 s](relay-bans-late-source.md)
 - [A busy relay kept all the readers below it waiting until their timeout](relay-keeps-readers-waiting.md)
 - [Removed ages of single namespaces filled the record](removed-ages-fill-record.md)

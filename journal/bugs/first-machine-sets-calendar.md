@@ -8,9 +8,21 @@
 
 The simulator (seed 777462) found the same after a pause, in which the other clocks' readings lapse. So a vote of half of the machines seen, or fewer, does not replace a fuller one.
 
-**Open.** A Put that is granted before then, which takes 12 s, needs a date and so still sets the calendar. Dating it by the floor would expire it early by the whole outage, and refusing it would stop a pool that has lost half of its nodes.
+Two ways were left. A Put that is granted before then, which takes 12 s, needs a date and so still set the calendar. And a tester found that a machine which is alone in its rack
+needed no Put, since after 12 s the nodes outside one rack were enough. With a slow clock it served objects of 52 s under an age of 40 s.
 
-A tester of this fix found that a machine which is alone in its rack needs no Put, since after 12 s the nodes outside one rack are enough. With a slow clock it served objects of 52 s under an age of 40 s.
-A fix would have to hold only the objects that have an age until most clocks have voted, and was not tried.
+**Second fix.** The record notes the epoch in which the calendar began anew. Until half of the nodes have voted, with no exception for a rack, older objects under an age are
+held, and freed only by the stored floor. If a Put has set the calendar ahead of that vote, it stays there, and the record keeps the difference as a *skip* for older objects.
 
-**Tests.** `MaxAge.TheFirstMachineToStartDoesNotSetTheCalendar`, `MaxAge.NorDoesAServerThatIsPausedWhileItListens`, and `wrong_clocks_at_restarts first` and `rack` for what is open.
+| For that Put | Why it lost |
+|---|---|
+| Date it by the floor | With every clock right, it would expire early by the whole outage. |
+| Refuse it | That stops a pool that has lost half of its nodes. |
+| Set the calendar back afterwards | Ids hold dates, and order Puts and Removes within an epoch. |
+
+**Cost.** If a rack with over half of the nodes is dead when all servers restart, older objects under an age are unavailable until it returns, is retired, or has been silent for an hour.
+Each such restart makes one more swap. The record has two more fields.
+
+**What remains.** An object that was put under the lone wrong clock can expire early: if that clock was slow, or if all servers restart again before the vote. So can one that has outlived 16 skips.
+
+**Tests.** `MaxAge.TheFirstMachineToStartDoesNotSetTheCalendar` and the five after it, and `wrong_clocks_at_restarts first` and `rack`.

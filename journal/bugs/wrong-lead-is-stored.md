@@ -11,6 +11,7 @@ Any lead is stored, unless the clocks are nearer to 1970 than to the calendar.
 **Cost.** While those objects may live, each restart with the same slow clocks holds all aged objects anew. In a pool that has shrunk by half, the lead stays as it is until the servers restart.
 
 **Open.** If most clocks go back while the servers run, and are set right while they are stopped, that looks like a longer outage. The reverse looks like a shorter one.
-For the first, the lead could count only as a doubt. That would hold where it now frees, and was not built.
+No rule can mend either. Let the machines reboot in the outage, so that no monotonic clock spans it. Clocks that are put forward by an hour in an outage of a second then leave
+every disk and clock just as an outage of an hour and a second does. An object must be read after the one, and must miss after the other. Holding it is wrong in both, and would be needed after every restart.
 
 **Tests.** `MaxAge.ASlowClockThatIsLeftAloneStoresNoLead`, `MaxAge.TheyMayBeSetWhileTheServersAreStopped`, and `tests/bugs/wrong_clocks_at_restarts.py`.

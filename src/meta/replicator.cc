@@ -174,6 +174,9 @@ void Replicator::PlanMark(Instant now, PoolRecord& next) {
 
 // It goes with any other swap. Only one server makes a swap for it alone.
 void Replicator::PlanCalendar(Instant now, PoolRecord& next) const {
+  if (const Epoch emptied = NewlyAllEmptiedBy(record(), next);
+      emptied != Epoch{} && !calendar_.is_set() && !KVTARN_MUTANT("guess_ages_older_objects"))
+    next.calendar.unvoted_before = emptied;
   Duration longest{};
   for (const auto& [pattern, each] : next.max_ages)
     longest = std::max(longest, each.removed() ? 0s : each.age);
@@ -181,7 +184,14 @@ void Replicator::PlanCalendar(Instant now, PoolRecord& next) const {
   if (!copies_ || !latest || latest->floor < next.calendar.floor) return;
   const bool is_due =
       next.shards.front().leader == self() && Calendar::IsOutdated(next.calendar, *latest, longest > 0s);
-  if (is_due || next != record()) next.calendar = *latest;
+  if (!is_due && next == record()) return;
+  if (next.calendar.skips != latest->skips) {
+    for (auto& [pattern, each] : next.max_ages) {
+      if (each.expired_before != Date{})
+        each.expired_before = Later(each.expired_before, latest->skips.back().length);
+    }
+  }
+  next.calendar = *latest;
 }
 
 // A plan may resign a backup or stop a leader, so none is made while etcd seems to be down or full: the
@@ -213,8 +223,8 @@ bool Replicator::TalkToEtcd(Instant now) {
       clears_.Plan(next);
       // A raise keeps expired what the listed age had expired. Only the nodes can show that this age is no
       // longer in force, and that etcd has lost its raise.
-      const bool may_raise =
-          calendar_.IsSure() && (witnesses_.HasHalf() || KVTARN_MUTANT("raise_unwitnessed"));
+      const bool may_raise = (calendar_.IsSure() && witnesses_.HasHalf() && !witnesses_.MayLackFacts()) ||
+                             KVTARN_MUTANT("raise_unwitnessed");
       quota_changes_.Plan(next, may_raise ? std::optional(calendar_.At(now).date) : std::nullopt);
       order_changes_.Plan(next);
     }

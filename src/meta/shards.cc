@@ -112,6 +112,12 @@ bool Shards::HasDatedAnObject() const { return server_->last_date != 0; }
 
 void Shards::FollowCalendar(const Today& today) { server_->today = today; }
 
+void Shards::FollowAges(const StoredCalendar& calendar, bool awaits_vote, bool may_lack_raises) {
+  server_->calendar = calendar;
+  if (!awaits_vote) server_->calendar.unvoted_before = {};
+  server_->may_lack_raises = may_lack_raises;
+}
+
 void Shards::FollowQuotas(const PoolRecord& record, Incarnation self) {
   server_->unwitnessed_before = record.unwitnessed_before;
   if (std::exchange(record_version_, record.version) != record.version)

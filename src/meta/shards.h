@@ -9,6 +9,7 @@
 #include "base/parity.h"
 #include "base/random.h"
 #include "base/timing.h"
+#include "meta/control/max_ages.h"
 #include "meta/index/executor.h"
 #include "meta/leader/time_budget.h"
 #include "meta/replicated.h"
@@ -59,8 +60,9 @@ class Shards : public Replicated {
   Duration Backlog() const;
   void Disconnected(Instant now, const Address& peer);
   bool HasDatedAnObject() const;
-  // Call these two before every Poll.
+  // Call these three before every Poll.
   void FollowCalendar(const Today& today);
+  void FollowAges(const StoredCalendar& calendar, bool awaits_vote, bool may_lack_raises);
   void FollowQuotas(const PoolRecord& record, Incarnation self);
   void HearQuotaReport(Instant now, const wire::QuotaReport& report);
   // Between servers: see Fleet::ListAwaited. Call the first in every turn.

@@ -5,6 +5,7 @@
 #include <absl/container/btree_map.h>
 
 #include <string>
+#include <vector>
 
 #include "meta/tenants/object_dates.h"
 
@@ -30,8 +31,19 @@ using MaxAges = absl::btree_map<std::string, MaxAge>;
 
 // What outlives the servers of their calendar (tenants/calendar.h).
 struct StoredCalendar {
+  // It was started too far ahead, so every object from before that epoch is so much younger than it seems.
+  struct Skip {
+    Epoch before{};
+    Duration length{};
+
+    bool operator==(const Skip&) const = default;
+  };
+
   Date floor{};     // It had reached this date. Zero if that was never noted.
   Duration lead{};  // It was so far ahead of the pool's clocks.
+  // It was started anew in this epoch, and half of the nodes have yet to vote on it. Zero otherwise.
+  Epoch unvoted_before{};
+  std::vector<Skip> skips{};
 
   bool operator==(const StoredCalendar&) const = default;
 };

@@ -70,6 +70,12 @@ void WriteQuotas(const PoolRecord& record, stored::Pool& pool) {
   }
   pool.set_calendar_floor_us(Raw(record.calendar.floor));
   pool.set_calendar_lead_us(ToMicros(record.calendar.lead));
+  pool.set_calendar_unvoted_before(Raw(record.calendar.unvoted_before));
+  for (const StoredCalendar::Skip& skip : record.calendar.skips) {
+    auto& out = *pool.add_calendar_skips();
+    out.set_before(Raw(skip.before));
+    out.set_length_us(ToMicros(skip.length));
+  }
   pool.set_quotas_changed_in(record.quotas_changed_in);
 }
 
@@ -82,7 +88,11 @@ void ReadQuotas(const stored::Pool& pool, PoolRecord& record) {
     record.max_ages[in.pattern()] = {MaxAge::FromStored(in.age_us()), in.changed_in()};
   for (const auto& in : pool.expiries()) record.max_ages[in.pattern()].expired_before = Date{in.before_us()};
   record.calendar = {std::min(Date{pool.calendar_floor_us()}, kLatestDate),
-                     FromMicros(std::min(pool.calendar_lead_us(), Raw(kLatestDate)))};
+                     FromMicros(std::min(pool.calendar_lead_us(), Raw(kLatestDate))),
+                     Epoch{pool.calendar_unvoted_before()}};
+  for (const auto& in : pool.calendar_skips())
+    record.calendar.skips.push_back(
+        {Epoch{in.before()}, FromMicros(std::min(in.length_us(), Raw(kLatestDate)))});
   record.quotas_changed_in = pool.quotas_changed_in();
   record.quota_removals_listed_from = pool.quota_removals_listed_from();
 }

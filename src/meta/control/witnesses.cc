@@ -29,6 +29,11 @@ Epoch AllEmptiedBy(const PoolRecord& record) {
 
 }  // namespace
 
+Epoch NewlyAllEmptiedBy(const PoolRecord& record, const PoolRecord& next) {
+  const Epoch emptied = AllEmptiedBy(next);
+  return emptied > std::max(AllEmptiedBy(record), kNeverEmptied) ? emptied : Epoch{};
+}
+
 void Witnesses::Listen(Instant now) {
   listened_by_ = now + timing_.node_absent;
   counted_at_ = now;
@@ -69,7 +74,7 @@ void Witnesses::Hear(Instant now, const Address& from, const wire::Heartbeat& he
   heard_at_[std::hash<std::string>()(heartbeat.name())] = now;
   const bool has_session =
       heartbeat.map_version() != 0 && heartbeat.unattached_shards_size() < std::ssize(record_.shards);
-  if (!has_half_ && has_session) checked_nodes_.insert(std::hash<std::string>()(heartbeat.name()));
+  if (!has_all_ && has_session) checked_nodes_.insert(std::hash<std::string>()(heartbeat.name()));
   bool asked = false;
   for (const wire::Notebook& notebook : heartbeat.notebooks()) {
     const bool trusted = KVTARN_MUTANT("notebook_replaced_unchecked");
@@ -129,7 +134,7 @@ void Witnesses::Hear(const wire::Notebook& notebook) {
 }
 
 bool Witnesses::Admits(Instant now, const std::string& node, const wire::Inventory& page, bool rebuilding) {
-  if (!has_half_) checked_nodes_.insert(std::hash<std::string>()(node));
+  if (!has_all_) checked_nodes_.insert(std::hash<std::string>()(node));
   if (page.replicas().empty() || KVTARN_MUTANT("inventory_taken_unchecked")) return true;
   if (now < listened_by_ || (rebuilding && awaits_half_) || !AllAccountedFor()) return false;
   // A ticket can reach a node before the record that it was issued under does.
@@ -142,16 +147,17 @@ bool Witnesses::Admits(Instant now, const std::string& node, const wire::Invento
 void Witnesses::CountTowardsHalf(Instant now) {
   if (counted_at_ == kNever) return;
   awaited_half_for_ += std::min<Duration>(now - std::exchange(counted_at_, now), timing_.node_heartbeat);
-  if (has_half_ || listed_nodes_ == nullptr) return;
+  if (has_all_ || listed_nodes_ == nullptr) return;
   if (std::exchange(checked_at_tally_, checked_nodes_.size()) == checked_nodes_.size() && now < next_tally_)
     return;
   next_tally_ = now + timing_.node_heartbeat;
-  has_half_ = AreEnoughChecked() || KVTARN_MUTANT("rebuild_awaits_no_half");
-  if (has_half_) checked_nodes_ = {};
+  Tally();
+  has_half_ |= KVTARN_MUTANT("rebuild_awaits_no_half");
+  if (has_all_) checked_nodes_ = {};
 }
 
 // A node that etcd does not list may be new, and so know nothing.
-bool Witnesses::AreEnoughChecked() const {
+void Witnesses::Tally() {
   size_t checked = 0;
   size_t silent = 0;
   absl::flat_hash_set<std::string_view> silent_racks;
@@ -164,12 +170,14 @@ bool Witnesses::AreEnoughChecked() const {
       silent_racks.insert(rack);
     }
   }
-  if (checked >= silent) return true;
+  has_all_ = silent == 0;
+  has_true_half_ |= checked >= silent;
   const auto is_elsewhere = [&](const auto& node) {
     return !silent_racks.contains(node.second) && !record_.orders.contains(node.first);
   };
-  return awaited_half_for_ >= timing_.grace && silent_racks.size() == 1 && !silent_racks.contains("") &&
-         std::ranges::any_of(*listed_nodes_, is_elsewhere);
+  has_half_ = has_half_ || has_true_half_ ||
+              (awaited_half_for_ >= timing_.grace && silent_racks.size() == 1 && !silent_racks.contains("") &&
+               std::ranges::any_of(*listed_nodes_, is_elsewhere));
 }
 
 // A node that is slow to send its facts has shown their version all the same. That alone cannot say which
@@ -219,9 +227,8 @@ uint64_t Witnesses::newest_missing() const {
 
 // While any shard keeps a copy, its server is a witness itself.
 void Witnesses::PlanUnwitnessed(PoolRecord& next) const {
-  const Epoch emptied = AllEmptiedBy(next);
-  if (emptied > std::max(AllEmptiedBy(record_), kNeverEmptied) && !KVTARN_MUTANT("unwitnessed_object_shown"))
-    next.unwitnessed_before = emptied;
+  const Epoch emptied = NewlyAllEmptiedBy(record_, next);
+  if (emptied != Epoch{} && !KVTARN_MUTANT("unwitnessed_object_shown")) next.unwitnessed_before = emptied;
   if (HasHalf()) next.unwitnessed_before = {};
 }
 

@@ -20,6 +20,9 @@
 
 namespace kvtarn::meta {
 
+// The epoch by which every shard had lost all its copies, if that is news in `next`. Otherwise zero.
+Epoch NewlyAllEmptiedBy(const PoolRecord& record, const PoolRecord& next);
+
 class Witnesses {
  public:
   Witnesses(const PoolRecord& record, const Timing& timing, Outbox& outbox)
@@ -40,6 +43,10 @@ class Witnesses {
   bool AwaitsHalf() const { return awaits_half_; }
   // They have been checked, and have shown no loss.
   bool HasHalf() const { return has_half_ && AllAccountedFor(); }
+  // The same, with no exception for a silent rack. So their clocks have voted too.
+  bool HasTrueHalf() const { return has_true_half_ && AllAccountedFor(); }
+  // Under a hold, a node that has not been checked may know of a call that etcd has lost.
+  bool MayLackFacts() const { return record_.holding && !(has_all_ && AllAccountedFor()); }
   // Each one's rack, by its name. It must last until the next Poll.
   void NoteListedNodes(const absl::btree_map<std::string, std::string>* racks) { listed_nodes_ = racks; }
 
@@ -77,7 +84,7 @@ class Witnesses {
   bool AwaitsFacts() const;
   bool AllAccountedFor() const { return newest_missing() == 0 && !AwaitsFacts() && !past_eras_.asking(); }
   void CountTowardsHalf(Instant now);
-  bool AreEnoughChecked() const;
+  void Tally();
   void AskForFacts(Instant now, const Address& from, const wire::Notebook& notebook);
   void BringUpToDate(Instant now, const Address& from, const wire::Notebook& notebook);
   wire::NotebookAnswer& Answer(const Address& to, const wire::Notebook& notebook);
@@ -96,6 +103,8 @@ class Witnesses {
   Instant next_forgetting_{};
   Instant listened_by_ = kNever;
   bool has_half_ = false;
+  bool has_true_half_ = false;
+  bool has_all_ = false;
   bool awaits_half_ = true;
   const absl::btree_map<std::string, std::string>* listed_nodes_ = nullptr;
   // By the hash of a node's name. It offers no page, and so has no session, before its notebooks are checked.

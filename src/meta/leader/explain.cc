@@ -10,9 +10,10 @@ namespace {
 
 std::string SummariseRecord(const Leader& leader, const Record& record) {
   const Object& object = record.object;
-  if (leader.leadership.MayHaveExpired(object))
+  const bool may_have_expired = leader.leadership.MayHaveExpired(object);
+  if (may_have_expired && !leader.leadership.IsUnvoted(object.epoch))
     return "It is held, since it has expired by some of the pool's wall clocks. Set them right.";
-  if (leader.leadership.IsUnwitnessed(object.epoch)) {
+  if (may_have_expired || leader.leadership.IsUnwitnessed(object.epoch)) {
     return "It is held until half of the nodes have reported, since all metadata servers have restarted. "
            "Start "
            "them, or run `kvtarn retire NODE --dead` for those that are gone.";
@@ -61,7 +62,7 @@ std::string SummariseMiss(const Leader& leader, const Key& key) {
 }
 
 std::string SummariseAge(const Leadership& leadership, const Object& object) {
-  const std::optional<Duration> age = leadership.today().AgeOf(object);
+  const std::optional<Duration> age = leadership.TodayFor(object).AgeOf(object);
   const Duration max_age = leadership.namespaces().AgeLimitOf(object.key.name_space).age;
   if (!age || max_age == kNoMaxAge) return "";
   return absl::StrFormat(" It is %s old, and expires in %s.", FormatDuration(*age),

@@ -126,10 +126,22 @@ void Leadership::LogName(NamespaceId id) {
   if (!name.empty() && index_.records().spaces().Has(id)) Commit(SetName{id, std::string(name)});
 }
 
-// While it is unwitnessed, too few clocks have voted for it to be freed by them.
+Today Leadership::TodayFor(const Object& object) const {
+  const StoredCalendar& calendar = shared_state_.server.calendar;
+  Today its = IsUnvoted(object.epoch) ? Today::NotBefore(calendar.floor) : today();
+  for (const StoredCalendar::Skip& skip : calendar.skips) {
+    if (shared_state_.log.eras().Before(object.epoch, skip.before)) its.skipped += skip.length;
+  }
+  return its;
+}
+
+// An object that is hidden anyway is not freed while a node may yet show that its age had been raised.
 bool Leadership::IsExpired(const Object& object) const {
-  return namespaces().AgeLimitOf(object.key.name_space).HasExpired(object, today()) &&
-         !IsUnwitnessed(object.epoch) && !KVTARN_MUTANT("max_age_ignored");
+  return namespaces().AgeLimitOf(object.key.name_space).HasExpired(object, TodayFor(object)) &&
+         !IsUnwitnessed(object.epoch) &&
+         !(shared_state_.server.may_lack_raises && shared_state_.log.IsHeld(object.epoch) &&
+           !KVTARN_MUTANT("restored_age_frees")) &&
+         !KVTARN_MUTANT("max_age_ignored");
 }
 
 // A writer, or whoever waited for it, gets a moment in which to look the object up. A rebuilt index does not

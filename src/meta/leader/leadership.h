@@ -57,13 +57,20 @@ class Leadership {
     return namespaces().IsCleared(name_space, shared_state_.log.GenerationForClears(generation, epoch));
   }
   const Today& today() const { return shared_state_.server.today; }
+  // By which that object is aged.
+  Today TodayFor(const Object& object) const;
+  // Whether it is from before the servers' start, since which too few clocks have voted.
+  bool IsUnvoted(Epoch epoch) const {
+    const Epoch before = shared_state_.server.calendar.unvoted_before;
+    return before != Epoch{} && shared_state_.log.eras().Before(epoch, before);
+  }
   // Whether its namespace has a greatest age, and it is not known to be younger (R19).
   bool IsExpired(const Object& object) const;
   // Whether it has expired by a later date, which the calendar can neither take nor rule out. It is then
   // held.
   bool MayHaveExpired(const Object& object) const {
-    return today().Doubts(object) &&
-           namespaces().AgeLimitOf(object.key.name_space).MayHaveExpired(object, today());
+    return (today().Doubts(object) || IsUnvoted(object.epoch)) &&
+           namespaces().AgeLimitOf(object.key.name_space).MayHaveExpired(object, TodayFor(object));
   }
   // Whether it is from before a rebuild of every shard, since which too few nodes have shown that etcd lost
   // nothing. It is then held.

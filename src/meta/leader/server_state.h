@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "base/timing.h"
 #include "meta/control/archive.h"
+#include "meta/control/max_ages.h"
 #include "meta/index/page_pool.h"
 #include "meta/leader/advice.h"
 #include "meta/leader/nodes/fleet.h"
@@ -73,7 +74,9 @@ struct ServerState {
   Instant now{};  // Of the event being handled.
   Today today{};  // Read in each turn.
 
-  Epoch unwitnessed_before{};  // As in PoolRecord.
+  Epoch unwitnessed_before{};    // As in PoolRecord.
+  StoredCalendar calendar{};     // Likewise.
+  bool may_lack_raises = false;  // Of greatest ages: etcd has lost writes, and a node has yet to report.
 
   PagePool pages{};
   Fleet fleet{timing};

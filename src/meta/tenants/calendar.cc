@@ -15,6 +15,7 @@ constexpr Duration kLeastLead = 1s;
 constexpr Duration kLeastJump = 2ms;
 // About a hundred times what it takes to count one.
 constexpr Duration kPausePerClock = 10us;
+constexpr size_t kMostSkips = 16;
 
 }  // namespace
 
@@ -53,45 +54,86 @@ void Calendar::Hear(const wire::Heartbeat& heartbeat) {
                 Date{heartbeat.wall_clock()}});
 }
 
-void Calendar::Advance(Instant now, const StoredCalendar& stored, bool may_set, bool has_been_dated) {
+void Calendar::Advance(Instant now, const StoredCalendar& stored, Standing standing) {
   const size_t known = clocks_.size();
   clocks_.Stamp(now);
-  is_set_ |= has_been_dated;
+  if (standing.has_been_dated && !std::exchange(is_set_, true)) next_count_ = now;
+  has_heard_half_ = standing.has_heard_half;
+  if (std::exchange(unvoted_before_, stored.unvoted_before) != stored.unvoted_before) {
+    excess_.reset();
+    next_count_ = now;
+    if (is_set_)
+      lead_ = std::max(lead_, LeadOf(stored.floor, now));  // Another server's review may have raised it.
+  }
   if (const std::optional<wire::Dates> dates = std::exchange(from_peer_, std::nullopt))
     TakeFromPeer(now, *dates);
   if (now >= next_count_ || (!is_set_ && clocks_.size() != known)) {
     is_set_ ? FollowVote(now) : Guess(now, stored);
+    if (is_set_ && has_heard_half_ && unvoted_before_ != Epoch{} && !excess_) ReviewGuess(now, stored);
     const Duration pause = kPausePerClock * static_cast<int64_t>(clocks_.size());
     next_count_ = now + (is_set_ && !settling_ ? std::max<Duration>(pause, timing_.copy_heartbeat) : pause);
   }
-  if (may_set && clocks_.has_node() && !listening_since_) listening_since_ = now;
-  is_set_ |= listening_since_ && now - *listening_since_ >= kListens;
+  if (standing.leads && has_heard_half_ && clocks_.has_node() && !listening_since_) listening_since_ = now;
+  if (!is_set_ && listening_since_ && now - *listening_since_ >= kListens) {
+    is_set_ = true;
+    excess_ = 0s;
+  }
   if (KVTARN_MUTANT("one_clock_moves_calendar")) lead_ = std::max(lead_, wall_lead_);
+}
+
+bool Calendar::MostVote(Instant now) {
+  const size_t machines = clocks_.Count(now, wall_lead_).value().machines;
+  most_machines_ = std::max(most_machines_, machines);
+  return 2 * machines > most_machines_;
 }
 
 // A clock that is behind the floor is known to be wrong. Several servers' clocks are not overruled by the
 // nodes' alone, where that would free objects.
-void Calendar::Guess(Instant now, const StoredCalendar& given) {
-  // After a pause, or while most are silent, the last vote is the better one.
-  const size_t machines = clocks_.Count(now, wall_lead_).value().machines;
-  most_machines_ = std::max(most_machines_, machines);
-  if (2 * machines <= most_machines_ && !settling_) return;
+std::optional<Calendar::Leads> Calendar::ByVote(Instant now, const StoredCalendar& given) {
   const StoredCalendar stored = KVTARN_MUTANT("stored_calendar_ignored") ? StoredCalendar{} : given;
   const Duration floor = LeadOf(stored.floor, now);
-  if (const auto vote = clocks_.Count(now, wall_lead_, floor - stored.lead - kLeastLead)) {
-    const Duration lower = vote->servers_machines > 1 ? std::min(vote->lower, vote->servers) : vote->lower;
-    lead_ = std::max(floor, lower + stored.lead);
-    upper_ = std::max(lead_, vote->upper + stored.lead);
+  const auto vote = clocks_.Count(now, wall_lead_, floor - stored.lead - kLeastLead);
+  if (!vote) return std::nullopt;
+  const Duration earlier = vote->servers_machines > 1 ? std::min(vote->lower, vote->servers) : vote->lower;
+  const Duration lower = std::max(floor, earlier + stored.lead);
+  return Leads{lower, std::max(lower, vote->upper + stored.lead)};
+}
+
+void Calendar::Guess(Instant now, const StoredCalendar& stored) {
+  // After a pause, or while most are silent, the last vote is the better one.
+  if (!MostVote(now) && !settling_) return;
+  if (const std::optional<Leads> vote = ByVote(now, stored)) {
+    lead_ = vote->lower;
+    upper_ = vote->upper;
   } else {
     KVTARN_REACHED("clocks_behind_the_floor");
-    lead_ = floor;
-    upper_ = floor + kBoundlessDoubt;
+    lead_ = LeadOf(stored.floor, now);
+    upper_ = lead_ + kBoundlessDoubt;
   }
   settling_ = false;
   upper_at_start_ = upper_;
   noted_doubt_ = upper_ - lead_;
   // The objects from before may have later dates than the floor, and than this calendar.
   doubted_before_ = std::max(DateOf(lead_, now), Later(stored.floor, kStoredEvery));
+}
+
+// A skip makes objects younger for good, so none is made while the clocks disagree.
+void Calendar::ReviewGuess(Instant now, const StoredCalendar& stored) {
+  if (!MostVote(now) || settling_) return;
+  const std::optional<Leads> vote = ByVote(now, stored);
+  if (!vote) {
+    excess_ = 0s;
+  } else if (lead_ - vote->lower < kLeastLead) {
+    excess_ = 0s;
+    if (vote->lower > lead_ + WallClocks::kAgreement) lead_ = vote->lower;
+    if (vote->upper > lead_ + WallClocks::kAgreement) {
+      upper_at_start_ = vote->upper;
+      SetDoubt(now, vote->upper);
+    }
+  } else if (vote->upper - vote->lower < kLeastLead) {
+    excess_ = std::chrono::floor<std::chrono::microseconds>(lead_ - vote->upper);
+    if (KVTARN_MUTANT("guess_skips_nothing")) excess_ = 0s;
+  }
 }
 
 void Calendar::TakeFromPeer(Instant now, const wire::Dates& dates) {
@@ -114,6 +156,7 @@ void Calendar::FollowVote(Instant now) {
   most_machines_ = std::max(most_machines_, vote.machines);
   ahead_of_clocks_ =
       lead_ - std::max(wall_lead_, vote.machines == most_machines_ ? vote.upper : vote.furthest);
+  ahead_of_most_ = lead_ - vote.upper;
   if (2 * vote.machines <= most_machines_) ahead_of_clocks_.reset();
   settling_ = settling_ && now < settled_by_ && wall_lead_ > lead_ + kLeastJump;
   const bool boundless = HasBoundlessDoubt();
@@ -147,18 +190,32 @@ Today Calendar::At(Instant now) const {
 std::optional<StoredCalendar> Calendar::ToStore(Instant now, const StoredCalendar& stored,
                                                 Duration longest) const {
   if (!is_set_ || settling_) return std::nullopt;
+  StoredCalendar latest = stored;
+  latest.floor = DateOf(lead_, now);
+  if (stored.unvoted_before != Epoch{}) {
+    if (stored.unvoted_before != unvoted_before_ || !excess_) return std::nullopt;
+    latest.unvoted_before = {};
+    if (*excess_ > 0s) latest.skips.push_back({stored.unvoted_before, *excess_});
+    latest.lead += *excess_;
+    // The oldest objects then expire early, and not late.
+    if (latest.skips.size() > kMostSkips) latest.skips.erase(latest.skips.begin());
+  }
   const bool holds =
       HasBoundlessDoubt() && longest > 0s && DateOf(lead_, now) < Later(doubted_before_, longest);
-  if (holds || !ahead_of_clocks_) return StoredCalendar{DateOf(lead_, now), stored.lead};
-  const Duration lead = std::chrono::floor<std::chrono::microseconds>(*ahead_of_clocks_);
+  if (holds || !ahead_of_clocks_) return latest;
+  // One fast clock cannot take away a lead that the others still show.
+  const Duration lead = std::chrono::floor<std::chrono::microseconds>(
+      std::max(*ahead_of_clocks_, std::min(latest.lead, ahead_of_most_)));
   // Clocks that are nearer to 1970 than to the calendar were never set, and soon will be.
   const bool never_set = lead > FromMicros(Raw(DateOf(lead_, now))) / 2;
-  return StoredCalendar{DateOf(lead_, now), lead < kLeastLead || never_set ? 0s : lead};
+  latest.lead = lead < kLeastLead || never_set ? 0s : lead;
+  return latest;
 }
 
 bool Calendar::IsOutdated(const StoredCalendar& stored, const StoredCalendar& latest, bool has_ages) {
   const bool has_other_lead = std::chrono::abs(latest.lead - stored.lead) >= kLeastLead;
-  return (has_other_lead && latest.floor >= Later(stored.floor, kLeastLead)) ||
+  return latest.unvoted_before != stored.unvoted_before ||
+         (has_other_lead && latest.floor >= Later(stored.floor, kLeastLead)) ||
          (has_ages && latest.floor >= Later(stored.floor, kStoredEvery - kLeastLead));
 }
 

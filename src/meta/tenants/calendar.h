@@ -7,6 +7,9 @@
 //
 // Where the clocks disagree and none is outvoted, the calendar keeps to the earlier date, and the later one
 // is its *doubt*. An object is freed only by the first, and shown only if it is young enough by the second.
+//
+// A Put may need a date before half of the nodes have voted. Older objects are not aged by that guess. If the
+// vote then shows it to be ahead, the calendar stays there, and the difference is stored as a *skip*.
 #pragma once
 
 #include <optional>
@@ -32,21 +35,40 @@ class Calendar {
   void Hear(const std::string& server, const wire::Dates& dates);
   void Hear(const wire::Heartbeat& heartbeat);
   // Call it in each turn, with a `now` from after all that it has heard. Once an object `has_been_dated`, the
-  // calendar may not go back. Otherwise only a leader that has heard half of the nodes `may_set` it.
-  void Advance(Instant now, const StoredCalendar& stored, bool may_set, bool has_been_dated);
+  // calendar may not go back. Otherwise only a leader that has heard half of the nodes sets it.
+  struct Standing {
+    bool leads = false;
+    bool has_heard_half = false;
+    bool has_been_dated = false;
+  };
+  void Advance(Instant now, const StoredCalendar& stored, Standing standing);
 
   // By the vote so far, until the calendar is set.
   Today At(Instant now) const;
+  bool is_set() const { return is_set_; }
+  // Whether objects from before the servers' start cannot be aged by that date yet.
+  bool AwaitsVote() const {
+    return unvoted_before_ != Epoch{} && (is_set_ ? excess_ != 0s : !has_heard_half_);
+  }
   // Whether that date rests on more than this server's word, and so may be stored.
-  bool IsSure() const { return (is_set_ || clocks_.size() > 0) && !settling_; }
-  // Nothing unless it is set and sure. The last is the pool's longest greatest age, or zero.
+  bool IsSure() const { return (is_set_ || clocks_.size() > 0) && !settling_ && !AwaitsVote(); }
+  // Nothing unless it is set and has been voted on. The last is the pool's longest greatest age, or zero.
   std::optional<StoredCalendar> ToStore(Instant now, const StoredCalendar& stored, Duration longest) const;
   // Whether the difference is worth a swap of its own.
   static bool IsOutdated(const StoredCalendar& stored, const StoredCalendar& latest, bool has_ages);
   void Tell(Instant now, wire::Dates& dates) const;
 
  private:
+  struct Leads {
+    Duration lower;
+    Duration upper;
+  };
+
+  bool MostVote(Instant now);
+  // Nothing if every clock is behind the floor.
+  std::optional<Leads> ByVote(Instant now, const StoredCalendar& stored);
   void Guess(Instant now, const StoredCalendar& stored);
+  void ReviewGuess(Instant now, const StoredCalendar& stored);
   void TakeFromPeer(Instant now, const wire::Dates& dates);
   void FollowVote(Instant now);
   bool HasBoundlessDoubt() const;
@@ -69,7 +91,11 @@ class Calendar {
   std::optional<Instant> listening_since_;
   std::optional<wire::Dates> from_peer_;     // The furthest calendar that it has heard in this turn.
   std::optional<Duration> ahead_of_clocks_;  // Nothing while too few of them vote.
+  Duration ahead_of_most_{};                 // At least as much.
   size_t most_machines_ = 0;                 // In any vote.
+  bool has_heard_half_ = false;
+  Epoch unvoted_before_{};          // As in StoredCalendar.
+  std::optional<Duration> excess_;  // Over that vote. Nothing until it has been taken.
 
   Duration upper_{};  // The lead of the later date.
   Date doubted_before_{};

@@ -46,12 +46,20 @@ struct Today {
   Date doubted_before{};
   // This server's wall clock has just jumped ahead, and the other clocks will soon show whether it is right.
   bool settling = false;
+  // For one object: how much the calendar has skipped since its Put.
+  Duration skipped{};
 
+  // All that is known is that this date has been reached.
+  static Today NotBefore(Date date) { return {date, FromMicros(Raw(kLatestDate)), kLatestDate}; }
+
+  Date BirthOf(const Object& object) const {
+    return DateOfClaim(object) == Date{} ? Date{} : Later(DateOfPut(object), skipped);
+  }
   // Nothing if the object has no date, or one that is yet to come by any clock that counts.
   std::optional<Duration> AgeOf(const Object& object) const {
     const Date claimed = DateOfClaim(object);
     if (claimed == Date{} || claimed > Later(date, doubt + kMostAhead)) return std::nullopt;
-    return FromMicros(Raw(date) - Raw(std::min(DateOfPut(object), date)));
+    return FromMicros(Raw(date) - Raw(std::min(BirthOf(object), date)));
   }
   bool Doubts(const Object& object) const { return doubt > 0s && DateOfClaim(object) < doubted_before; }
 };
@@ -68,11 +76,11 @@ struct AgeLimit {
     expired_before = std::max(expired_before, other.expired_before);
   }
   bool HasExpired(const Object& object, const Today& today) const {
-    return DateOfPut(object) < expired_before || (has_age() && today.AgeOf(object).value_or(age) >= age);
+    return today.BirthOf(object) < expired_before || (has_age() && today.AgeOf(object).value_or(age) >= age);
   }
   bool MayHaveExpired(const Object& object, const Today& today) const {
     return has_age() && today.Doubts(object) &&
-           Later(DateOfPut(object), age) <= Later(today.date, today.doubt);
+           Later(today.BirthOf(object), age) <= Later(today.date, today.doubt);
   }
   bool operator==(const AgeLimit&) const = default;
 };

@@ -18,6 +18,8 @@ class MaxAge : public Scenario {
     stored_at_ = world().scheduler.now();
   }
 
+  NodeHost& holder() { return static_cast<NodeHost&>(*HoldersOf(item_).front()); }
+
   void RunToAge(Duration age) { RunFor(stored_at_ + age - world().scheduler.now()); }
 
   void ExpectItToExpireOnTime() {
@@ -52,6 +54,30 @@ class MaxAge : public Scenario {
     RunFor(10s);
     EXPECT_EQ(Get(item_), StopReason::kNone);
     for (Process* server : others) server->Resume();
+  }
+
+  // The server and that node start long before the rest, with that error. Returns a key put meanwhile.
+  Item StartFirst(NodeHost& first, Duration error, bool puts) {
+    for (NodeHost& node : world().nodes) {
+      if (&node != &first) node.Pause();
+    }
+    MetaHost& server = leader();
+    server.Kill();
+    RunFor(5s);
+    server.wall_clock_error = first.wall_clock_error = error;
+    server.Start();
+    RunFor(kTiming.grace + 3s);
+    const Item newer = world().NewItem(kLimitedNamespace);
+    if (puts) {
+      EXPECT_EQ(Put(newer), PutResult::kStored);
+    }
+    RunFor(6s);
+    EXPECT_EQ(Get(item_), StopReason::kUnavailable);
+    for (NodeHost& node : world().nodes) {
+      if (&node != &first) node.Resume();
+    }
+    RunFor(3s);
+    return newer;
   }
 
   void FreezeServersFor(Duration length) {
@@ -251,6 +277,48 @@ TEST_F(MaxAge, TheFirstMachineToStartDoesNotSetTheCalendar) {
   for (NodeHost& node : world().nodes) {
     if (&node != &first) node.Resume();
   }
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, APutThatItDatesMakesNoOtherObjectOlder) {
+  Boot({.metas = 1, .nodes = 5, .racks = 0, .replicas = 1});
+  StoreUnderIt();
+  const Item newer = StartFirst(holder(), 1h, /*puts=*/true);
+  ExpectItToExpireOnTime();
+  EXPECT_EQ(Get(newer), StopReason::kNone);
+}
+
+TEST_F(MaxAge, NorYoungerIfItsClockIsSlow) {
+  Boot({.metas = 1, .nodes = 5, .racks = 0, .replicas = 1});
+  StoreUnderIt();
+  StartFirst(holder(), -4s, /*puts=*/true);
+  ExpectItToExpireOnTime();
+}
+
+TEST_F(MaxAge, WhatTheCalendarSkippedOutlivesItsServer) {
+  Boot({.metas = 1, .nodes = 5, .racks = 0, .replicas = 1});
+  StoreUnderIt();
+  StartFirst(holder(), 4s, /*puts=*/true);
+  MetaHost& server = leader();
+  server.Kill();
+  RunFor(4s);
+  server.Start();
+  RunToAge(kAge - 1s);
+  EXPECT_EQ(Get(item_), StopReason::kNone);
+  RunToAge(kAge + 1s);
+  EXPECT_NE(Get(item_), StopReason::kNone);  // No key misses until the rebuild has ended.
+}
+
+TEST_F(MaxAge, NorDoesAMachineThatIsAloneInItsRack) {
+  Boot({.metas = 1, .nodes = 5, .racks = 1, .replicas = 1});
+  StoreUnderIt();
+  NodeHost& alone = holder();
+  world().ledger.Relabel(alone, "alone");
+  alone.Terminate(5s);
+  RunFor(1s);
+  alone.Start();
+  RunFor(2s);
+  StartFirst(alone, 1h, /*puts=*/false);
   ExpectItToExpireOnTime();
 }
 

@@ -497,6 +497,36 @@ TEST_F(Restore, ALostRaiseThatIsRepeatedBeforeTheNodesReturnFreesNothing) {
   EXPECT_EQ(Get(item), StopReason::kNone);
 }
 
+TEST_F(Restore, NorDoesTheRestoredAgeWhileTheOnlyWitnessOfItsRaiseIsLate) {
+  BootForHolds({.replicas = 1, .ssd_bytes = 1 << 20});
+  world().SetMaxAge(leader(), 10s);
+  RunFor(1s);
+  const Item item = world().NewItem(kLimitedNamespace);
+  ASSERT_EQ(Put(item), PutResult::kStored);
+  const Process* holder = HoldersOf(item).front();
+  NodeHost& witness = &world().nodes[0] == holder ? world().nodes[1] : world().nodes[0];
+  for (NodeHost& node : world().nodes) {
+    if (&node != &witness) node.Terminate(60s);
+  }
+  RunFor(2s);
+  const EtcdCluster::Backup before = world().etcd.BackUp();
+  world().SetMaxAge(leader(), 1h);
+  RunFor(3s);
+  witness.Terminate(60s);
+  RunFor(2s);
+  PutBack(before, /*recover=*/true);
+  for (NodeHost& node : world().nodes) {
+    if (&node != &witness) node.Start();
+  }
+  RunFor(15s);
+  world().SetMaxAge(leader(), 1h);
+  RunFor(6s);
+  world().Heal();
+  ASSERT_TRUE(AwaitReady() && world().ReleaseHold(record().hold()));
+  RunFor(15s);
+  EXPECT_EQ(Get(item), StopReason::kNone);
+}
+
 TEST_F(Restore, ASlowWitnessOfAReleasedLossCausesNoSecondHold) {
   ReturnSlowlyAfterARelease(/*restored_again=*/false);
   EXPECT_FALSE(record().holding);
