@@ -16,7 +16,7 @@ Occupancy OccupancyOf(const Leadership& leadership, const Sessions& sessions, co
     const Standing::Key key = sessions.StandingOf(replica).key;
     if (key != Standing::Key::kInDoubt) return key;
     const bool shunned = std::ranges::count(out_of_reach, sessions.NodeIdOf(replica.slot)) > 0;
-    return shunned ? Standing::Key::kUnsettled : Standing::Key::kHeld;
+    return shunned ? Standing::Key::kFree : Standing::Key::kHeld;
   };
   const auto holds = [&](const Replica& replica) { return key_of(replica) == Standing::Key::kHeld; };
   if (CountPieces(record, holds) >= needed) return Occupancy::kReadable;
