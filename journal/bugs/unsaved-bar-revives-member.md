@@ -10,7 +10,7 @@ This needs neither etcd nor room for a bar.
 
 **Cost.** Eight bytes for each replica on a node, and a verdict to each holder when a member is replaced.
 
-At first the node kept this only in its process, so the key returned if it restarted too. It is now stored in kept memory, and in the replica's row on SSD, which is rewritten.
+At first the node kept this only in its process, so the key returned if it restarted too. It is now stored at once, without waiting for the member's erasure: in kept memory, and in the replica's row on SSD.
 That is one more write to the catalogue for each such verdict. Release 0.6.0 ignores the field.
 
 **What remains.** A node that never hears the verdict, or crashes before that write, knows no better. Nor does the node of a plain object that misses its FREE.

@@ -130,7 +130,7 @@ void AddNodeCommand(Command& kvtarn) {
                "How much memory to donate; all of it is taken at once", 64 << 10);
   node.Add("--keep-memory", flags.options.keep_memory,
            "After SIGTERM, how long the memory's contents wait for the next start; 0 keeps none. If this is "
-           "set, repair waits as long, and otherwise 2m",
+           "set, repair waits as long, up to 10m, and otherwise 2m",
            0s);
   node.Add("--memory-dir", flags.options.memory_folder,
            "Where they wait: a folder on a tmpfs, for this node alone (default: one in /dev/shm)")
@@ -141,8 +141,13 @@ void AddNodeCommand(Command& kvtarn) {
   // shorter with it (on different machines and builds); the gain to an inference server was not measured.
   // Off, since the right cap depends on the link, and the crowd was slower. Set it where the node shares its
   // link, or a full link drops its heartbeats. See journal/fan-out.md.
-  node.AddSize("--max-rate", flags.options.max_bytes_per_s,
-               "The most that it sends, and receives, in a second; 0 is no cap");
+  Option& max_rate = node.AddSize("--max-rate", flags.options.max_bytes_per_s,
+                                  "The most bytes that it sends, and receives, in a second; 0 is no cap");
+  max_rate.set = [set = max_rate.set](const std::string& text) {
+    // Links are sold in bits, and a size's unit may be in any case.
+    const bool is_in_bits = text.ends_with('b') && text.find_first_of("KMGT") != std::string::npos;
+    return is_in_bits ? absl::InvalidArgumentError("expected bytes, not bits: 10Gb is 1.25GB") : set(text);
+  };
   // An SSD keeps what leaves memory, even through a power cut. In a model of chat traffic, one of four times
   // the memory raised hits from 7.9% to 27.9%, or to 11-22% on a tight write budget. Off, since it needs a
   // folder, takes its space at once and wears the drive. Turn it on when the prompts worth keeping outgrow
@@ -159,7 +164,7 @@ void AddNodeCommand(Command& kvtarn) {
   // not measured. Off, since only you know which machines fail together. Turn it on with five racks or more:
   // with fewer, a byte takes 1.33 to 2 bytes of room, not 1.25 (docs/pieces.md). See journal/pieces.md.
   node.Add("--rack", flags.options.rack, "A label: objects outlive the loss of all nodes that share one");
-  node.Add("--threads", flags.options.threads, "The most threads that move bytes; 0 is one a core", 0, 256);
+  node.Add("--threads", flags.options.threads, "Threads that move bytes; 0 is one a core, up to 16", 0, 256);
   AddServerFlags(node, flags.server);
   node.Run([&flags, &node] {
     if (node.Given("--keep-memory")) flags.options.back_within = flags.options.keep_memory;

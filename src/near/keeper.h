@@ -6,18 +6,27 @@
 //
 // Nobody tells it of a Remove. So a slot lasts only while its host vouches for it, and the room that a slot
 // has left is wiped (docs/erasure.md).
+//
+// Each byte of the region has one owner, and only that one writes it:
+//
+// - A filler, from kFill until kFilled, its release or its hang-up. It is given room with an earlier item's
+//   bytes only if its call must end before those would have lapsed.
+// - The keeper, for the rest of the host's pages. What lies in no slot is zero, or waits for Wipe.
+// - The host, from the offset that Recall returns. That takes a pinned slot only if the host cannot wait.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <functional>
 #include <map>
 
 #include "near/notes.h"
 #include "near/region.h"
 #include "near/stretches.h"
+#include "near/watches.h"
 
 namespace kvtarn::near {
 
@@ -31,6 +40,10 @@ inline constexpr Duration kDoubtAgainAfter = 2s;
 inline constexpr Duration kLapseAfter = 25s;
 // Between two calls of Review.
 inline constexpr Duration kReviewPeriod = 250ms;
+// Between two looks of its host's at whether the ranks' processes have ended.
+inline constexpr Duration kOrphanPeriod = 2s;
+// A pinned slot keeps its pages from another region for this long at most.
+inline constexpr Duration kLongestRecall = 10s;
 // The promised 30 s leave time for the wipe, and a failover costs no slot.
 static_assert(kLapseAfter + kReviewPeriod < 30s - 4s);
 static_assert(kDoubtAfter + 4 * Timing().copy_silence + 2 * kDoubtAgainAfter < kLapseAfter);
@@ -47,31 +60,39 @@ class Keeper {
     std::function<void(const Item&)> damaged = {};
   };
 
-  // Its limit begins at zero.
-  Keeper(const Region& region, const Timing& timing, Hooks hooks);
+  // Its limit begins at zero. A private region never has a second rank.
+  Keeper(const Region& region, const Timing& timing, Hooks hooks, bool is_private = false);
 
   void Receive(Instant now, RankId rank, std::span<const Note> notes);
   // The rank has hung up or died.
   void Forget(RankId rank);
 
-  // Drops the slots that have lapsed, and returns the items of those that are in doubt.
-  std::vector<Item> Review(Instant now);
+  // Drops the slots that have lapsed, and returns what to ask about those that are in doubt.
+  std::vector<Doubt> Review(Instant now);
   // The pool had the item at that time, or later.
-  void Vouch(const Item& item, Instant as_of);
+  void Vouch(const Doubt& doubt, Instant as_of, const Sighting& sighting = {});
   // The pool no longer has it.
-  void Discard(const Item& item);
+  void Discard(const Doubt& doubt);
   // Zeroes some of the room that slots have left. Returns false if there was none.
   bool Wipe();
+  // A filler waits for that.
+  bool awaits_wipe() const { return !ungranted_.empty(); }
 
   // Slots are made only below this offset. Those that reach beyond it take the places of older ones, or go,
   // as soon as they are not pinned.
   void SetLimit(uint64_t bytes);
   uint64_t limit_bytes() const { return limit_; }
-  // No slot reaches beyond this, which is at least the limit. The host may free the pages from here on.
+  // No slot has a page beyond this, which is at least the limit.
   uint64_t reach() const;
+  // For a host that has pages beyond the limit, again and again. Returns the offset from which it may free
+  // them. It is `pressed` if Puts wait for them, and then gets them all within half of the patience.
+  uint64_t Recall(Instant now, bool pressed);
+  // The host has no page from `begin` on, and these bytes have just become zeros.
+  void Freed(uint64_t begin, uint64_t end);
   uint64_t used_bytes() const { return used_bytes_; }
   size_t slot_count() const { return slots_.size(); }
   bool idle() const { return pins_ == 0; }
+  bool IsFilling(RankId rank) const { return ranks_.contains(rank) && ranks_.at(rank).filling_bytes > 0; }
 
  private:
   using Offset = uint64_t;
@@ -84,7 +105,11 @@ class Keeper {
     Age age = {};
     Instant vouched_at{};
     Instant review_at{};
+    Standing standing = {};
+    Instant wipe_by = kNever;          // For the earlier items' bytes that its filler has yet to overwrite.
     bool named = true;                 // Wants find it.
+    bool granted = false;              // Its filler has been told.
+    bool recalled = false;             // And has been asked to leave it.
     std::optional<PinId> filler = {};  // Without one, a slot that is named is ready.
     std::vector<PinId> waiters = {};   // For the filler.
     size_t pins = 0;                   // Theirs, and the readers'.
@@ -106,6 +131,8 @@ class Keeper {
 
   void Want(RankId rank, const Note& want);
   void Fill(RankId rank, const Note& want);
+  bool MayOutlastUnwiped(const Note& want) const;
+  void Grant(Offset offset);
   void Filled(PinId pin);
   void Release(PinId pin, bool damaged = false);
   void NoticeSilence(Instant now);
@@ -124,15 +151,23 @@ class Keeper {
   void Unname(Slot& slot);
   void Erase(Offset offset);
   void Drop(Offset offset);
+  // Returns when to review it next, or nothing if it is to go. `asked` counts postponed doubts too.
+  std::optional<Instant> Doubted(Instant now, Slot& slot, std::vector<Doubt>& doubts, size_t& asked);
   void ReviewAt(Offset offset, Instant when);
+  void LeaveUnwiped(Offset offset, const Slot& slot);
+  // Takes what it zeroes from `budget`. Returns whether none of these bytes are unwiped any more.
+  bool WipeWithin(uint64_t begin, uint64_t end, uint64_t& budget);
   Offset EndOf(Offset offset) const { return offset + SlotBytes(slots_.at(offset).item.size_bytes); }
 
   const std::span<std::byte> memory_;
   Board board_;
   const Duration patience_;
   const Hooks hooks_;
+  const bool is_private_;
 
   uint64_t limit_ = 0;
+  uint64_t host_bytes_ = 0;       // The host has pages below this.
+  Instant recalled_at_ = kNever;  // Since when it has had some beyond the limit.
   uint64_t used_bytes_ = 0;
   size_t pins_ = 0;
   uint64_t moved_bytes_ = 0;  // In this call of its host's.
@@ -142,7 +177,10 @@ class Keeper {
   Stretches empty_;                                      // Below the limit, where there is no slot,
   Stretches unheld_;                                     // and where there is none that is pinned.
   Stretches unwiped_;                                    // Anywhere, where a slot has been.
+  Instant wipe_by_ = kNever;                             // None of those bytes would have lapsed before this.
+  std::deque<PinId> ungranted_;                          // Fillers whose room is wiped first, in this order.
   absl::btree_set<std::pair<Instant, Offset>> reviews_;  // One for each slot.
+  Watches watches_{kDoubtAgainAfter, kLapseAfter};
   std::map<RankId, Rank> ranks_;
   std::vector<PinId> orphans_;  // The wants that have just lost their filler.
   uint64_t clock_ = 0;          // For ages.

@@ -35,6 +35,7 @@ META = ["meta", "--etcd=127.0.0.1:1", "--listen=127.0.0.1:0"]
         (["node", "--memory=1MiB"], "--address"),
         ([*NODE, "--memroy=1MiB"], "--memroy"),
         ([*NODE, "--memory=1"], "--memory"),
+        ([*NODE, "--max-rate=10Gb"], "not bits"),
         ([*NODE, "--name=two words"], "--name"),
         ([*NODE, "--log-level=loud"], "--log-level"),
         ([*NODE, "--listen=127.0.0.1:7101"], "--listen: it takes one address"),
@@ -74,6 +75,8 @@ def test_a_bad_argument_is_named(arguments, named, tmp_path):
         ({}, "\nthreads = 1e9", "node.toml:2: threads"),
         ({}, 'rakc = "r1"', "'rakc'; did you mean 'rack'"),
         ({}, "[storage]\nthreads = 2", "'storage'"),
+        ({}, "tls-dir = 2027-01-01", "tls-dir: put this value in quotes"),
+        ({}, 'keep-memory = "1h"\nkeep_memory = "2h"', "given twice"),
         ({}, "threads = ", "node.toml:1"),
     ],
 )

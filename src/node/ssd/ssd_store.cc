@@ -8,8 +8,7 @@ namespace kvtarn::node {
 namespace {
 
 constexpr size_t kMostWaitingChecks = 4096;
-constexpr size_t kMostAmendments = 256;  // At once.
-constexpr int kMostChecks = 2;           // At once.
+constexpr int kMostChecks = 2;  // At once.
 constexpr int64_t kNotebookBytesPerSecond = 64 << 10;
 
 Disk::Done WithoutSums(Disk::Loaded loaded) {
@@ -46,8 +45,7 @@ void SsdStore::Opened(Instant now, absl::StatusOr<DiskContents> contents,
   if (contents->entries.empty() || contents->opened_whole) MakeHorizonsFinal();
   found_notebook_ = std::move(contents->notebook);
   table_.OpenDrive(drive_, contents->capacity_bytes, kSectorBytes);
-  if (!KVTARN_MUTANT("restart_forgets_wipes"))
-    wiper_.Freed(now, {{0, table_.drive(drive_).space.capacity_bytes()}});
+  if (!KVTARN_MUTANT("restart_forgets_wipes")) wiper_.Opened(now);
   restoring_ = {
       .contents = *std::move(contents), .standings = std::move(standings), .began = now, .used = now};
   walked_ = ReplicaId{};
@@ -67,8 +65,7 @@ void SsdStore::Restore(const CatalogueEntry& entry) {
     if (same == nullptr || !same->IsOn(drive_)) Erase(entry.replica);
     return;
   }
-  table_.owners().Learn(entry.object.key.name_space, entry.name_space);
-  replica->dropped = entry.dropped;
+  table_.owners().Learn(entry.object.key.name_space, std::string(entry.name_space));
   replica->last_used = replica->rank = restoring_.used -= 1us;
   const Standings& standings = *restoring_.standings;
   if (const auto kept = std::ranges::lower_bound(standings, replica->id, {}, &Standing::replica);
@@ -77,6 +74,9 @@ void SsdStore::Restore(const CatalogueEntry& entry) {
     replica->rank = restoring_.began - kept->rank;
     replica->merit = std::min(kept->merit, Recency::kMostMerit);
   }
+  replica->dropped = replica->erased = entry.erased;
+  if (!KVTARN_MUTANT("drive_forgets_dropped_members")) replica->dropped |= entry.dropped;
+  eraser_.Restored(*replica);
   scrubber_.Restored(*replica, restoring_.contents.closed_cleanly);
   events_.restored(*replica);
 }
@@ -113,25 +113,25 @@ void SsdStore::Copy(Replica& from, Replica& to, Copied copied) {
   // Nobody can read what the disk is to write to, and nobody can write to what it is to read.
   KVTARN_INVARIANT(from.state >= ReplicaState::kSealed && to.state == ReplicaState::kReserved);
   scrubber_.NoteOtherWork();
-  to.dropped |= from.dropped;
+  to.payload_sum = from.payload_sum;
+  to.dropped = to.erased = from.erased;
   const uint64_t size = from.object.piece_bytes();
   const Pin in_memory(table_, from.tier == wire::MEMORY ? from : to);
   Disk::Loaded done = Begin({Pin(table_, from), Pin(table_, to), std::move(copied)});
   if (to.tier == wire::SSD) {
     to.catalogued = true;
-    disk_.Store({to.id, to.object, from.payload_sum, to.extents, table_.OwnerOf(to).name, to.dropped},
-                AsConst(in_memory.bytes(0, size)), WithoutSums(std::move(done)));
+    disk_.Store(EntryOf(table_, to), AsConst(in_memory.bytes(0, size)), WithoutSums(std::move(done)));
   } else {
-    disk_.Load({from.id, from.object, from.payload_sum, from.extents}, in_memory.bytes(0, size),
-               std::move(done));
+    disk_.Load(EntryOf(table_, from), in_memory.bytes(0, size), std::move(done));
   }
 }
 
 std::unique_ptr<Source> SsdStore::Read(Instant now, Replica& replica, const wire::Read& request, Party reader,
                                        Store::Wake wake) {
   scrubber_.NoteOtherWork();
-  return reads_.Open(now, Pin(table_, replica), request.offset(), request.length(),
-                     {reader, request.job().id()}, std::move(wake));
+  return WithoutErased(reads_.Open(now, Pin(table_, replica), request.offset(), request.length(),
+                                   {reader, request.job().id()}, std::move(wake)),
+                       replica, request.offset());
 }
 
 void SsdStore::Recheck(ReplicaId id) {
@@ -143,8 +143,7 @@ void SsdStore::Probe(Replica* replica) {
   ProbeWrite(replica);
   if (replica == nullptr) return;
   ++probes_;
-  disk_.Load({replica->id, replica->object, replica->payload_sum, replica->extents}, {},
-             Begin({.from = Pin(table_, *replica), .probes = true}));
+  disk_.Load(EntryOf(table_, *replica), {}, Begin({.from = Pin(table_, *replica), .probes = true}));
 }
 
 // The sector is a free one, or else the replica's. An error does not count toward giving the drive up: a mere
@@ -221,8 +220,7 @@ void SsdStore::Verified(Replica& replica, bool sound) {
 }
 
 void SsdStore::Check(Replica& replica, bool scrubs) {
-  disk_.Load({replica.id, replica.object, replica.payload_sum, replica.extents}, {},
-             Begin({.from = Pin(table_, replica), .scrubs = scrubs}));
+  disk_.Load(EntryOf(table_, replica), {}, Begin({.from = Pin(table_, replica), .scrubs = scrubs}));
 }
 
 void SsdStore::Erase(ReplicaId id) {
@@ -233,36 +231,17 @@ void SsdStore::Erase(ReplicaId id) {
   });
 }
 
-// The pin keeps the entry from being erased meanwhile. A failure does not count toward the drive's health.
-void SsdStore::AmendSome() {
-  while (amending_.size() < kMostAmendments && !to_amend_.empty()) {
-    Replica* replica = table_.Find(to_amend_.extract(to_amend_.begin()).value());
-    if (replica == nullptr || !replica->IsOn(drive_) || replica->state != ReplicaState::kPublished ||
-        KVTARN_MUTANT("drive_forgets_dropped_members"))
-      continue;
-    const DiskHealth::Operation operation = health_.Begin();
-    amending_.emplace(operation, Pin(table_, *replica));
-    disk_.Amend({replica->id, replica->object, replica->payload_sum, replica->extents,
-                 table_.OwnerOf(*replica).name, replica->dropped},
-                [this, operation, id = replica->id](Instant, const absl::Status& status) {
-                  health_.Forget(operation);
-                  amending_.erase(operation);
-                  if (!status.ok()) amend_again_.push_back(id);
-                });
-  }
-}
-
 // It does not count toward the drive's health: a fault in free space must not cost replicas that can still be
 // read.
 void SsdStore::WipeSome(Instant now) {
   const Extents extents = wiper_.Next(now);
   if (extents.empty()) return;
   KVTARN_REACHED("free_space_wiped");
-  disk_.Zero(extents, [this, extents](Instant then, const absl::Status& status) {
-    wiper_.Finished(then, extents, status.ok());
-    if (status.ok()) return;
+  disk_.Zero(extents, [this](Instant then, const Zeroing& zeroing) {
+    wiper_.Finished(then, zeroing);
+    if (zeroing.status.ok()) return;
     KVTARN_LOG(kWarn, "SSD's free space could not be wiped; trying again",
-               {"error", std::string(status.message())});
+               {"error", std::string(zeroing.status.message())});
   });
 }
 
@@ -297,11 +276,11 @@ Instant SsdStore::Poll(Instant now) {
   }
 
   if (!usable()) return walked_ ? now : kNever;
-  AmendSome();
   if (storing_horizons_ == Storing::kWanted) StoreHorizons(kSpareHorizonsEntry);
   for (Replica* replica : scrubber_.Next(now)) Check(*replica, /*scrubs=*/true);
   WipeSome(now);
-  return scrubber_.doubting() ? now : std::min(scrubber_.due(), wiper_.due());
+  const Instant eraser_due = eraser_.Poll(now);
+  return scrubber_.doubting() ? now : std::min({scrubber_.due(), wiper_.due(), eraser_due});
 }
 
 void SsdStore::KeepNotebook(Instant now, const std::shared_ptr<const std::string>& notebook) {
@@ -329,7 +308,6 @@ void SsdStore::Tick(Instant now) {
   if (takes_writes()) {
     for (size_t step = 0; step < kReplicasPerStep && !erase_again_.empty(); ++step, erase_again_.pop_back())
       Erase(erase_again_.back());
-    for (const ReplicaId id : std::exchange(amend_again_, {})) NoteDropped(id);
     if (storing_horizons_ == Storing::kWantedAtTick) storing_horizons_ = Storing::kWanted;
     if (health_.TakeCheckOfRoom()) CheckRoom();
   }
@@ -368,7 +346,7 @@ size_t SsdStore::CountStranded() const {
   if (!failed()) return 0;
   absl::btree_set<ReplicaId> stranded;
   if (rewritten_) stranded.insert(rewritten_->replica().id);
-  for (const auto& [operation, pin] : amending_) stranded.insert(pin.replica().id);
+  for (const auto& [id, pin] : eraser_.pinned()) stranded.insert(id);
   for (const auto& [operation, work] : work_) {
     stranded.insert(work.from.replica().id);
     if (work.to) stranded.insert(work.to->replica().id);

@@ -12,6 +12,7 @@
 #include "node/replicas/sources.h"
 #include "node/ssd/disk.h"
 #include "node/ssd/disk_health.h"
+#include "node/ssd/drive_eraser.h"
 #include "node/ssd/scrubber.h"
 #include "node/ssd/ssd_reads.h"
 #include "node/ssd/wiper.h"
@@ -73,11 +74,12 @@ class SsdStore {
   // Copies and verifies between a sealed replica and the reserved space of another, in the other tier. Both
   // stay pinned until the disk has let go of them. Does not seal.
   void Copy(Replica& from, Replica& to, Copied copied);
-  // Rewrites the entry of a run that has lost more members, until that succeeds.
-  void NoteDropped(ReplicaId id) { to_amend_.insert(id); }
   // These two are for a sealed replica on the SSD. Neither touches the outbox.
   std::unique_ptr<Source> Read(Instant now, Replica& replica, const wire::Read& request, Party reader,
                                Store::Wake wake);
+  void NoteDropped(ReplicaId id) { eraser_.NoteDropped(id); }
+  // As DriveEraser::Add.
+  bool EraseMembers(const Replica& replica, MemberSet members) { return eraser_.Add(replica, members); }
   // Ends in Events::checked, unless the queue is full: then its readers will complain again.
   void Recheck(ReplicaId id);
   // Shows that the drive works: reads back `replica`, if there is one, and durably rewrites a sector. It does
@@ -132,7 +134,6 @@ class SsdStore {
   void ProbeWrite(Replica* replica);
   void Verified(Replica& replica, bool sound);
   void Erase(ReplicaId id);
-  void AmendSome();
   void WipeSome(Instant now);
   void StoreHorizons(ReplicaId entry);
   void ReviewEvacuation();
@@ -152,11 +153,9 @@ class SsdStore {
   SsdReads reads_;
   Scrubber scrubber_;
   Wiper wiper_{table_, drive_, timing_};
+  DriveEraser eraser_{table_, disk_, timing_, std::bind_front(&SsdStore::Recheck, this)};
   absl::btree_map<DiskHealth::Operation, Work> work_;
   std::vector<ReplicaId> erase_again_;
-  absl::btree_set<ReplicaId> to_amend_;
-  std::vector<ReplicaId> amend_again_;
-  absl::btree_map<DiskHealth::Operation, Pin> amending_;
   std::optional<Horizons> horizons_;
   enum class Storing { kNotWanted, kWanted, kWantedAtTick } storing_horizons_ = Storing::kNotWanted;
   absl::btree_set<ReplicaId> to_check_;

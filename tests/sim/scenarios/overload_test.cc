@@ -26,7 +26,7 @@ TEST_F(Overload, NoNodeIsAbsentThoughItsProbesAreShed) {
     const Strain strain(world().scheduler, network, server, /*load=*/10);
     for (const Time end = world().scheduler.now() + 4 * kTiming.node_absent; world().scheduler.now() < end;) {
       for (NodeHost& host : world().nodes)
-        host.node().near_questions().Ask(host.Now(), {{.key = saved.key.key}});
+        host.node().near_questions().Ask(host.Now(), {{.item = {.key = saved.key.key}}});
       RunFor(kTiming.node_heartbeat / 2);
       const wire::MetaStatus status = server.Status();
       for (const wire::NodeStatus& node : status.nodes()) EXPECT_TRUE(node.up()) << node.name();
@@ -37,6 +37,34 @@ TEST_F(Overload, NoNodeIsAbsentThoughItsProbesAreShed) {
   EXPECT_GE(heartbeats_read + world().nodes.size(), heartbeats_sent);
   EXPECT_LT(probes_read, probes_sent / 2);
   EXPECT_EQ(Get(saved), StopReason::kNone);
+}
+
+TEST_F(Overload, LossOfPacketsSetsOffNoDetourAndMakesNoNodeAbsent) {
+  Boot({.nodes = 40});
+  const Item saved = Saved();
+  MetaHost& server = leader();
+  NodeHost& unlucky = world().nodes.front();
+  bool silenced = false;
+  uint64_t packets = 0, detoured = 0;
+  world().network.filter = [&](const Packet& packet) {
+    if (&packet.to != &server || packet.message->node().empty()) return true;
+    detoured += packet.relay != nullptr && &packet.from != &unlucky;
+    return ++packets % 3 != 0 && !(silenced && &packet.from == &unlucky);
+  };
+  const auto absent = [&] {
+    return std::ranges::count(server.Status().nodes(), false, &wire::NodeStatus::up);
+  };
+  RunFor(5s);
+  ASSERT_TRUE(RunUntil([&] { return absent() == 0; }));
+  detoured = 0;
+  silenced = true;
+  RunFor(kTiming.node_absent + kTiming.node_heartbeat);
+  EXPECT_EQ(absent(), 0);
+  EXPECT_EQ(detoured, 0);
+  EXPECT_EQ(Get(saved), StopReason::kNone);
+  RunFor(kTiming.node_absent);
+  EXPECT_EQ(absent(), 1);
+  StopHolding();
 }
 
 }  // namespace

@@ -91,6 +91,7 @@ bool Bars::Reconcile(const wire::Inventory::Replica& offered) {
 void Bars::TellDropped(const Key& run, std::optional<Slot> only) {
   const std::optional<Record> record = leadership_.index().Find(run);
   if (!record) return;
+  removals_.dropped_members().Add(run);
   for (const Replica& replica : record->replicas) {
     if (only.value_or(replica.slot) != replica.slot || !sessions_.IsOpen(replica.slot)) continue;
     sessions_.TellVerdict(replica.slot, record->object, replica.id, wire::Verdict::PUBLISHED)
@@ -199,6 +200,7 @@ bool Bars::TakeUp(const std::string& value) {
   for (Bar& bar : pack->bars) {
     if (pack->is_format_0) bar.generation = LatestGeneration(bar.key.name_space);
     Raise(bar, pack->names[bar.key.name_space]);
+    removals_.recent_removes.Add(bar.key);
     if (auto found = removals_.FindKey(bar.key); found && Covers(found->record.object, bar.key))
       removals_.DropKey(found->record, Cause::kRemoved, found->home.place);
   }

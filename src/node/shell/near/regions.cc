@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/probe.h"
+#include "net/admission.h"
 
 namespace kvtarn::node {
 namespace {
@@ -21,14 +22,12 @@ constexpr uint64_t kLeastShare = 16;
 // Ranks that have found no room ask again well within this.
 constexpr Duration kWishTerm = 5s;
 // What a keeper's records of one slot take. They are paid for with pages that are borrowed and left empty.
-constexpr uint64_t kSlotRecordBytes = 512;
+constexpr uint64_t kSlotRecordBytes = 576;
 // In each step, between which the keepers get a turn.
 constexpr uint64_t kPagesFreedAtOnce = 8;
 
 constexpr Duration kPlanPeriod = 250ms;
 constexpr Duration kIdlePeriod = 1h;  // Until the first client comes.
-// Writers may be waiting for a page that is pinned. Its reader then finds that its bytes do not verify.
-constexpr Duration kLongestRecall = 250ms;
 constexpr Duration kRecallPause = 2ms;
 
 uint64_t PagesFor(uint64_t bytes) { return (bytes + kLoanBytes - 1) / kLoanBytes; }
@@ -56,11 +55,12 @@ struct Regions::Region {
   // The room that ranks want which it has turned away.
   uint64_t wished_bytes = 0;
   Instant wished_until = Instant::min();
+  // The room in which ranks could share their largest item. Without it they use buffers of their own.
+  uint64_t sharing_pages = 0;
   uint64_t wanted_pages = 0;
   uint64_t due_pages = 0;
   uint64_t pages = 0;  // That it has, from its start.
   uint64_t record_pages = 0;
-  Instant recalled_at = kNever;
   bool closed = false;
 };
 
@@ -136,7 +136,7 @@ std::shared_ptr<Regions::Region> Regions::RegionFor(const near::Guest& guest) {
                              region.wanted_pages * kLoanBytes);
   };
   hooks.left = [&region](const near::Item& item) { region.earnings.Left(item.key, item.size_bytes); };
-  region.keeper.emplace(region.memory->region(), Timing(), std::move(hooks));
+  region.keeper.emplace(region.memory->region(), Timing(), std::move(hooks), IsPrivate(region.level));
   region.wanted_pages = PagesFor(kLeastAhead);
   return regions_.back();
 }
@@ -145,14 +145,17 @@ std::shared_ptr<Regions::Region> Regions::RegionFor(const near::Guest& guest) {
 bool Regions::HasRoomForRanks(Region& region, uint64_t least_bytes) {
   const uint64_t bytes = std::min(least_bytes, memory_bytes_ / kLeastShare);
   const uint64_t most = node_.With([](StorageNode& node, Instant) { return node.near_loan().MostEarned(); });
-  if (bytes / kLoanBytes <= most) return true;
+  if (bytes / kLoanBytes <= most && (least_bytes == 0 || region.due_pages >= region.sharing_pages))
+    return true;
   region.wished_bytes = bytes;
   region.wished_until = Now() + kWishTerm;
   return false;
 }
 
 net::Task<void> Regions::Serve(near::Guest guest, std::function<void()> stir) {
-  const std::shared_ptr<Region> region = RegionFor(guest);
+  const std::shared_ptr<void> seat =
+      net::SeatLocalCaller(guest.credential.ToToken(), std::bind_front(&near::Link::Dismiss, guest.link));
+  const std::shared_ptr<Region> region = seat ? RegionFor(guest) : nullptr;
   const near::RankId rank{++last_rank_};
   const bool welcome = region && HasRoomForRanks(*region, guest.least_bytes);
   if (welcome) BalanceNow();  // Its first restore then finds a limit on the board.
@@ -170,17 +173,19 @@ net::Task<void> Regions::Serve(near::Guest guest, std::function<void()> stir) {
   stir();
   const auto deliver = [&](std::span<const near::Note> notes) {
     if (region->closed) return;
-    if (Expect(*region, notes)) {
+    const bool larger = ExpectShared(*region, region->ranks.at(rank).least_bytes, notes);
+    if (Expect(*region, notes) || larger) {
       BalanceNow();
       stir();
     }
     const uint64_t earned = WantOf(*region, Now()).earned;
     region->keeper->Receive(Now(), rank, notes);
-    if (WantOf(*region, Now()).earned > earned) stir();
+    if (WantOf(*region, Now()).earned > earned || region->keeper->awaits_wipe()) stir();
   };
   co_await guest.link->ReceiveAll(deliver);
   region->keeper->Forget(rank);
   region->ranks.erase(rank);
+  if (region->keeper->awaits_wipe()) stir();
   close_if_private();
 }
 
@@ -199,6 +204,18 @@ bool Regions::Expect(Region& region, std::span<const near::Note> notes) const {
   return region.wanted_pages > before && before <= region.due_pages;  // Or it would get none.
 }
 
+// A rank's window is a quarter of the region, as it is of its own buffers.
+bool Regions::ExpectShared(Region& region, uint64_t least_bytes, std::span<const near::Note> notes) {
+  const uint64_t before = region.sharing_pages;
+  for (const near::Note& note : notes) {
+    if (note.kind == near::Note::Kind::kWant && note.item.size_bytes <= least_bytes / 4 &&
+        IsObjectSize(note.item.size_bytes) && !KVTARN_MUTANT("ranks_stay_in_small_region"))
+      region.sharing_pages =
+          std::max(region.sharing_pages, PagesFor(4 * near::SlotBytes(note.item.size_bytes)));
+  }
+  return region.sharing_pages > before;
+}
+
 // A token's private regions divide what it may earn.
 uint64_t Regions::MostOf(const Region& region) const {
   const uint64_t most = MostToEarn(region.level, pool_has_quotas_, memory_bytes_);
@@ -212,13 +229,16 @@ NearLoan::Pages Regions::WantOf(const Region& region, Instant now) const {
   for (const auto& [id, rank] : region.ranks)
     earned = std::max(earned, std::min(rank.least_bytes, memory_bytes_ / kLeastShare));
   earned = std::min(earned, MostOf(region)) / kLoanBytes;
-  return {std::max(region.wanted_pages + region.record_pages, earned), earned};
+  return {std::max(std::max(region.wanted_pages, region.sharing_pages) + region.record_pages, earned),
+          earned};
 }
 
 void Regions::Plan(Instant now) {
   counts_.bytes = 0;
   for (const auto& region : regions_) {
     counts_.bytes += region->keeper->used_bytes();
+    const auto shares = [](const auto& rank) { return rank.second.least_bytes > 0; };
+    if (now >= region->wished_until && std::ranges::none_of(region->ranks, shares)) region->sharing_pages = 0;
     const uint64_t records = region->keeper->slot_count() * kSlotRecordBytes;
     region->record_pages = std::clamp(region->record_pages, records / kLoanBytes, PagesFor(records));
   }
@@ -230,6 +250,7 @@ void Regions::Plan(Instant now) {
     double earned_bytes = 0;
     for (const auto& region : regions_) earned_bytes += static_cast<double>(region->earnings.Bytes(now));
     NearLoan::Pages sum;
+    uint64_t borrowed = empty_pages_;
     for (const auto& region : regions_) {
       const double part =
           earned_bytes > 0 ? static_cast<double>(region->earnings.Bytes(now)) / earned_bytes : 1;
@@ -240,11 +261,14 @@ void Regions::Plan(Instant now) {
       region->earnings.Charge(
           {of(evidence.arrived_bytes), of(evidence.returned_bytes), of(evidence.ssd_read_bytes)});
       wanted.push_back(WantOf(*region, now));
+      borrowed += region->pages;
       sum.all += wanted.back().all;
       sum.earned += wanted.back().earned;
     }
     sum.earned = std::min(sum.earned, MostToEarnInAll(node.near_loan().Depth(), memory_bytes_) / kLoanBytes);
-    return node.near_loan().Ask(sum);
+    const NearLoan::Pages allowed = node.near_loan().Ask(sum);
+    pressed_ = borrowed > allowed.all && node.near_loan().writers_wait();
+    return allowed;
   });
   const std::vector<uint64_t> shares = Divide(given, wanted);
   auto share = shares.begin();
@@ -253,11 +277,18 @@ void Regions::Plan(Instant now) {
     const uint64_t empty = std::min(*share, region->record_pages);
     due_empty_pages_ += empty;
     region->due_pages = std::min(*share++ - empty, memory_bytes_ / kLoanBytes);
-    // A quota has come since they joined. They meet again in buffers of their own.
-    if (MostOf(*region) > 0 || KVTARN_MUTANT("ranks_stay_without_room")) continue;
-    for (const auto& [id, rank] : region->ranks) {
-      if (rank.least_bytes > 0) rank.link->HangUp();
-    }
+    const bool lacks_room = MostOf(*region) == 0 || region->due_pages < region->sharing_pages;
+    if (lacks_room && !KVTARN_MUTANT("ranks_stay_without_room")) DismissRanks(*region, now);
+  }
+}
+
+// They meet again in buffers of their own, and want there what they had wanted here.
+void Regions::DismissRanks(Region& region, Instant now) const {
+  for (auto& [id, rank] : region.ranks) {
+    if (rank.least_bytes == 0) continue;
+    region.wished_bytes = std::min(std::exchange(rank.least_bytes, 0), memory_bytes_ / kLeastShare);
+    region.wished_until = now + kWishTerm;
+    rank.link->Dismiss();
   }
 }
 
@@ -269,18 +300,22 @@ void Regions::PayForRecords() {
   });
 }
 
+void Regions::Free(Region& region, uint64_t begin, uint64_t end) {
+  region.memory->GiveBack(begin, end - begin);
+  region.keeper->Freed(begin, end);
+}
+
 // Returns whether it has freed any.
 bool Regions::Shrink(Region& region, Instant now) {
   const uint64_t limit = std::min(region.due_pages, region.pages) * kLoanBytes;
   if (limit != region.keeper->limit_bytes()) region.keeper->SetLimit(limit);
-  region.recalled_at = region.due_pages < region.pages ? std::min(region.recalled_at, now) : kNever;
-  if (region.recalled_at == kNever) return false;
-  const uint64_t kept = now < region.recalled_at + kLongestRecall ? PagesFor(region.keeper->reach()) : 0;
+  if (region.due_pages >= region.pages) return false;
+  const uint64_t kept = PagesFor(region.keeper->Recall(now, pressed_));
   const uint64_t freed =
       std::min(region.pages - std::min(region.pages, std::max(kept, region.due_pages)), kPagesFreedAtOnce);
   if (freed == 0) return false;
   region.pages -= freed;
-  region.memory->GiveBack(region.pages * kLoanBytes, freed * kLoanBytes);
+  Free(region, region.pages * kLoanBytes, (region.pages + freed) * kLoanBytes);
   node_.With([&](StorageNode& node, Instant) { node.near_loan().Return(freed); });
   return true;
 }
@@ -311,10 +346,19 @@ Duration Regions::Erase() {
     const std::vector<NearQuestions::Answer> answers =
         node_.With([](StorageNode& node, Instant) { return node.near_questions().TakeAnswers(); });
     for (const auto& region : regions_) {
-      for (const auto& [item, as_of, is_live] : answers)
-        is_live ? region->keeper->Vouch(item, as_of) : region->keeper->Discard(item);
-      if (std::vector<near::Item> doubts = region->keeper->Review(now); !doubts.empty())
+      for (const auto& [doubt, as_of, sighting] : answers)
+        sighting ? region->keeper->Vouch(doubt, as_of, *sighting) : region->keeper->Discard(doubt);
+      if (std::vector<near::Doubt> doubts = region->keeper->Review(now); !doubts.empty())
         node_.With([&](StorageNode& node, Instant) { node.near_questions().Ask(now, std::move(doubts)); });
+    }
+  }
+  if (const Instant now = Now(); now >= next_look_for_orphans_) {
+    next_look_for_orphans_ = now + near::kOrphanPeriod;
+    for (const auto& region : regions_) {
+      for (const auto& [id, rank] : region->ranks) {
+        const bool is_done = rank.link->dismissed() && !region->keeper->IsFilling(id);
+        is_done ? rank.link->HangUp() : rank.link->HangUpIfOrphaned();
+      }
     }
   }
   bool wiped = false;
@@ -333,10 +377,10 @@ Duration Regions::Balance() {
   if (moved) return 0s;
   bool recalling = false;
   for (const auto& region : regions_) {
-    recalling |= region->recalled_at != kNever;
+    recalling |= region->due_pages < region->pages;
     // A client that was late, or means harm, may have touched pages that the region does not have.
-    const uint64_t end = region->pages * kLoanBytes, size = region->memory->region().slots.size();
-    if (end < size) region->memory->GiveBack(end, size - end);
+    const uint64_t begin = region->pages * kLoanBytes, end = region->memory->region().slots.size();
+    if (begin < end) Free(*region, begin, end);
   }
   return recalling ? kRecallPause : kPlanPeriod;
 }

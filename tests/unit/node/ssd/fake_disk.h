@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "node/replicas/erased_members.h"
 #include "node/ssd/disk.h"
 
 namespace kvtarn::node {
@@ -45,11 +46,16 @@ class FakeDisk final : public Disk {
     });
   }
 
-  void Amend(CatalogueEntry entry, Done done) override {
+  void Relist(CatalogueEntry entry, Done done) override {
     Enqueue(done, [this, entry] {
-      const auto listed = std::ranges::find(catalogue, entry.replica, &CatalogueEntry::replica);
-      KVTARN_CHECK(listed != catalogue.end());
-      *listed = entry;
+      *std::ranges::find(catalogue, entry.replica, &CatalogueEntry::replica) = entry;
+      return absl::OkStatus();
+    });
+  }
+
+  void ZeroErased(CatalogueEntry entry, Done done) override {
+    Enqueue(done, [this, entry] {
+      ZeroMembers(entry.object, entry.erased, PiecesOf(entry.extents, entry.object.piece_bytes()));
       return absl::OkStatus();
     });
   }
@@ -79,7 +85,10 @@ class FakeDisk final : public Disk {
     });
   }
 
-  void Zero(Extents extents, Done done) override {
+  void Zero(Extents extents, Zeroed zeroed) override {
+    uint64_t passed = 0;
+    for (const Extent& extent : extents) passed += extent.length;
+    const Done done = [=](Instant now, const absl::Status& status) { zeroed(now, {passed, status}); };
     Enqueue(done, [this, extents] {
       for (const Extent& extent : extents) std::fill_n(&bytes[extent.offset], extent.length, std::byte{});
       return absl::OkStatus();
