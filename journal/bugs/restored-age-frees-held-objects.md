@@ -13,3 +13,6 @@
 **What remains.** If no node knows of the raise, the backup's age frees the objects.
 
 **Test.** `Restore.NorDoesTheRestoredAgeWhileTheOnlyWitnessOfItsRaiseIsLate`, which catches the mutant `restored_age_frees`.
+
+The simulator's seed 366 of `--restored` then failed for a reason of its own. An age was set after the backup, every node lost its notebook in a power cut, and the run released the hold
+without repeating that call. It now forgets such an age, as it does lost Removes, but only if no node has shown a notebook that has it.

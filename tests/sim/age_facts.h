@@ -20,6 +20,8 @@ class AgeFacts {
 
   bool confirmed() const { return confirmed_at_ != Time::max(); }
 
+  void ForgetConfirmation() { confirmed_at_ = Time::max(); }
+
   void LetClocksRunAhead(Duration lead) { lead_ = lead; }
 
   void CheckShown(const ObjectFacts& object, Time asked_at) const {

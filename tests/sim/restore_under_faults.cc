@@ -46,6 +46,19 @@ void RepeatLostCancellations(World& world) {
   }
 }
 
+// Call it as etcd is about to lose the greatest age. The result says whether any node has since shown a
+// server a notebook that has it.
+std::shared_ptr<const bool> WatchForWitnessOfAge(World& world) {
+  const meta::PoolRecord& lost = world.etcd.record();
+  const auto shown = std::make_shared<bool>(false);
+  world.network.on_received.push_back(
+      [shown, first = lost.max_ages.begin()->second.changed_in, last = lost.version](const Packet& packet) {
+        for (const wire::Notebook& notebook : packet.message->heartbeat().notebooks())
+          *shown |= notebook.facts_version() >= first && notebook.facts_version() <= last;
+      });
+  return shown;
+}
+
 }  // namespace
 
 RunResult RunRestoreUnderFaults(uint64_t seed, const RunOptions& options) {
@@ -70,6 +83,8 @@ RunResult RunRestoreUnderFaults(uint64_t seed, const RunOptions& options) {
   const Time backed_up_at = dice.now();
   dice.Trace("etcd is backed up");
   world.RunFor(dice.Between(0s, first.length()));
+  const bool loses_age = backup.record.max_ages.empty() && !world.etcd.record().max_ages.empty();
+  const std::shared_ptr<const bool> age_has_witness = loses_age ? WatchForWitnessOfAge(world) : nullptr;
   Restore(world, backup);
   world.RunFor(dice.Between(0s, first.length()));
   first.Stop();
@@ -78,6 +93,8 @@ RunResult RunRestoreUnderFaults(uint64_t seed, const RunOptions& options) {
 
   RepeatLostCancellations(world);
   world.history.ForgetCallsSince(backed_up_at);
+  if (loses_age && !*age_has_witness && world.etcd.record().max_ages.empty())
+    world.history.ages().ForgetConfirmation();
   if (world.etcd.record().holding && !world.ReleaseHold(world.etcd.record().hold()))
     dice.Fail("liveness", "the hold is not released");
   world.history.ForgetSightings();
