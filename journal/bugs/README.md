@@ -572,6 +572,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [`--max-rate 10Gb` allowed 80 Gbit/s](rate-in-bits-taken-as-bytes.md)
 - [A read-only token could read and forge others' near copies](read-only-token-sees-near-copies.md)
 - [A Put replaced an object that clients could read](readable-object-replaced.md)
+- [A restored shorter age freed held objects](restored-age-frees-held-objects.md)
 - [Read-only clients missed a quarter of their near copies](readers-miss-near-copies.md)
 - [A restore crossed the link twice when another tenant wanted its share](recall-reads-twice.md)
 - [One late transfer fails whole relay trees for 3 s](relay-bans-late-source.md)

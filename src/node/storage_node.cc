@@ -26,7 +26,8 @@ StorageNode::StorageNode(NodeConfig config, std::span<std::byte> memory, Mover& 
       relays_(table_, sessions_, reservation_queue_, unlisted_, tickets_, mover, outbox(), config_.timing),
       evictor_(table_, sessions_, config_.timing, std::bind_front(&EvictionRule::WishFor, &eviction_rule_)),
       ssd_(table_, sessions_, evictor_, disks, config_.drives_failed_at_start, config_.ssd, config_.timing,
-           {.checked = std::bind_front(&StorageNode::Rechecked, this),
+           {.restored = [this](Replica& replica) { member_eraser_.Restored(replica); },
+            .checked = std::bind_front(&StorageNode::Rechecked, this),
             .lost = std::bind_front(&StorageNode::Free, this),
             .failed = std::bind_front(&StorageNode::DriveFailed, this)},
            std::bind_front(&EvictionRule::WishFor, &eviction_rule_)),
@@ -95,7 +96,7 @@ void StorageNode::Join(Instant now, PoolId pool) {
 
 // The drives open only after the last step, so no inventory is given before then either.
 void StorageNode::TakeUpKept(Instant now) {
-  TakeUpSome(kept_.replicas, table_, evictor_, now);
+  TakeUpSome(kept_.replicas, table_, evictor_, member_eraser_, now);
   if (!kept_.replicas.empty()) return;
   ssd_.Open(pool_, std::exchange(kept_, {}).on_ssd);
   if (ready_) ready_();
@@ -190,6 +191,8 @@ void StorageNode::OnVerdict(Instant now, const wire::Verdict& verdict) {
   }
 
   if (verdict.outcome() == wire::Verdict::PUBLISHED) {
+    if (replica != nullptr && replica->tier == wire::SSD && (verdict.dropped() & ~replica->dropped) != 0)
+      ssd_.store(replica->drive).NoteDropped(id);
     if (replica != nullptr)
       member_eraser_.Drop(now, *replica, verdict.dropped(),
                           FromMicros(std::min(verdict.retry_after_us(), ToMicros(2 * config_.timing.grace))));

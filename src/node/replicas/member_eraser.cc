@@ -34,6 +34,10 @@ void MemberEraser::Drop(Instant now, Replica& replica, MemberSet members, Durati
   leased_.emplace(now + Guarded(leased_for), std::pair(replica.id, members));
 }
 
+void MemberEraser::Restored(const Replica& replica) {
+  if (const MemberSet left = replica.dropped & ~replica.erased) restored_.emplace_back(replica.id, left);
+}
+
 bool MemberEraser::Erase(Replica& replica, MemberSet members) {
   if (replica.state != ReplicaState::kPublished) return false;
   if (replica.tier == wire::SSD) return on_ssd_(replica, members);
@@ -47,6 +51,7 @@ bool MemberEraser::Erase(Replica& replica, MemberSet members) {
 }
 
 Instant MemberEraser::Poll(Instant now) {
+  for (const auto& each : std::exchange(restored_, {})) leased_.emplace(now + Guarded(max_lease_), each);
   while (!leased_.empty() && leased_.begin()->first <= now) {
     const auto [replica, members] = leased_.extract(leased_.begin()).mapped();
     due_[replica] |= members;

@@ -14,10 +14,13 @@ class MemberEraser {
   // Does the next thing toward erasing those members of a replica on SSD. Returns whether they all are.
   using OnSsd = std::function<bool(Replica& replica, MemberSet members)>;
 
-  MemberEraser(ReplicaTable& table, OnSsd on_ssd) : table_(table), on_ssd_(std::move(on_ssd)) {}
+  MemberEraser(ReplicaTable& table, Duration max_lease, OnSsd on_ssd)
+      : table_(table), max_lease_(max_lease), on_ssd_(std::move(on_ssd)) {}
 
   // Adds to its `dropped`.
   void Drop(Instant now, Replica& replica, MemberSet members, Duration leased_for);
+  // The last process may have dropped members that it had yet to erase.
+  void Restored(const Replica& replica);
   // Returns when to call again.
   Instant Poll(Instant now);
 
@@ -26,7 +29,9 @@ class MemberEraser {
   bool Erase(Replica& replica, MemberSet members);
 
   ReplicaTable& table_;
+  Duration max_lease_;
   OnSsd on_ssd_;
+  std::vector<std::pair<ReplicaId, MemberSet>> restored_;
   absl::btree_multimap<Instant, std::pair<ReplicaId, MemberSet>> leased_;
   absl::btree_map<ReplicaId, MemberSet> due_;
   ReplicaId last_{};  // They take turns.

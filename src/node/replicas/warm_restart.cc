@@ -22,13 +22,18 @@ std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now) {
   kept.reserve(keep.size());
   absl::btree_set<NamespaceId> named;
   for (const Replica* replica : keep) {
-    kept.push_back(
-        {.entry = {replica->id, replica->object, replica->payload_sum, replica->extents, replica->erased},
-         .counterpart = replica->counterpart,
-         .idle = now - replica->last_used,
-         .depth = replica->depth,
-         .merit = replica->merit,
-         .was_read = replica->was_read});
+    kept.push_back({.entry = {replica->id,
+                              replica->object,
+                              replica->payload_sum,
+                              replica->extents,
+                              replica->erased,
+                              {},
+                              replica->dropped},
+                    .counterpart = replica->counterpart,
+                    .idle = now - replica->last_used,
+                    .depth = replica->depth,
+                    .merit = replica->merit,
+                    .was_read = replica->was_read});
     // With the first of its replicas, so that any head of the list has all the names that it needs.
     if (named.insert(replica->object.key.name_space).second)
       kept.back().entry.name_space = table.OwnerOf(*replica).name;
@@ -46,7 +51,8 @@ Standings StandingsOnSsd(const ReplicaTable& table, Instant now) {
   return standings;
 }
 
-void TakeUpSome(std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor& evictor, Instant now) {
+void TakeUpSome(std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor& evictor,
+                MemberEraser& eraser, Instant now) {
   KVTARN_INVARIANT(table.reserved_bytes() == 0);
   if (KVTARN_MUTANT("memory_not_taken_up")) return replicas.clear();
   // Coldest first, since a replica's rank depends on the age of the coldest.
@@ -59,6 +65,8 @@ void TakeUpSome(std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor
     KVTARN_REACHED("memory_taken_up");
     table.owners().Learn(entry.object.key.name_space, std::string(entry.name_space));
     replica->dropped = replica->erased = entry.erased;
+    if (!KVTARN_MUTANT("memory_forgets_dropped_members")) replica->dropped |= entry.dropped;
+    eraser.Restored(*replica);
     replica->counterpart = kept->counterpart;
     replica->depth = kept->depth;
     replica->merit = std::min(kept->merit, Recency::kMostMerit);

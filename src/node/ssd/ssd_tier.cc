@@ -20,7 +20,10 @@ constexpr int kTrailingFactor = 4;
 bool IsOnLoan(const Replica& replica) { return replica.on_loan_for != Arrival::kNone; }
 
 SsdStore::Events RestoringInto(Evictor& evictor, SsdStore::Events events) {
-  events.restored = [&evictor](Replica& replica) { evictor.Restored(replica); };
+  events.restored = [&evictor, restored = events.restored](Replica& replica) {
+    evictor.Restored(replica);
+    restored(replica);
+  };
   return events;
 }
 
