@@ -572,7 +572,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [`--max-rate 10Gb` allowed 80 Gbit/s](rate-in-bits-taken-as-bytes.md)
 - [A read-only token could read and forge others' near copies](read-only-token-sees-near-copies.md)
 - [A Put replaced an object that clients could read](readable-object-replaced.md)
-- [A restored shorter age freed held objects](restored-age-frees-held-objects.md)
 - [Read-only clients missed a quarter of their near copies](readers-miss-near-copies.md)
 - [A restore crossed the link twice when another tenant wanted its share](recall-reads-twice.md)
 - [One late transfer fails whole relay trees for 3 s](relay-bans-late-source.md)
@@ -584,6 +583,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [An address that was written three times chose another pool](repeated-address-picks-pool.md)
 - [Repeating a lost raise of a greatest age freed the tenant's objects](repeated-raise-frees-objects.md)
 - [The report of a run on many machines divided by zero](report-divides-by-no-time.md)
+- [A restored shorter age freed held objects](restored-age-frees-held-objects.md)
 - [After over half of the nodes had been drained and stopped, a death was repaired ten times as late](scale-down-delays-repair.md)
 - [The chart's drain never began under two of the autoscalers that it named](scale-down-never-drained.md)
 - [A machine that scaled down during a roll made it fail](scale-down-stopped-roll.md)
