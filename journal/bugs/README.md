@@ -585,6 +585,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [An address that was written three times chose another pool](repeated-address-picks-pool.md)
 - [Repeating a lost raise of a greatest age freed the tenant's objects](repeated-raise-frees-objects.md)
 - [The report of a run on many machines divided by zero](report-divides-by-no-time.md)
+- [A restored shorter age freed held objects](restored-age-frees-held-objects.md)
 - [After over half of the nodes had been drained and stopped, a death was repaired ten times as late](scale-down-delays-repair.md)
 - [The chart's drain never began under two of the autoscalers that it named](scale-down-never-drained.md)
 - [A machine that scaled down during a roll made it fail](scale-down-stopped-roll.md)

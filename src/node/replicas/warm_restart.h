@@ -8,6 +8,7 @@
 #pragma once
 
 #include "node/eviction/evictor.h"
+#include "node/replicas/member_eraser.h"
 #include "node/ssd/disk.h"
 
 namespace kvtarn::node {
@@ -42,6 +43,7 @@ std::vector<KeptReplica> ListToKeep(const ReplicaTable& table, Instant now);
 Standings StandingsOnSsd(const ReplicaTable& table, Instant now);
 // Moves one step's worth from the end of the list into the table, as published. Nothing else may be given
 // memory until the list is empty.
-void TakeUpSome(std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor& evictor, Instant now);
+void TakeUpSome(std::vector<KeptReplica>& replicas, ReplicaTable& table, Evictor& evictor,
+                MemberEraser& eraser, Instant now);
 
 }  // namespace kvtarn::node

@@ -57,6 +57,7 @@ struct CatalogueEntry {
       0;  // These members count as zeros, in its sum and in a Load, whatever their sectors hold.
   // The name of the object's, or empty (replicas/owners.h). A catalogue's entries share one copy of it.
   absl::Cord name_space = {};
+  MemberSet dropped = 0;  // As in Replica.
   Horizons horizons{};
   std::string notebook = {};  // Only in entries that a Disk makes for itself, and does not list.
   uint64_t sequence = 0;      // For a Disk, to put what it has read in order.
@@ -124,7 +125,8 @@ class Disk {
 
   // Makes the payload durable, and only then its entry. After a failure the entry may exist all the same.
   virtual void Store(CatalogueEntry entry, ConstPieces payload, Done done) = 0;
-  // Durably replaces a stored entry by one with more `erased`. After a failure the disk has either.
+  // Durably replaces a stored entry by one with more `erased` or `dropped`. After a failure the disk has
+  // either.
   virtual void Relist(CatalogueEntry entry, Done done) = 0;
   // Puts zeros in the place of a stored entry's `erased`, where there are none. A crash may undo it.
   virtual void ZeroErased(CatalogueEntry entry, Done done) = 0;

@@ -8,6 +8,7 @@ namespace kvtarn::node {
 namespace {
 
 constexpr size_t kMostAtOnce = 2;
+constexpr size_t kMostListedAtOnce = 64;  // They share a commit.
 constexpr size_t kTriesPerPoll = 16;
 constexpr Duration kTryPeriod = 10ms;
 
@@ -15,7 +16,8 @@ constexpr Duration kTryPeriod = 10ms;
 
 CatalogueEntry EntryOf(const ReplicaTable& table, const Replica& replica) {
   return {replica.id,      replica.object, replica.payload_sum,
-          replica.extents, replica.erased, absl::Cord(table.OwnerOf(replica).name)};
+          replica.extents, replica.erased, absl::Cord(table.OwnerOf(replica).name),
+          replica.dropped};
 }
 
 bool DriveEraser::Add(const Replica& replica, MemberSet members) {
@@ -27,7 +29,30 @@ void DriveEraser::Restored(const Replica& replica) {
   if (replica.erased != 0) tasks_[replica.id] = {.step = Step::kOverwrite, .erased = replica.erased};
 }
 
+// A replica has one call to the disk at a time, so that no older entry lands after a newer one.
+void DriveEraser::ListDropped(Instant now) {
+  auto next = unlisted_.begin();
+  for (size_t tries = 0;
+       tries < kMostListedAtOnce && next != unlisted_.end() && pinned_.size() < kMostListedAtOnce; ++tries) {
+    const auto [id, not_before] = *next;
+    if (pinned_.contains(id) || now < not_before) {
+      ++next;
+      continue;
+    }
+    next = unlisted_.erase(next);
+    Replica* replica = table_.Find(id);
+    if (replica == nullptr || replica->state != ReplicaState::kPublished || replica->damaged) continue;
+    pinned_.try_emplace(id, table_, *replica);
+    disk_.Relist(EntryOf(table_, *replica),
+                 [this, listed = replica->id](Instant then, const absl::Status& status) {
+                   pinned_.erase(listed);
+                   if (!status.ok()) unlisted_[listed] = then + retry_after_;
+                 });
+  }
+}
+
 Instant DriveEraser::Poll(Instant now) {
+  ListDropped(now);
   for (size_t tries = std::min(kTriesPerPoll, tasks_.size()); tries > 0 && pinned_.size() < kMostAtOnce;
        --tries) {
     auto next = tasks_.upper_bound(last_);
@@ -38,7 +63,8 @@ Instant DriveEraser::Poll(Instant now) {
     // One that is damaged is about to be freed.
     replica == nullptr || replica->damaged ? void(tasks_.erase(next)) : Begin(*replica, next->second);
   }
-  return tasks_.size() > pinned_.size() && pinned_.size() < kMostAtOnce ? now + kTryPeriod : kNever;
+  return tasks_.size() + unlisted_.size() > pinned_.size() && pinned_.size() < kMostAtOnce ? now + kTryPeriod
+                                                                                           : kNever;
 }
 
 void DriveEraser::Begin(Replica& replica, Task& task) {

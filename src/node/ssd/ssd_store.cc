@@ -75,6 +75,7 @@ void SsdStore::Restore(const CatalogueEntry& entry) {
     replica->merit = std::min(kept->merit, Recency::kMostMerit);
   }
   replica->dropped = replica->erased = entry.erased;
+  if (!KVTARN_MUTANT("drive_forgets_dropped_members")) replica->dropped |= entry.dropped;
   eraser_.Restored(*replica);
   scrubber_.Restored(*replica, restoring_.contents.closed_cleanly);
   events_.restored(*replica);

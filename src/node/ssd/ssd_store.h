@@ -77,6 +77,7 @@ class SsdStore {
   // These two are for a sealed replica on the SSD. Neither touches the outbox.
   std::unique_ptr<Source> Read(Instant now, Replica& replica, const wire::Read& request, Party reader,
                                Store::Wake wake);
+  void NoteDropped(ReplicaId id) { eraser_.NoteDropped(id); }
   // As DriveEraser::Add.
   bool EraseMembers(const Replica& replica, MemberSet members) { return eraser_.Add(replica, members); }
   // Ends in Events::checked, unless the queue is full: then its readers will complain again.

@@ -264,6 +264,50 @@ TEST_F(Runs, AKeyThatWasPutAgainDoesNotReturnThoughEtcdNeverHadItsBar) {
   EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
 }
 
+class RestartedRuns : public Runs {
+ protected:
+  void ExpectNoEarlierBytesThoughEtcdNeverHadTheBar(bool on_ssd) {
+    Boot({.replicas = 1, .block_bytes = 20, .ssd_bytes = on_ssd ? 1U << 20 : 0});
+    const Items run = SavedRun();
+    auto& early = static_cast<NodeHost&>(*HoldersOf(run[0]).front());
+    for (int puts = 0; on_ssd && puts < 200 && !ReplicasOf(run[0]).empty(); ++puts) {
+      Put(world().NewItem());
+      RunFor(10ms);
+    }
+    ASSERT_EQ(ReplicasOf(run[0]).empty(), on_ssd);
+    early.Pause();
+    RunFor(2 * kTiming.grace);
+    ASSERT_THAT(Publish({run[1]}), Each(kStored));
+    Process* late = ObjectOf(run[1]).replicas.front()->node;
+    for (MetaHost& server : world().metas) world().etcd.Cut(server);
+    // As if a reader had a lease on the run, for which the erasure must wait.
+    world().network.filter = [](Packet& packet) {
+      for (wire::Verdict& verdict : *packet.message->mutable_verdicts()) {
+        if (verdict.dropped() != 0) verdict.set_retry_after_us(ToMicros(kTiming.max_lease));
+      }
+      return true;
+    };
+    early.Resume();
+    RunFor(3s);
+    const char* erased = on_ssd ? "members_erased_on_ssd" : "members_erased_in_memory";
+    ASSERT_FALSE(Reached(erased));
+    late->Kill();
+    for (MetaHost& server : world().metas) server.Kill();
+    on_ssd ? early.Kill() : early.Terminate(30s);
+    RunFor(3s);
+    world().Heal();
+    ASSERT_TRUE(AwaitReady());
+    EXPECT_THAT(Restore(run), ElementsAre(true, false, true, true));
+    EXPECT_TRUE(RunUntil([&] { return Reached(erased); }, 15s));
+  }
+};
+
+TEST_F(RestartedRuns, ANodeKeepsWhichMembersAreLostWithItsMemory) {
+  ExpectNoEarlierBytesThoughEtcdNeverHadTheBar(false);
+}
+
+TEST_F(RestartedRuns, AndOnItsSsd) { ExpectNoEarlierBytesThoughEtcdNeverHadTheBar(true); }
+
 TEST_F(Runs, APromptThatPartsInMidRunFetchesOnlyItsOwnKeys) {
   Boot(kPieces);
   const Items group = world().NewGroup(6, kMemberBytes);
