@@ -15,8 +15,8 @@
 
 namespace kvtarn::pack {
 
-// Whether it is worth trying to pack these bytes: they have a Geometry, and a few of them look like state.
-// It reads a few cache lines.
+// Whether it is worth trying to pack these bytes: they have a Geometry, no more channels than a model could,
+// and a few of them look like state. It reads a few cache lines.
 bool LooksLikeState(const Layout& layout, const ConstPieces& raw);
 
 class Packer {

@@ -14,6 +14,8 @@ namespace {
 // differ, or a prompt that repeats itself could show the same token in all.
 constexpr uint64_t kSampledTokens = 32;
 constexpr uint64_t kSampleSkew = 11;
+// Of channels. All their bases are chosen in one step that cannot be cancelled.
+constexpr uint64_t kMostChannelLines = 1 << 18;
 
 // Where a token's values of one plane begin.
 uint64_t RowAt(const Layout& layout, uint64_t plane, uint64_t token) {
@@ -89,6 +91,7 @@ bool LooksLikeState(const Layout& layout, const ConstPieces& raw) {
   const Scattered bytes(raw);
   const std::optional<Geometry> geometry = Geometry::Of(layout, bytes.size());
   if (!geometry) return false;
+  if (layout.planes * ((layout.row + kLineValues - 1) / kLineValues) > kMostChannelLines) return false;
   const uint64_t tokens = geometry->values / geometry->channels;
   const size_t width = std::min<size_t>(layout.row, kLineValues);
   size_t near = 0;
@@ -117,9 +120,9 @@ class Packer::Impl {
   void PackPart(uint32_t part) {
     KVTARN_CHECK(part < part_count());
     std::call_once(chosen_, [&] {
-      const std::vector<uint8_t> exponents = ChooseBases(geometry_, raw_, kernels_);
-      Store(exponents, geometry_.bases_at);
-      bases_ = Bases(geometry_.layout, exponents);
+      exponents_ = ChooseBases(geometry_, raw_, kernels_);
+      Store(exponents_, geometry_.bases_at);
+      bases_ = Bases(geometry_.layout, exponents_);
     });
     const uint64_t first = parts_.FirstTile(part);
     const uint64_t end = parts_.FirstTile(part + 1);
@@ -204,6 +207,7 @@ class Packer::Impl {
   const Scattered<const std::byte> raw_;
   const std::span<std::byte> stored_;
   std::once_flag chosen_;
+  std::vector<uint8_t> exponents_;
   Bases bases_;
   std::vector<Result> results_;
   std::atomic<uint64_t> patch_count_ = 0;  // Of the parts that have ended.

@@ -1,9 +1,17 @@
 #include "pack/tiles.h"
 
 namespace kvtarn::pack {
+namespace {
+
+// 32 MiB, which is enough for 96 layers of 96 heads.
+constexpr size_t kMostTableValues = 16 << 20;
+
+}  // namespace
 
 Bases::Bases(const Layout& layout, std::span<const uint8_t> exponents)
-    : stride_(layout.row + (layout.row >= kLineValues ? kUnitValues : 0)), table_(layout.planes * stride_) {
+    : exponents_(exponents), stride_(layout.row + (layout.row >= kLineValues ? kUnitValues : 0)) {
+  if (layout.planes * stride_ > kMostTableValues) return;
+  table_.resize(layout.planes * stride_);
   const size_t row = layout.row;
   for (size_t plane = 0; plane < layout.planes; ++plane) {
     uint16_t* const bases = &table_[plane * stride_];
@@ -24,10 +32,15 @@ BaseWalk::BaseWalk(const Layout& layout, const Bases& bases, uint64_t first_valu
 const uint16_t* const* BaseWalk::NextTile(size_t values) {
   for (size_t unit = 0; unit * kUnitValues < values; ++unit) {
     const size_t wanted = std::min(kUnitValues, values - unit * kUnitValues);
+    uint16_t* const gathered = &gathered_[unit * kUnitValues];
+    if (!bases_.has_table()) {
+      LookUp({gathered, wanted});
+      units_[unit] = gathered;
+      continue;
+    }
     const std::span<const uint16_t> first = Take(wanted);
     units_[unit] = first.data();
     if (first.size() == wanted) continue;
-    uint16_t* const gathered = &gathered_[unit * kUnitValues];
     units_[unit] = gathered;
     for (uint16_t* end = std::ranges::copy(first, gathered).out; end < gathered + wanted;)
       end = std::ranges::copy(Take(gathered + wanted - end), end).out;
@@ -38,11 +51,24 @@ const uint16_t* const* BaseWalk::NextTile(size_t values) {
 std::span<const uint16_t> BaseWalk::Take(size_t most) {
   const std::span<const uint16_t> rest = bases_.From(plane_, passed_ % layout_.row);
   const size_t count = std::min({most, rest.size(), size_t{plane_values_ - passed_}});
-  if ((passed_ += count) == plane_values_) {
-    passed_ = 0;
-    if (++plane_ == layout_.planes) plane_ = 0;
-  }
+  Pass(count);
   return rest.first(count);
+}
+
+void BaseWalk::LookUp(std::span<uint16_t> bases) {
+  while (!bases.empty()) {
+    const size_t column = passed_ % layout_.row;
+    const size_t count = std::min(bases.size(), layout_.row - column);
+    for (size_t i = 0; i < count; ++i) bases[i] = bases_.Of(size_t{plane_} * layout_.row + column + i);
+    bases = bases.subspan(count);
+    Pass(count);
+  }
+}
+
+void BaseWalk::Pass(size_t values) {
+  if ((passed_ += values) < plane_values_) return;
+  passed_ = 0;
+  if (++plane_ == layout_.planes) plane_ = 0;
 }
 
 }  // namespace kvtarn::pack

@@ -35,11 +35,15 @@ inline uint64_t WordsOfTileAt(const Geometry& geometry, uint64_t tile) {
 
 // Each channel's base as bfloat16. A plane's row is repeated for the length of a unit, so that the bases of a
 // unit lie side by side wherever in the row it begins. Short rows are not, or the table could outgrow the
-// object.
+// object. The table is made in one step that cannot be cancelled, so a huge layout gets none.
 class Bases {
  public:
   Bases() = default;
+  // `exponents` must outlive it.
   Bases(const Layout& layout, std::span<const uint8_t> exponents);
+
+  bool has_table() const { return !table_.empty(); }
+  uint16_t Of(size_t channel) const { return static_cast<uint16_t>(exponents_[channel] << kExponentShift); }
 
   // From this channel on, for as long as the table has them.
   std::span<const uint16_t> From(size_t plane, size_t column) const {
@@ -47,6 +51,7 @@ class Bases {
   }
 
  private:
+  std::span<const uint8_t> exponents_;
   size_t stride_ = 0;
   std::vector<uint16_t> table_;
 };
@@ -62,6 +67,9 @@ class BaseWalk {
  private:
   // The bases of the next values: at least one, and so many at most.
   std::span<const uint16_t> Take(size_t most);
+  // Without a table.
+  void LookUp(std::span<uint16_t> bases);
+  void Pass(size_t values);
 
   const Layout layout_;
   const Bases& bases_;

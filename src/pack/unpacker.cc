@@ -60,9 +60,8 @@ class Unpacker::Impl {
   void UnpackPart(uint32_t part) {
     KVTARN_CHECK(part < part_count());
     std::call_once(read_, [&] {
-      std::vector<uint8_t> exponents(geometry_.channels);
-      std::memcpy(exponents.data(), &stored_[geometry_.bases_at], exponents.size());
-      bases_ = Bases(geometry_.layout, exponents);
+      const auto* const exponents = reinterpret_cast<const uint8_t*>(&stored_[geometry_.bases_at]);
+      bases_ = Bases(geometry_.layout, {exponents, geometry_.channels});
     });
     const uint64_t first = parts_.FirstTile(part);
     const uint64_t end = parts_.FirstTile(part + 1);

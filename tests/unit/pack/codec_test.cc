@@ -1,6 +1,7 @@
 #include "pack/codec.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 #include <sys/mman.h>
 
 #include <cstring>
@@ -217,6 +218,34 @@ TEST(Codec, TellsRandomBytesFromState) {
   Bytes ragged = State(kLayout, 2);
   ragged.resize(ragged.size() - 2);
   EXPECT_FALSE(LooksLikeState(kLayout, {ragged}));
+}
+
+TEST(Codec, LeavesRawWhatHasTooManyChannelsToChooseBasesAtOnce) {
+  Layout layout{.planes = 1 << 18, .block_tokens = 4, .row = 1};
+  const auto is_packed = [&] { return LooksLikeState(layout, {Bytes(size_t{layout.planes} * 8)}); };
+  EXPECT_TRUE(is_packed());
+  ++layout.planes;
+  EXPECT_FALSE(is_packed());
+}
+
+TEST(Codec, MakesNoTableForAHugeLayout) {
+  const auto allocated = [] { return static_cast<int64_t>(mallinfo2().uordblks + mallinfo2().hblkhd); };
+  const Layout layout{.planes = 31'000, .block_tokens = 2, .row = 33};
+  Bytes raw(size_t{layout.planes} * layout.row * 4 * kValueBytes);
+  for (size_t value = 0; value < raw.size() / kValueBytes; ++value) {
+    const size_t plane = value / layout.row / layout.block_tokens % layout.planes;
+    raw[2 * value] = static_cast<std::byte>(value % 127);
+    raw[2 * value + 1] = static_cast<std::byte>(8 + (plane + 7 * (value % layout.row)) % 100);
+  }
+  const Bytes stored = Packed(layout, {raw});
+  ASSERT_FALSE(stored.empty());  // So each value has met its own channel's base.
+
+  Bytes back(raw.size());
+  const int64_t before = allocated();
+  Unpacker unpacker = Unpacker::Open(ReadHeader(stored).value(), stored, {back}).value();
+  for (uint32_t part = 0; part < unpacker.part_count(); ++part) unpacker.UnpackPart(part);
+  EXPECT_LT(allocated() - before, 1 << 20);
+  EXPECT_TRUE(unpacker.Finish() && back == raw);
 }
 
 TEST(Codec, GivesTheRightBytesOrFailsWhicheverByteIsDamaged) {
