@@ -20,6 +20,20 @@ struct CloseFlags {
   bool cancel = false;
 };
 
+// Returns the servers that did not answer.
+std::vector<std::string> TellAll(const Survey& survey, const net::Identity& identity,
+                                 const wire::Message& order) {
+  std::vector<std::string> untold;
+  for (const Survey::Meta& server : survey.meta) {
+    const auto answer = server.up
+                            ? net::AskMeta(launch::WayTo(server, survey), identity, order, kServerPatience)
+                            : wire::Message();
+    if (!answer.ok() || !answer->has_meta_status())
+      untold.push_back(server.name.empty() ? server.address : server.name);
+  }
+  return untold;
+}
+
 // It needs neither etcd nor a leader, since a pool that has lost those may have to be taken down too.
 absl::Status Close(CloseFlags& flags) {
   KVTARN_TRY(Resolve(flags.pool));
@@ -32,20 +46,15 @@ absl::Status Close(CloseFlags& flags) {
   wire::Message order;
   order.set_pool(survey->map.pool());
   order.mutable_close_pool()->set_cancel(flags.cancel);
-  std::vector<std::string> untold;
-  for (const Survey::Meta& server : survey->meta) {
-    const auto answer = server.up ? net::AskMeta(launch::WayTo(server, *survey), flags.pool.identity(), order,
-                                                 kServerPatience)
-                                  : wire::Message();
-    if (!answer.ok() || !answer->has_meta_status())
-      untold.push_back(server.name.empty() ? server.address : server.name);
-  }
+  // A server that is still passing on an earlier cancel can reopen one that was closed before it.
+  if (!flags.cancel) TellAll(*survey, flags.pool.identity(), order);
+  const std::vector<std::string> untold = TellAll(*survey, flags.pool.identity(), order);
   if (untold.size() == survey->meta.size())
     return absl::UnavailableError("no metadata server answers; see `kvtarn status`");
   if (flags.cancel && !untold.empty()) {
     return absl::UnavailableError(
         absl::StrCat("the others are open, but ", absl::StrJoin(untold, " and "),
-                     " did not answer, and may still let every server stop. Restart it, or repeat this"));
+                     " did not answer, and stays closed until it hears from them. Repeat this to be sure"));
   }
   absl::PrintF("%s\n", flags.cancel ? "The pool is open: a server may stop only if the pool can spare it."
                                     : "The pool is closed: any server may stop at once.");

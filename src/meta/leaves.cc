@@ -37,6 +37,30 @@ void Leaves::Receive(Instant now, const wire::Leave& leave) {
   if (bytes <= kMostBytes) entries_.push_back({leave, now + kTerm});
 }
 
+void Leaves::Close(const PoolRecord& record) {
+  closed_with_ = record.servers;
+  untold_.clear();
+}
+
+void Leaves::Cancel(const PoolRecord& record) {
+  Open();
+  untold_.clear();
+  for (const ServerRecord& server : record.servers) untold_[server.id] = std::nullopt;
+}
+
+bool Leaves::MustTellOfCancel(const wire::Replication& outgoing) {
+  const auto server = untold_.find(Incarnation{outgoing.to()});
+  if (server == untold_.end()) return false;
+  server->second = server->second.value_or(outgoing.beat());
+  return true;
+}
+
+// That beat's own echo proves nothing, since some of its frames went before the cancel.
+void Leaves::HearEcho(const wire::Replication& incoming) {
+  const auto server = untold_.find(Incarnation{incoming.from()});
+  if (server != untold_.end() && incoming.echo() > server->second.value_or(UINT64_MAX)) untold_.erase(server);
+}
+
 void Leaves::OpenIfOneHasStarted(const PoolRecord& record) {
   const auto is_new = [&](const ServerRecord& server) {
     return std::ranges::count(*closed_with_, server.id, &ServerRecord::id) == 0;

@@ -61,7 +61,7 @@ class MetaServer : public Actor {
   void FollowWrites(Instant now);
   Calendar& calendar() { return replicator_.calendar(); }
   void KeepCalendar(Instant now);
-  void TellDates(Instant now);
+  void AddToHeartbeats(Instant now);
   void Redirect(Instant now);
   const wire::ShardMap& map(Instant now);
 
