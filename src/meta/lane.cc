@@ -132,7 +132,8 @@ void Lane::PollLeaders() {
     Seat& seat = seats_[Raw(shard)];
     if (seat.poll_due <= state_.now) {
       seat.poll_due = seat.leader->Poll();
-      seat.chores_due = seat.leader->ChoresDue();
+      // A stuck shard may do no chore, for as long as etcd is away. Each tick of the fleet looks again.
+      seat.chores_due = state_.log.Stuck(shard) ? kNever : seat.leader->ChoresDue();
       state_.namespaces.EndDecision();
     }
     poll_due_ = std::min(poll_due_, seat.poll_due);

@@ -38,6 +38,20 @@ TEST_F(LaneTest, ALeaderThatStopsSendsWhatItsRoundsCoveredAndDecidesNothingMore)
   EXPECT_EQ(heard_["late"].deferrals().at(0).reason(), wire::Deferral::NOT_LEADER);
 }
 
+TEST_F(LaneTest, AStuckLeaderRestsUntilItMayDoItsChores) {
+  AddNodes({"a", "b"});
+  const wire::Target replica = Put(1).at(0);
+  stuck_ = true;
+  ClearNamespace();
+  ClearPrefix("tenant/*");
+  nodes_[replica.node()].silent = true;
+  Pass(timing_.node_heartbeat);
+  int turns = 0;
+  for (const Instant end = now_ + 2 * timing_.grace; now_ < end; ++turns)
+    now_ = std::max(now_ + 1us, leader_->Poll(now_));
+  EXPECT_LT(turns, 2 * 2 * timing_.grace / (timing_.node_heartbeat / 2));
+}
+
 TEST_F(LaneTest, AMessageThatTheShellDidNotParseNeedNotLast) {
   AddNodes({"a", "b"});
   wire::Message message;
