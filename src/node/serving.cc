@@ -49,7 +49,7 @@ class SampleSpace final : public Store::Space {
 
   State state() const override { return State::kOpen; }
   Pieces bytes() const override { return {bytes_}; }
-  void Advanced(Instant /*now*/) override {}
+  void Advanced(Instant now) override { trials_.SampleArrives(now); }
   wire::End Seal(const Checksum& received_sum, const Checksum& /*writers_sum*/) override {
     return EndWith(trials_.Finish(trial_, received_sum));
   }

@@ -46,7 +46,7 @@ Instant Trials::due() const {
     return *gap_began_at_ + (upheld ? gap_ : std::min(gap_, std::max(retry_gap_, TimeForATrial())));
   }
   const Duration retry_gap = gap_ == kLeastGap ? kRetryGap : retry_gap_;  // Someone waits for a hastened one.
-  return *gap_began_at_ + std::max(stuck() ? kGapInDoubt : retry_gap, TimeForATrial());
+  return *gap_began_at_ + std::max({stuck() ? kGapInDoubt : 0s, retry_gap, TimeForATrial()});
 }
 
 void Trials::Poll(Instant now, absl::FunctionRef<std::vector<Address>()> servers, Outbox& outbox) {
@@ -105,7 +105,8 @@ wire::TransferStatus Trials::Finish(uint64_t id, const Checksum& received_sum) {
   if (number <= last_passed_) return wire::BUSY;
   KVTARN_REACHED("trial_passed");
   const bool late = number < begun_ && !KVTARN_MUTANT("late_trials_never_end");
-  retry_gap_ = late ? std::min(2 * std::max(retry_gap_, TimeForATrial()), kLongestRetryGap) : kRetryGap;
+  const Duration needed = std::clamp(2 * (arrived_at_ - *gap_began_at_), kRetryGap, retry_gap_);
+  retry_gap_ = late ? std::min(2 * std::max(retry_gap_, TimeForATrial()), kLongestRetryGap) : needed;
   last_passed_ = number;
   longest_lag_ = lags_[0];
   return wire::OK;

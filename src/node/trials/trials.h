@@ -15,6 +15,7 @@
 // those crawl too, the link or the cores are swamped, and trials get longer. Repeating them
 // at the usual pace would take all of a slow link. A trial that passes only after the next has begun doubles
 // the time that this one is given, or a queue that payload alone meets would keep trials going for ever.
+// One that passes in time shortens that again, but not to less than it needed.
 //
 // However many ask, and however large the pool, a node begins at most one trial in kLeastGap.
 #pragma once
@@ -60,6 +61,8 @@ class Trials {
   void Reached(Instant now, uint64_t id);
   // It has got all of it, and begins to write it back.
   void SampleWasRead(uint64_t id);
+  // Some of a sample has come back.
+  void SampleArrives(Instant now) { arrived_at_ = now; }
   // An examiner has written back bytes with this sum. Returns the answer to that write.
   wire::TransferStatus Finish(uint64_t id, const Checksum& received_sum);
 
@@ -92,6 +95,7 @@ class Trials {
   std::array<Instant, kTrialsRemembered> began_at_{};  // Of the latest trials, by number.
   std::array<Duration, 2> lags_{};
   Duration longest_lag_{};  // Since a trial last passed, with that one's.
+  Instant arrived_at_{};
   Duration retry_gap_ = kRetryGap;
   Duration gap_ = kRoutineGap;  // Until the next, if the latest passes.
   std::optional<Instant> gap_began_at_;

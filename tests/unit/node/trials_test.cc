@@ -100,6 +100,27 @@ TEST_F(TrialsTest, ThoseThatEachPassASecondLateDoNotKeepComing) {
   EXPECT_FALSE(trials_.stuck());
 }
 
+TEST_F(TrialsTest, TheyLeaveMostOfACrawlingLinkToOthers) {
+  constexpr Duration kEach = 1600ms;  // One after another.
+  examined_ = false;
+  std::map<Instant, uint64_t> passes;
+  Instant free_at = now_;
+  const auto run = [&](Duration duration) {
+    for (const Instant end = now_ + duration; now_ < end;) {
+      for (const wire::TrialRequest& request : Pass(10ms))
+        passes[free_at = std::max(free_at, now_) + kEach] = request.id();
+      if (const auto pass = passes.extract(now_)) {
+        trials_.SampleArrives(now_);
+        trials_.Finish(pass.mapped(), SampleSum());
+      }
+    }
+    return trials_.begun();
+  };
+  const uint64_t at_first = run(2min);
+  EXPECT_LE(run(10min) - at_first, 10min / Trials::kRoutineGap);
+  EXPECT_FALSE(trials_.stuck());
+}
+
 TEST_F(TrialsTest, OneThatIsAskedForDoesNotWaitOutTheGapAfterALatePass) {
   examined_ = false;
   const auto requests = Pass(Trials::kRoutineGap + 1s);
