@@ -39,6 +39,7 @@ since a neighbour that is busy with hopeless trials is late, and lateness slows 
 
 - Until a node has failed a trial, one pass satisfies the gate. So for the first seconds of a fault, a pair can get a yes if each happens to examine the other.
 - After 12 s of a split, a writer on the larger side can replace an object that the smaller side's clients read. A node would have to know that its payload arrives, and readers acknowledge only what was lent.
-- Two of 30,000 further seeds fail, and are not explained. At 5007097 the wrong nodes say that they are stuck. At 5017705 a read beside slow nodes ends as "overloaded", though sound nodes have enough pieces.
+- Seed 5007097 fails `named`, since a stuck node is named only after 41 s. It passed three routine trials in a row with its neighbours behind the same switch. One was in doubt by the third, which moved the seats back to the other.
+  Seats that keep their examiners when others drop out would mend that, and were not tried.
 - If most nodes lie behind the bad switch, the others are the ones that are called stuck.
 - At 20% loss, sound nodes are called stuck. An examiner now waits as long as bytes come, but that did not help: `tests/bugs/lossy_links_called_stuck.py` still names three of seven. At 10%, on one link or on all, it names none.

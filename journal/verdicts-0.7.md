@@ -87,7 +87,7 @@ The review ran the cases that it says it ran, on two busy cores, and did not rep
 | A starved client says "overloaded" | [Fixed for tiny restores](bugs/tiny-restore-refused.md). Open: `starved_client_overloaded`. |
 | A crashed server's stop hook waits an hour | [Fixed for the units](bugs/stop-hooks-had-no-token.md). Open for a hook of your own. |
 | Lossy links are called stuck | Open: `lossy_links_called_stuck`. |
-| A node-sized Put misses the simulator's second | Open. Seed 7000124334 was run again, and still fails `liveness`: the last copy is still moving at the deadline. Nothing is lost. |
+| A node-sized Put misses the simulator's second | The check is wrong, and seed 7000124334 still fails it. Its nodes are capped so that a copy takes 0.55 s, and its client may open two connections for three copies. The check should allow for both. |
 | A call ends late when a thread gets no core | A limit: a call may not end while that thread can write to its buffer. Promise 7 now says so. |
 | With 500 callers, a partition after packet loss makes nodes absent | [Replaced](bugs/few-packets-collapse.md) by a rule for congested servers. |
 | More restores are "overloaded" on a small node with slow readers | No bug: the price of the bound on memory. |
@@ -131,7 +131,7 @@ The review ran the cases that it says it ran, on two busy cores, and did not rep
 | A node never joined in 60 s | Open, and unexplained. |
 | The writer's node took a piece of 19 Puts of 20 | [The test is back](bugs/pod-writer-has-no-node.md). The cause is inferred. |
 | A `crash` in one large run | Unexplained. Its details are gone. |
-| A sole server used 1.3 cores for an hour | Open, and [now repeated](bugs/sole-server-polls-without-etcd.md). |
+| A sole server used 1.3 cores for an hour | [Repeated at 14% of a core, and fixed](bugs/sole-server-polls-without-etcd.md). |
 | A resumed node was not heard; calls failed after resets on etcd's ports | Open, and not tried again. |
 | A resumed node did not exit with 0 | Open, and unexplained after 3,000 repeats. |
 | A tenant lost keys to another's long prompts | Unexplained, and not seen since 0.4.0. |
@@ -169,7 +169,7 @@ The engines' leads have [their own page](engines-leads.md).
 | Lead | Verdict |
 |---|---|
 | Drained and stopped nodes delay repair | Real, and a loss: [fixed](bugs/scale-down-delays-repair.md). |
-| A missed `close --cancel` opens the gate | **Real:** [a false yes](bugs/missed-cancel-opens-gate.md). |
+| A missed `close --cancel` opens the gate | Real, and [fixed](bugs/missed-cancel-opens-gate.md) once that server hears from another. |
 | A date in a configuration file is empty, and a setting may have two spellings | Real, and run. `rack` and `tls-dir` are then ignored. A token is refused. |
 | A drain frees its replica on a duplicate that nobody has read back | True, by reading. If that duplicate has rotted, the object lacks one piece until a scrub finds it, as with any rot. R13 now says so. |
 | Drained nodes stay among placement's candidates | Not run again. It costs 1.30 bytes a byte for 1.25. |
@@ -206,7 +206,7 @@ The engines' leads have [their own page](engines-leads.md).
 | The tests turn near copies off | [Fixed](tests-run-the-defaults.md). |
 | Late packets, remains of packed objects, and ages with wrong clocks, in a record | Not run. |
 
-Two seeds that [the work on standing](standing.md#what-is-left) left, 5007097 and 5017705, were run again and still fail.
+Of two seeds that [the work on standing](standing.md#what-is-left) left, 5017705 is [fixed](bugs/trials-fill-a-crawling-link.md). 5007097 still fails, and that page says why.
 
 ## Promises that had been weakened or dropped
 

@@ -601,7 +601,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Cleared bytes stayed under a slow restore of other keys](slow-restore-keeps-cleared.md)
 - [A client went back to nodes that passed only its small packets](small-packets-fool-prober.md)
 - [After a split of the nodes, the smaller side could store nothing](smaller-side-cannot-put.md)
-- [A sole metadata server polls without rest once etcd and all its nodes are gone](sole-server-polls-without-etcd.md)
+- [A sole metadata server polled without rest once etcd and all its nodes were gone](sole-server-polls-without-etcd.md)
 - [On vLLM 0.32, a pipeline that speculated held its saves' blocks for ever](speculating-pipeline-never-saves.md)
 - [Two stalled requests made `kvtarn.serve` answer 503 to everybody](stalled-bodies-blocked-routers.md)
 - [Plain reading evicted half of a tenant's objects](steady-readers-evict-quota.md)
@@ -610,6 +610,8 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Two stuck nodes passed each other's trials](stuck-pair-vouches-for-itself.md)
 - [Two tests failed now and then](tests-that-counted-on-luck.md)
 - [A restore of 24 bytes was refused as "overloaded"](tiny-restore-refused.md)
+- [Trials took all of a crawling link](trials-fill-a-crawling-link.md)
+- [A layout of very many channels made calls outlast their timeout](wrong-layout-outlasts-timeout.md)
 - [A trial waited behind its examiner's hung write](trial-waits-behind-hung-write.md)
 - [With `trust_engine`, a restart of LMCache gave old state the edited files' name](trusted-engine-outlives-edit.md)
 - [With `trust_engine`, an engine that had read an undone edit shared its state](trusted-engine-read-undone-edit.md)
