@@ -83,7 +83,7 @@ The review ran the cases that it says it ran, on two busy cores, and did not rep
 | Paused relays cost a reader its timeout, and crowds slow others | [Fixed for one](bugs/paused-reader-times-out-others.md). Open for two, with no test. |
 | Restores fail near a shared uplink's capacity | Open, with no test. |
 | A pool whose servers all move stays down | `status` now [names the cure](bugs/moved_server_waits_for_retire.md). Open: `moved_server_waits_for_retire`. |
-| Full links say "unavailable" early | Open: `full_links_say_unavailable`. |
+| Full links say "unavailable" early | [Fixed while etcd answers](bugs/full-links-say-unavailable.md). |
 | A starved client says "overloaded" | [Fixed for tiny restores](bugs/tiny-restore-refused.md). Open: `starved_client_overloaded`. |
 | A crashed server's stop hook waits an hour | [Fixed for the units](bugs/stop-hooks-had-no-token.md). Open for a hook of your own. |
 | Lossy links are called stuck | Open: `lossy_links_called_stuck`. |

@@ -129,6 +129,8 @@ void Shards::HasUnread(Duration period) { server_->unread = period; }
 
 void Shards::SetCongested(bool congested) { server_->congested = congested; }
 
+void Shards::SetHasEtcd(bool has_etcd) { server_->has_etcd = has_etcd; }
+
 absl::btree_set<Address> Shards::TakeMisdirected() {
   absl::btree_set<Address> clients;
   for (Lane& lane : *lanes_) {

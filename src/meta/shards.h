@@ -71,6 +71,7 @@ class Shards : public Replicated {
   // As in wire/actor.h.
   void HasUnread(Duration period);
   void SetCongested(bool congested);
+  void SetHasEtcd(bool has_etcd);
   // Call it at the end of every turn, before replication sends what was appended. Returns when to call again.
   Instant Poll(Instant now);
 

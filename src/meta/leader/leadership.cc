@@ -195,12 +195,14 @@ bool Leadership::Admits(Priority priority) const {
 
 // A leader that has been cut off is stuck, and may hear clients again before it hears that it was replaced.
 // So they are first sent to look for an heir, and told to give up only once they have had time to find one.
+// They are not told so while etcd answers, since the leader can then drop the backup that holds it up.
 wire::Deferral::Reason Leadership::TurnAway() {
   if (!shared_state_.log.Stuck(shard_)) return wire::Deferral::OVERLOADED;
   const Duration failover = timing().Failover();
   if (now() > last_turned_away_ + failover) first_turned_away_ = now();
   last_turned_away_ = now();
-  return now() < first_turned_away_ + failover ? wire::Deferral::NOT_LEADER : wire::Deferral::STALLED;
+  const bool may_go_on = shared_state_.server.has_etcd || now() < first_turned_away_ + failover;
+  return may_go_on ? wire::Deferral::NOT_LEADER : wire::Deferral::STALLED;
 }
 
 }  // namespace kvtarn::meta

@@ -71,6 +71,7 @@ struct ServerState {
   Instant overwhelmed_until{};
   Duration unread{};
   bool congested = false;  // As in wire::Pong.
+  bool has_etcd = false;   // It takes this server's writes.
   Instant now{};           // Of the event being handled.
   Today today{};           // Read in each turn.
 

@@ -221,6 +221,9 @@ TEST_F(LeaderTest, AStuckLeaderSendsClientsToLookForAnHeirBeforeItShedsThem) {
     Pass(timing_.copy_silence);
   }
   EXPECT_EQ(reason(), wire::Deferral::STALLED);
+  leader_->SetHasEtcd(true);
+  EXPECT_EQ(reason(), wire::Deferral::NOT_LEADER) << "it can drop the backup that holds it up";
+  leader_->SetHasEtcd(false);
 }
 
 TEST_F(LeaderTest, PlacementRefusesRatherThanDoubleUp) {
