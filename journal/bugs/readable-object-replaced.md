@@ -14,4 +14,8 @@ A client now remembers a node that has been silent to a read for 1.5 s, as it di
 
 **Left.** After 12 s of a split, the larger side's writers can replace what the smaller side's clients read: `tests/bugs/split_side_replaces.py`.
 
+"Let no Put replace an object whose stuck holders are heard" ended that: none of 11 keys was replaced. It was reverted, because the fault test `pair-behind-one-switch` then failed.
+There the nodes serve nobody, and their keys must be put again within 60 s. A split whose smaller side has yet to read a key sends every process the same messages, so no rule passes both.
+A node's word that a client has lately read from it would spare only the keys of busy nodes, and was not built.
+
 **Test.** `LeaderStandingTest.AKeyIsFreeOnlyAfterAGracePeriodAndOnItsWritersWord`, and the simulator's check `exists`.

@@ -23,6 +23,8 @@ class DriveEraser {
 
   // Takes over the erasure of those members, unless it is still busy with others of the replica.
   bool Add(const Replica& replica, MemberSet members);
+  // Has the catalogue say so at once, since the erasure waits for leases and the node may crash meanwhile.
+  void NoteDropped(ReplicaId id) { unlisted_[id] = {}; }
   void Restored(const Replica& replica);
   // Call it only while the drive is usable. Returns when to call again.
   Instant Poll(Instant now);
@@ -39,6 +41,7 @@ class DriveEraser {
     Instant not_before{};
   };
 
+  void ListDropped(Instant now);
   void Begin(Replica& replica, Task& task);
   void Finish(Instant now, ReplicaId id, const absl::Status& status);
 
@@ -47,6 +50,7 @@ class DriveEraser {
   Duration retry_after_;
   std::function<void(ReplicaId)> recheck_;
   absl::btree_map<ReplicaId, Task> tasks_;
+  absl::btree_map<ReplicaId, Instant> unlisted_;  // When to try each.
   absl::btree_map<ReplicaId, Pin> pinned_;
   ReplicaId last_{};  // They take turns.
 };

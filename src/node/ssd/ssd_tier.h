@@ -27,7 +27,7 @@ class SsdTier {
   // Whether a replica that leaves memory would be written to a drive, and if not, why.
   enum class Admission { kAdmitted, kOnlyToMatch, kNotWorthAWrite, kDamaged, kNoRoom, kNoWorkingDrive };
 
-  // The tier fills in `events.restored`. `dead_drives` had failed before they could become disks.
+  // `dead_drives` had failed before they could become disks.
   SsdTier(ReplicaTable& table, Sessions& sessions, Evictor& memory_evictor, std::span<Disk* const> disks,
           uint32_t dead_drives, SsdPolicy policy, const Timing& timing, const SsdStore::Events& events,
           const Evictor::WishFor& wish_for);
