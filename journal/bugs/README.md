@@ -495,22 +495,22 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [The chart could not set `memory-dir`](chart-set-variables-twice.md)
 - [The chart brought back a metadata server that had been retired](chart-undid-retire.md)
 - [A client remembered only 32 nodes that it could not reach](client-forgets-unreachable-nodes.md)
+- [One server's congestion made sound nodes absent at another](congestion-elsewhere-makes-nodes-absent.md)
 - [A reader's copy can evict the head of the prompt that it is reading](copy-evicts-own-prompt.md)
 - [Wrong state from vLLM's build for CPUs could reach the pool](cpu-state-only-warned-of.md)
 - [Without AMX, vLLM's state on a CPU was not packed, and nothing said so](cpu-state-stays-raw.md)
 - [A crowd's relays evicted saved objects](crowds-evict.md)
+- [A drain exited with 0 on old counts if its node was cut off from the metadata servers](cut-off-drain-says-0.md)
 - [A date in a settings file became an empty value](dates-in-settings-were-dropped.md)
 - [A client stood still while it freed its dead node's near copies](dead-node-freezes-client.md)
 - [`kvtarn depart --within 9m` gave up after a second](depart-gave-up-at-once.md)
 - [A drain waited for a stuck node to take its replicas](drain-counts-stuck-node.md)
 - [A drain said that it had too few nodes, when one was only late](drain-gave-up-on-late-nodes.md)
 - [A drain exited with 0 where stopping its node lost objects](drain-said-0-too-soon.md)
-- [A drain exited with 0 on old counts if its node was cut off from the metadata servers](cut-off-drain-says-0.md)
 - [Large drives and small replicas were wiped minutes late](drives-wiped-late.md)
 - [The image of an empty node was never deleted](empty-image-stayed.md)
 - [Failed loads could deadlock vLLM for a model with local attention](failed-loads-deadlock.md)
 - [A network that passed too few packets was offered ever more](few-packets-collapse.md)
-- [One server's congestion made sound nodes absent at another](congestion-elsewhere-makes-nodes-absent.md)
 - [A server that downloaded its model as it started shared nothing](first-download-shares-nothing.md)
 - [The first machine to start set the calendar alone](first-machine-sets-calendar.md)
 - [A healthy vLLM server died at its first request if its token's file was empty just then](first-request-needs-token-file.md)
@@ -613,12 +613,11 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Two stuck nodes passed each other's trials](stuck-pair-vouches-for-itself.md)
 - [Two tests failed now and then](tests-that-counted-on-luck.md)
 - [A restore of 24 bytes was refused as "overloaded"](tiny-restore-refused.md)
-- [Trials took all of a crawling link](trials-fill-a-crawling-link.md)
-- [A layout of very many channels made calls outlast their timeout](wrong-layout-outlasts-timeout.md)
 - [A trial waited behind its examiner's hung write](trial-waits-behind-hung-write.md)
+- [Trials took all of a crawling link](trials-fill-a-crawling-link.md)
+- [An entry in `trust_engine` outlived an edit that a new download undid](trust-survives-new-download.md)
 - [With `trust_engine`, a restart of LMCache gave old state the edited files' name](trusted-engine-outlives-edit.md)
 - [With `trust_engine`, an engine that had read an undone edit shared its state](trusted-engine-read-undone-edit.md)
-- [An entry in `trust_engine` outlived an edit that a new download undid](trust-survives-new-download.md)
 - [Two reports of loss that had no cause](unexplained-losses.md)
 - [Packed bytes that did not unpack kept their key](unpackable-object-stays.md)
 - [A member whose bar was never saved gave its earlier bytes](unsaved-bar-revives-member.md)
@@ -626,6 +625,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [While one unit's stop hook waited, systemd did not restart the machine's other servers](waiting-hook-blocked-restarts.md)
 - [Wanted publishes with a long timeout made restores time out](wanted-publish-starves-restores.md)
 - [vLLM died when the pool began to refuse its token](withdrawn-token-kills-vllm.md)
+- [A layout of very many channels made calls outlast their timeout](wrong-layout-outlasts-timeout.md)
 - [A wrong lead was stored, and freed every aged object](wrong-lead-is-stored.md)
 - [A start under a wrong name, or with another node's folder, had the SSD erased](wrong-name-erases-ssd.md)
 - [The wrong nodes counted towards half of the witnesses](wrong-nodes-count-as-witnesses.md)
