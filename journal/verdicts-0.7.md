@@ -14,7 +14,7 @@ The review ran the cases that it says it ran, on two busy cores, and did not rep
 | `trust_engine` shares old state after an edit | [Fixed](bugs/trusted-engine-outlives-edit.md), [also for an edit that is undone](bugs/trusted-engine-read-undone-edit.md). |
 | A drive that missed a Remove under 0.2.0 brings the key back | [A limit](limits-on-removed-objects.md): nothing stored tells it from a drive that missed none. `old_drive_missed_remove`. |
 | A grouped key that was put again gives its earlier bytes | [Fixed](bugs/unsaved-bar-revives-member.md), also if its old node restarts. |
-| A plain key that was put again gives its first bytes after further losses | Open. It was run again, and 8 of 10 reads did. The promises allow it, but that is no proof: a bar for the replaced object is **untried**. |
+| A plain key that was put again gives its first bytes after further losses | [Fixed](bugs/replaced-object-returns.md) if the first object was still listed. Otherwise a proved limit. |
 | A Remove is confirmed by the wrong pool | A limit, [under the one rule](one-rule-for-the-pool.md): a neighbour with the token and most of the addresses looks just like the pool that was meant. |
 | A release undoes a lost Remove that was not repeated | A limit while only etcd has a disk: a Remove that only dead servers knew leaves no trace. No test. |
 | After a silent restore, a cut-off leader and backup serve removed keys | A limit while shards serve without etcd: they see what they would in an outage. `spec/fences.pml`. A bound on that time would weaken that promise, and is **untried**. |

@@ -90,6 +90,24 @@ TEST_F(Replace, APutIsStoredAndTheHoldersThatReturnFreeTheOldObject) {
   EXPECT_TRUE(world().Await(5s, [&] { return IsFreed(*ObjectsOf(item).front()); }));
 }
 
+TEST_F(Replace, TheOldObjectStaysGoneThoughItsHolderOutlivesTheNewOneAndEveryServer) {
+  Boot(kOneCopy);
+  const Item item = Saved();
+  Process* first = HoldersOf(item).front();
+  first->Pause();
+  RunFor(kUntilAbsent);
+  ASSERT_EQ(Put(item), kStored);
+  RunFor(1s);
+  for (Process* holder : HoldersOf(item)) {
+    if (holder != first) static_cast<NodeHost*>(holder)->CutPower();
+  }
+  Restart(Metas());
+  first->Resume();
+  RunFor(30s);
+  EXPECT_EQ(Get(item), StopReason::kMiss);
+  EXPECT_TRUE(ReplicasOf(item).empty());
+}
+
 TEST_F(Replace, OneOfTwoPutsWins) {
   Boot(kPieces);
   const Item item = Saved();

@@ -69,10 +69,21 @@ void Bars::BarMembers(const Object& run, MemberSet members) {
   });
 }
 
+// Only this shard's copies remember a FREE that cannot be sent, and they may all be lost before it can.
+bool Bars::MayOutliveItsFrees(const Record& record) const {
+  const auto hears = [&](const Replica& replica) { return sessions_.IsReachable(replica.slot); };
+  const Object& object = record.object;
+  if (KVTARN_MUTANT("replaced_object_gets_no_bar")) return false;
+  if (!object.has_parity())
+    return record.replicas.size() < object.wanted_replicas || !std::ranges::all_of(record.replicas, hears);
+  return CountPieces(record, hears) + object.data_pieces <= object.piece_count();
+}
+
 void Bars::DropForGood(Record& record, Cause cause, MemberSet keys) {
-  if (keys == record.live() || KVTARN_MUTANT("replaced_member_takes_its_run"))
-    return removals_.DropAll(record, cause);
-  BarMembers(leadership_.index().WithList(record.object), keys);
+  const bool whole = keys == record.live() || KVTARN_MUTANT("replaced_member_takes_its_run");
+  if (!whole || (cause == Cause::kReplaced && MayOutliveItsFrees(record)))
+    BarMembers(leadership_.index().WithList(record.object), keys);
+  if (whole) return removals_.DropAll(record, cause);
   ForEachPlace(keys, [&](uint32_t place) { removals_.DropKey(record, cause, place); });
   TellDropped(record.object.key);
 }

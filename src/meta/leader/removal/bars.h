@@ -11,7 +11,8 @@
 // A run's replicas still list a member that is superseded or damaged, where a plain object's would be
 // freed. So such a member gets a bar too, which covers its run and nothing younger. These bars have a
 // room of their own. A member that finds none is dropped without one, and its run stays. The run's nodes are
-// told too, as they would be told to free a plain object, since a bar may find no room or no etcd.
+// told too, as they would be told to free a plain object, since a bar may find no room or no etcd. A whole
+// object that a Put replaces gets such bars too, if nodes that are away could bring it back.
 //
 // Earlier versions did forget Removes. nodes/inventories.h says what becomes of the replicas that they
 // stored.
@@ -75,6 +76,8 @@ class Bars {
   const Eras& eras() const { return leadership_.shared_state().log.eras(); }
   // Whether the key has a bar that will do, or its tenant has room for one.
   bool Fits(const Key& key, BarKind kind) const;
+  // Whether enough of it to be read may lie on nodes that cannot be told to free it.
+  bool MayOutliveItsFrees(const Record& record) const;
   // Logs the bar, unless one that the index has covers it.
   void Raise(Bar bar, std::string_view name);
   Generation LatestGeneration(NamespaceId id) const;
