@@ -41,10 +41,11 @@ TEST(JointLookups, ThoseThatDifferInAnythingElseStayApart) {
       [](wire::Lookup& lookup) { lookup.set_failed_relay(1); },
       [](wire::Lookup& lookup) { lookup.set_machine(1); },
       [](wire::Lookup& lookup) { lookup.set_wish(1); },
+      [](wire::Lookup& lookup) { lookup.set_watch_from(1); },
       [](wire::Lookup& lookup) { lookup.set_without_relays(true); },
       [](wire::Lookup& lookup) { lookup.set_intent(wire::Lookup::PROBE); },
       [](wire::Lookup& lookup) { lookup.set_waiting(true); }};
-  ASSERT_EQ(wire::Lookup::descriptor()->field_count(), 14)
+  ASSERT_EQ(wire::Lookup::descriptor()->field_count(), 15)
       << "a new field must be compared before lookups are joined";
   for (const auto& change : changes) {
     wire::Message batch;
