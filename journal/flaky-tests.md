@@ -185,3 +185,8 @@ The search for more found none. One pass cannot show that a whole run passes nin
 | Cases that must show their bug every time | 0.7 to 3.2 times | 86 | 0 |
 | Cases and files of `cluster` with cores of their own | Four cores | 81 | 0 |
 | Fault pools, on fresh seeds | Four cores | 9 | 0 |
+
+## `fork_after_new_client`, once
+
+One child of 520 got nothing, in a run of CI beside builds, at a load of over 100. No call had timed out, so it was probably told "unavailable" by a pool that had stalled. That is not shown:
+16,000 children on free cores, and 2,100 with ten pools on two cores, all read their object.

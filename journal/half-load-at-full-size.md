@@ -145,3 +145,14 @@ In those that were logged, the longest waits were now in the lines of one or two
 - **The packets** are 54 for each node and second, and 20 when idle.
 
 All this took about 530 core-hours.
+
+## After relays were judged by their pace
+
+Slice 4 ran plain and full, four at once on five idle cores each, in three alternating rounds. [That fix](bugs/slow-reader-times-out-others.md) did not end the bursts that swamp a node, and twelve runs cannot tell whether it made them worse.
+
+| Of 12 runs | Restores that failed in each, of 1,118 | Median p99 over the limit | Median hits | Spoiled by slow misses |
+|---|---|--:|--:|--:|
+| 2e3d0e6f | 2, 7, 29, 36, and none in eight | 3.0 | 41.8% | 2 |
+| 253d80f8 | 5, 10, 12, 14, 103, 119, and none in six | 3.7 | 43.1% | 8 |
+
+The two worst were full, and carried 1.3 bytes for each restored, against 0.9 in sound runs. So their readers seem to have got no copies. The slow misses came by round, and are not explained.

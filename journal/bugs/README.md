@@ -584,6 +584,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [Repair read from a slow node that it could do without](repair-stays-with-slow-source.md)
 - [An address that was written three times chose another pool](repeated-address-picks-pool.md)
 - [Repeating a lost raise of a greatest age freed the tenant's objects](repeated-raise-frees-objects.md)
+- [A key that was put again gave its first bytes after further losses](replaced-object-returns.md)
 - [The report of a run on many machines divided by zero](report-divides-by-no-time.md)
 - [A restored shorter age freed held objects](restored-age-frees-held-objects.md)
 - [After over half of the nodes had been drained and stopped, a death was repaired ten times as late](scale-down-delays-repair.md)
