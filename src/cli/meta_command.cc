@@ -1,3 +1,4 @@
+#include "base/files.h"
 #include "base/parity.h"
 #include "base/status.h"
 #include "cli/commands.h"
@@ -16,6 +17,7 @@ struct MetaFlags {
   ServerFlags server;
   meta::MetaOptions options;
   uint64_t least_piece_bytes = kLeastPieceBytes;
+  std::string retired_file;
 };
 
 absl::Status Serve(MetaFlags& flags) {
@@ -32,7 +34,12 @@ absl::Status Serve(MetaFlags& flags) {
       flags.server,
       monitor::MetaRoutes(window, flags.server.name, flags.server.advertise, flags.server.identity));
   if (!http.ok()) return http.status();
-  return meta::RunMeta(flags.options, *std::move(listener), window, WaitForStopSignal);
+  bool signalled = false;
+  KVTARN_TRY(meta::RunMeta(flags.options, *std::move(listener), window, [&](Duration most) {
+    signalled = signalled || WaitForStopSignal(most);
+    return signalled;
+  }));
+  return signalled || flags.retired_file.empty() ? absl::OkStatus() : ReplaceFile(flags.retired_file, "");
 }
 
 }  // namespace
@@ -62,6 +69,8 @@ void AddMetaCommand(Command& kvtarn) {
   // since it leaves the load uneven. Turn it on only for that benchmark. No journal entry covers it.
   command.Add("--keep-leaders", config.keep_leaders, "Do not hand shards over to even the load");
   command.Add("--threads", flags.options.socket_threads, "Threads for sockets; 0 goes by the cores", 0, 64);
+  command.Add("--retired-file", flags.retired_file,
+              "Make this file if the server exits because it is retired");
   command.Footer("SIGTERM hands this server's shards to the others before it exits.");
   command.Run([&flags] { return Serve(flags); });
 }

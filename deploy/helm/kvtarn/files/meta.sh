@@ -6,16 +6,4 @@ if [ -e "$1" ]; then
   echo "This server has been retired. Lower meta.servers, or delete this pod to have it join again."
   exit 0
 fi
-stopping=false
-kvtarn meta &
-server=$!
-trap 'stopping=true; kill "$server"' TERM
-# A server that has not been told to stop exits with 0 only when it has been retired.
-if wait "$server"; then status=0; else status=$?; fi
-if $stopping; then
-  wait "$server"
-elif [ $status = 0 ]; then
-  touch "$1"
-else
-  exit $status
-fi
+exec kvtarn meta --retired-file "$1"
