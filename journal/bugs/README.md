@@ -580,6 +580,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A busy relay kept all the readers below it waiting until their timeout](relay-keeps-readers-waiting.md)
 - [Removed ages of single namespaces filled the record](removed-ages-fill-record.md)
 - [A removed member of a run stayed on the nodes](removed-member-not-erased.md)
+- [A full file system kept removed members of runs](full-drive-keeps-removed-members.md)
 - [A chart that was rendered and applied could not be upgraded](rendered-chart-could-not-upgrade.md)
 - [Repair read from a slow node that it could do without](repair-stays-with-slow-source.md)
 - [An address that was written three times chose another pool](repeated-address-picks-pool.md)

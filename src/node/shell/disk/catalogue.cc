@@ -47,10 +47,25 @@ int64_t RowSum(ReplicaId replica, const void* bytes, size_t size) {
   return static_cast<int64_t>(XXH3_64bits_withSeed(bytes, size, Raw(replica)));
 }
 
+// A run's row is replaced before a member is erased. If it grew, that could fail on a full file system.
+void Pad(CatalogueRow& row, MemberSet all) {
+  const auto bytes_of = [](uint64_t sequence, MemberSet erased, MemberSet dropped) {
+    CatalogueRow changing;
+    changing.set_sequence(sequence);
+    changing.set_erased(erased);
+    changing.set_dropped(dropped);
+    return changing.ByteSizeLong();
+  };
+  const size_t spare =
+      bytes_of(UINT64_MAX, all, all) - bytes_of(row.sequence(), row.erased() & all, row.dropped() & all);
+  row.set_padding(std::string(1 + spare, '\0'));  // An empty field would lose its tag too.
+}
+
 std::string Encode(const CatalogueEntry& entry, uint64_t sequence) {
   CatalogueRow row;
   row.set_sequence(sequence);
   ToRow(entry, &row);
+  if (entry.object.is_run()) Pad(row, FirstMembers(entry.object.member_count));
   return row.SerializeAsString();
 }
 

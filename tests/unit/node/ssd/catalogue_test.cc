@@ -1,6 +1,7 @@
 #include "node/shell/disk/catalogue.h"
 
 #include <gtest/gtest.h>
+#include <sqlite3.h>
 
 #include <fstream>
 #include <set>
@@ -46,6 +47,40 @@ TEST(Catalogue, ItsEntriesShareTheMemoryOfTheirName) {
   EXPECT_EQ(read[1].name_space, entries[1].name_space);
   EXPECT_EQ(static_cast<const void*>(read[0].name_space.Flatten().data()),
             read[1].name_space.Flatten().data());
+}
+
+TEST(Catalogue, ARunsRowDoesNotGrowAsItsMembersAreErased) {
+  const Scratch folder;
+  Random random(3);
+  std::vector<CatalogueEntry> runs;
+  for (int i = 0; i < 200; ++i) {
+    Object& run = runs.emplace_back(EntryFor(random.NewId<ReplicaId>())).object;
+    run.member_count = 16;
+    run.members = RunMembers(std::vector<RunMember>(run.member_count));
+  }
+  const auto store = [&] {
+    std::vector<CatalogueEntry> read;
+    Catalogue catalogue = Catalogue::Open(folder.path(), read).value();
+    EXPECT_EQ(catalogue.Commit({.added = runs}), absl::OkStatus());
+  };
+  const auto bytes_of_rows = [&] {
+    sqlite3* database = nullptr;
+    sqlite3_open((folder.path() / "catalogue.db").c_str(), &database);
+    std::string sum;
+    const auto take = [](void* to, int, char** values, char**) {
+      *static_cast<std::string*>(to) = values[0];
+      return 0;
+    };
+    EXPECT_EQ(sqlite3_exec(database, "SELECT sum(length(row)) FROM replicas", take, &sum, nullptr),
+              SQLITE_OK);
+    sqlite3_close(database);
+    return sum;
+  };
+  store();
+  const std::string before = bytes_of_rows();
+  for (CatalogueEntry& run : runs) run.erased = run.dropped = 1 << 15;
+  store();
+  EXPECT_EQ(bytes_of_rows(), before);
 }
 
 TEST(Catalogue, MatchesAListThroughChangesAndCrashes) {
