@@ -128,7 +128,10 @@ void Leadership::LogName(NamespaceId id) {
 
 Today Leadership::TodayFor(const Object& object) const {
   const StoredCalendar& calendar = shared_state_.server.calendar;
-  Today its = IsUnvoted(object.epoch) ? Today::NotBefore(calendar.floor) : today();
+  Today its = today();
+  if (IsUnvoted(object.epoch))
+    its = its.voted == Date{} ? Today::NotBefore(calendar.floor)
+                              : Today{its.voted, its.voted_doubt, kLatestDate};
   for (const StoredCalendar::Skip& skip : calendar.skips) {
     if (shared_state_.log.eras().Before(object.epoch, skip.before)) its.skipped += skip.length;
   }

@@ -61,6 +61,7 @@ void Calendar::Advance(Instant now, const StoredCalendar& stored, Standing stand
   has_heard_half_ = standing.has_heard_half;
   if (std::exchange(unvoted_before_, stored.unvoted_before) != stored.unvoted_before) {
     excess_.reset();
+    disputed_.reset();
     next_count_ = now;
     if (is_set_)
       lead_ = std::max(lead_, LeadOf(stored.floor, now));  // Another server's review may have raised it.
@@ -133,6 +134,8 @@ void Calendar::ReviewGuess(Instant now, const StoredCalendar& stored) {
   } else if (vote->upper - vote->lower < kLeastLead) {
     excess_ = std::chrono::floor<std::chrono::microseconds>(lead_ - vote->upper);
     if (KVTARN_MUTANT("guess_skips_nothing")) excess_ = 0s;
+  } else {
+    disputed_ = Leads{vote->lower - lead_, vote->upper - lead_};
   }
 }
 
@@ -179,10 +182,13 @@ void Calendar::SetDoubt(Instant now, Duration upper) {
 }
 
 Today Calendar::At(Instant now) const {
+  const Leads* const disputed = disputed_ && !settling_ ? &*disputed_ : nullptr;
   return {.date = DateOf(lead_, now),
           .doubt = KVTARN_MUTANT("doubted_object_shown") ? 0s : std::max<Duration>(upper_ - lead_, 0s),
           .doubted_before = settling_ ? kLatestDate : doubted_before_,
-          .settling = settling_};
+          .settling = settling_,
+          .voted = disputed != nullptr ? DateOf(lead_ + disputed->lower, now) : Date{},
+          .voted_doubt = disputed != nullptr ? disputed->upper - disputed->lower : Duration{}};
 }
 
 // While objects are held until the clocks are set right, their error is no lead: the next start would add it

@@ -10,6 +10,7 @@
 //
 // A Put may need a date before half of the nodes have voted. Older objects are not aged by that guess. If the
 // vote then shows it to be ahead, the calendar stays there, and the difference is stored as a *skip*.
+// While the clocks disagree on that difference, older objects go by the vote itself, with its doubt.
 #pragma once
 
 #include <optional>
@@ -96,6 +97,7 @@ class Calendar {
   bool has_heard_half_ = false;
   Epoch unvoted_before_{};          // As in StoredCalendar.
   std::optional<Duration> excess_;  // Over that vote. Nothing until it has been taken.
+  std::optional<Leads> disputed_;   // That vote less `lead_`, while it is too wide for a skip.
 
   Duration upper_{};  // The lead of the later date.
   Date doubted_before_{};

@@ -48,6 +48,9 @@ struct Today {
   bool settling = false;
   // For one object: how much the calendar has skipped since its Put.
   Duration skipped{};
+  // While clocks that disagree say that `date` began as a guess too far ahead: their own date and doubt.
+  Date voted{};
+  Duration voted_doubt{};
 
   // All that is known is that this date has been reached.
   static Today NotBefore(Date date) { return {date, FromMicros(Raw(kLatestDate)), kLatestDate}; }

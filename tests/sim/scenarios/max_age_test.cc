@@ -295,6 +295,32 @@ TEST_F(MaxAge, NorYoungerIfItsClockIsSlow) {
   ExpectItToExpireOnTime();
 }
 
+TEST_F(MaxAge, NorUnavailableWhileTheClocksDisagreeOnItsDate) {
+  Boot({.metas = 3, .nodes = 7, .racks = 0, .replicas = 1});
+  StoreUnderIt();
+  const NodeHost* first = &holder();
+  for (NodeHost& node : world().nodes) {
+    if (&node != first) node.Pause();
+  }
+  for (MetaHost& server : world().metas) server.Kill();
+  RunFor(2s);
+  for (MetaHost& server : world().metas) {
+    server.wall_clock_error = 2s;
+    server.Start();
+  }
+  RunFor(kTiming.grace + 4s);
+  EXPECT_EQ(Put(world().NewItem(kLimitedNamespace)), PutResult::kStored);
+  for (NodeHost& node : world().nodes) {
+    if (&node != first) node.Resume();
+  }
+  RunToAge(kAge - 3s);
+  EXPECT_EQ(Get(item_), StopReason::kNone);
+  RunToAge(kAge - 1s);
+  EXPECT_EQ(Get(item_), StopReason::kUnavailable);
+  RunToAge(kAge + 1s);
+  EXPECT_EQ(Get(item_), StopReason::kMiss);
+}
+
 TEST_F(MaxAge, WhatTheCalendarSkippedOutlivesItsServer) {
   Boot({.metas = 1, .nodes = 5, .racks = 0, .replicas = 1});
   StoreUnderIt();

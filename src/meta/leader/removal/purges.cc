@@ -13,8 +13,14 @@ constexpr int kSpacesPerTurn = 1024;
 
 ObjectId Purges::GoneBelow(const Spaces::Name& space) const {
   if (leadership_.IsCleared(space.name_space, space.generation, space.epoch)) return ObjectId{UINT64_MAX};
-  if (leadership_.IsUnwitnessed(space.epoch)) return ObjectId{};
-  return leadership_.namespaces().AgeLimitOf(space.name_space).ExpiredBelow(leadership_.today());
+  Object newest{.key = {.name_space = space.name_space}, .epoch = space.epoch};
+  const Today today = leadership_.TodayFor(newest);
+  const uint64_t unskipped = Raw(leadership_.namespaces().AgeLimitOf(space.name_space).ExpiredBelow(today));
+  const uint64_t skipped = ToMicros(today.skipped) << kShardBitsOfId;
+  if (unskipped <= kDatedId + skipped) return ObjectId{};
+  // Whatever spares one object spares it here too.
+  newest.id = ObjectId{unskipped - skipped - 1};
+  return leadership_.IsExpired(newest) ? ObjectId{unskipped - skipped} : ObjectId{};
 }
 
 void Purges::TakeNote() {
