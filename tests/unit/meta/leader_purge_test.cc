@@ -1,6 +1,7 @@
 // When nodes are told to free a whole space at once.
 #include <gmock/gmock.h>
 
+#include "meta/control/record.h"
 #include "unit/meta/leader_fixture.h"
 
 namespace kvtarn::meta {
@@ -11,6 +12,25 @@ using testing::IsEmpty;
 class PurgeTest : public LeaderTest {
  protected:
   PurgeTest() { AddNodes({"a", "b"}); }
+
+  // Whether one covers objects that are 30 s old by the bare calendar, under an age of 10 s.
+  bool CoversAged(const StoredCalendar& calendar, bool may_lack_raises = false) {
+    for (uint64_t key = 0; key < 1000; ++key) Put(key);
+    const uint64_t id = Lookup(0).object().id();
+    congested_ = true;
+    held_ = may_lack_raises;
+    leader_->FollowAges(calendar, calendar.unvoted_before != Epoch{}, may_lack_raises);
+    Pass(30s);
+    PoolRecord record;
+    record.version = 1000;
+    record.max_ages["*"].age = 10s;
+    leader_->FollowQuotas(record, Incarnation{1});
+    Pass(timing_.max_lease + 2s);
+    congested_ = false;
+    Pass(1s);
+    return std::ranges::any_of(nodes_["a"].purges,
+                               [&](const wire::Purge& purge) { return purge.spaces(0).before_id() > id; });
+  }
 };
 
 TEST_F(PurgeTest, NoneIsNeededIfTheSweeperKeepsUp) {
@@ -41,6 +61,16 @@ TEST_F(PurgeTest, EveryNodeGetsOneOnceNoLeaseCanRemainIfFreesAreBehind) {
     EXPECT_GT(purge.spaces(0).before_id(), object.id());
   }
 }
+
+TEST_F(PurgeTest, ItCoversWhatHasExpired) { EXPECT_TRUE(CoversAged({.skips = {{Epoch{1000}, 5s}}})); }
+
+TEST_F(PurgeTest, ButNotWhatTheCalendarHasSkipped) {
+  EXPECT_FALSE(CoversAged({.skips = {{Epoch{1000}, 1min}}}));
+}
+
+TEST_F(PurgeTest, NorWhatAwaitsTheVote) { EXPECT_FALSE(CoversAged({.unvoted_before = Epoch{1000}})); }
+
+TEST_F(PurgeTest, NorWhatALostRaiseMaySpare) { EXPECT_FALSE(CoversAged({}, /*may_lack_raises=*/true)); }
 
 TEST(AgeLimit, EveryIdBelowItsBoundHasExpired) {
   const Today today{.date = Date{ToMicros(100s)}};
