@@ -7,6 +7,7 @@ stepped  Its clock goes back an hour while the servers run, and is set right whi
 jumped   Five machines' clocks jump 20 s ahead, objects are put, and an outage sets the clocks right.
 first    One machine of five is an hour fast. It starts long before the rest, and is given a Put meanwhile.
 rack     The same machine is alone in its rack, and is given no Put.
+pair     Two of five are an hour fast, and are among the three that start first.
 control  With any of them: no clock is ever wrong.
 """
 
@@ -45,7 +46,7 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 }
 """
 case = sys.argv[1]
-machines = range(5 if case in ("jumped", "first", "rack") else 1)
+machines = range(5 if case in ("jumped", "first", "rack", "pair") else 1)
 folder = Path(tempfile.mkdtemp())
 processes: dict[str, subprocess.Popen[Any]] = {}
 
@@ -112,10 +113,16 @@ if case == "stepped":
     time.sleep(4)
 kill_metadata()
 set_clocks(0)
-if case in ("first", "rack"):
+if case in ("first", "rack", "pair"):
     for name in NODES:
         processes[name].terminate()
         processes[name].wait()
+if case == "pair":
+    set_clocks(3600, range(2))
+    start(*METAS, *list(NODES)[:3])
+    time.sleep(15)
+    start(*list(NODES)[3:])
+elif case in ("first", "rack"):
     set_clocks(3600, range(1))
     start("m0", "n0")
     if case == "first":
@@ -129,6 +136,10 @@ else:
 wait_until(is_ready, "the pool")
 time.sleep(max(5, stored + 45 - time.monotonic()) if case == "jumped" else 15)
 read = sum(client.restore([key], [bytearray(1)]).count for key in KEYS)
+if case == "pair":  # Where the clocks leave a doubt, an object is rightly unavailable.
+    nodes = json.loads(run("status", "--json", f"--address={ADDRESS}", code=None).stdout)["nodes"]
+    kept = sum(node["replicas"] for node in nodes)
+    verdict(kept != len(KEYS), f"{kept} of 20 are kept")
 verdict(
     read != (0 if case == "jumped" else len(KEYS)), f"{read} of 20 read at {time.monotonic() - stored:.0f} s"
 )
