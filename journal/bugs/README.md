@@ -513,6 +513,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A network that passed too few packets was offered ever more](few-packets-collapse.md)
 - [A server that downloaded its model as it started shared nothing](first-download-shares-nothing.md)
 - [The first machine to start set the calendar alone](first-machine-sets-calendar.md)
+- [The upgrade from 0.6.0 freed young objects](upgrade-frees-young-objects.md)
 - [A purge freed objects that were spared from their age](purge-frees-spared-objects.md)
 - [A skew of 2 s hid every older object for good](small-skew-hides-for-ever.md)
 - [A healthy vLLM server died at its first request if its token's file was empty just then](first-request-needs-token-file.md)

@@ -53,7 +53,9 @@ struct Today {
   Duration voted_doubt{};
 
   // All that is known is that this date has been reached.
-  static Today NotBefore(Date date) { return {date, FromMicros(Raw(kLatestDate)), kLatestDate}; }
+  static Today NotBefore(Date date) {
+    return {date, std::chrono::microseconds(Raw(kLatestDate)), kLatestDate};
+  }
 
   Date BirthOf(const Object& object) const {
     return DateOfClaim(object) == Date{} ? Date{} : Later(DateOfPut(object), skipped);

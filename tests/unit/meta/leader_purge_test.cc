@@ -72,6 +72,13 @@ TEST_F(PurgeTest, NorWhatAwaitsTheVote) { EXPECT_FALSE(CoversAged({.unvoted_befo
 
 TEST_F(PurgeTest, NorWhatALostRaiseMaySpare) { EXPECT_FALSE(CoversAged({}, /*may_lack_raises=*/true)); }
 
+TEST(AgeLimit, WithNoFloorAnObjectIsInDoubtAndHasNotExpired) {
+  const AgeLimit limit{.age = 1h};
+  const Object object{.id = DatedId(Date{1'800'000'000'000'000}, ShardId{})};  // In 2027.
+  EXPECT_FALSE(limit.HasExpired(object, Today::NotBefore(Date{})));
+  EXPECT_TRUE(limit.MayHaveExpired(object, Today::NotBefore(Date{})));
+}
+
 TEST(AgeLimit, EveryIdBelowItsBoundHasExpired) {
   const Today today{.date = Date{ToMicros(100s)}};
   EXPECT_EQ(AgeLimit().ExpiredBelow(today), ObjectId{});
