@@ -513,13 +513,11 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A network that passed too few packets was offered ever more](few-packets-collapse.md)
 - [A server that downloaded its model as it started shared nothing](first-download-shares-nothing.md)
 - [The first machine to start set the calendar alone](first-machine-sets-calendar.md)
-- [The upgrade from 0.6.0 freed young objects](upgrade-frees-young-objects.md)
-- [A purge freed objects that were spared from their age](purge-frees-spared-objects.md)
-- [A skew of 2 s hid every older object for good](small-skew-hides-for-ever.md)
 - [A healthy vLLM server died at its first request if its token's file was empty just then](first-request-needs-token-file.md)
 - [A forked worker kept regions, slots and a keeper's place](forked-child-keeps-near-copies.md)
 - [`recover --from-ssd` forgets retired servers' addresses (open)](from_ssd_forgets_addresses.md)
 - [A node's old drive evicted beside its new ones](full-drive-evicts-beside-new-one.md)
+- [A full file system kept removed members of runs](full-drive-keeps-removed-members.md)
 - [Full nodes evicted beside new ones that were over half of the pool](full-nodes-evict-beside-small-ones.md)
 - [In a full pool without SSDs, half of a crowd's restores timed out](full-pool-fails-crowd.md)
 - [In a full pool with SSDs, a third of a long prompt's readers timed out](full-ssd-pool-fails-readers.md)
@@ -572,6 +570,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A popular relay's copy lost its long life after a minute](popular-copy-loses-its-life.md)
 - [Idle clients' probes used up their token's budget on a node](probes-spend-tokens-budget.md)
 - [With a multimodal model, no server could load what a `kv_producer` saved](producer-shares-nothing.md)
+- [A purge freed objects that were spared from their age](purge-frees-spared-objects.md)
 - [A quota charged one left-over piece as a whole object](quota-charges-fragments.md)
 - [Raising a greatest age brought back what had expired](raised-age-revives-expired.md)
 - [`--max-rate 10Gb` allowed 80 Gbit/s](rate-in-bits-taken-as-bytes.md)
@@ -583,7 +582,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [A busy relay kept all the readers below it waiting until their timeout](relay-keeps-readers-waiting.md)
 - [Removed ages of single namespaces filled the record](removed-ages-fill-record.md)
 - [A removed member of a run stayed on the nodes](removed-member-not-erased.md)
-- [A full file system kept removed members of runs](full-drive-keeps-removed-members.md)
 - [A chart that was rendered and applied could not be upgraded](rendered-chart-could-not-upgrade.md)
 - [Repair read from a slow node that it could do without](repair-stays-with-slow-source.md)
 - [An address that was written three times chose another pool](repeated-address-picks-pool.md)
@@ -608,6 +606,7 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [One reader behind a bad link timed out the other readers of a prompt](slow-reader-times-out-others.md)
 - [Cleared bytes stayed under a slow restore of other keys](slow-restore-keeps-cleared.md)
 - [A client went back to nodes that passed only its small packets](small-packets-fool-prober.md)
+- [A skew of 2 s hid every older object for good](small-skew-hides-for-ever.md)
 - [After a split of the nodes, the smaller side could store nothing](smaller-side-cannot-put.md)
 - [A sole metadata server polled without rest once etcd and all its nodes were gone](sole-server-polls-without-etcd.md)
 - [On vLLM 0.32, a pipeline that speculated held its saves' blocks for ever](speculating-pipeline-never-saves.md)
@@ -623,9 +622,11 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [An entry in `trust_engine` outlived an edit that a new download undid](trust-survives-new-download.md)
 - [With `trust_engine`, a restart of LMCache gave old state the edited files' name](trusted-engine-outlives-edit.md)
 - [With `trust_engine`, an engine that had read an undone edit shared its state](trusted-engine-read-undone-edit.md)
+- [Two fast clocks of five free every young object](two-fast-of-first-half.md)
 - [Two reports of loss that had no cause](unexplained-losses.md)
 - [Packed bytes that did not unpack kept their key](unpackable-object-stays.md)
 - [A member whose bar was never saved gave its earlier bytes](unsaved-bar-revives-member.md)
+- [The upgrade from 0.6.0 freed young objects](upgrade-frees-young-objects.md)
 - [A restore with `wait` missed the later chunks of a running publish](wait-misses-unclaimed-keys.md)
 - [While one unit's stop hook waited, systemd did not restart the machine's other servers](waiting-hook-blocked-restarts.md)
 - [Wanted publishes with a long timeout made restores time out](wanted-publish-starves-restores.md)
