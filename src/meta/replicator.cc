@@ -174,7 +174,7 @@ void Replicator::PlanMark(Instant now, PoolRecord& next) {
 
 // It goes with any other swap. Only one server makes a swap for it alone.
 void Replicator::PlanCalendar(Instant now, PoolRecord& next) const {
-  if (const Epoch emptied = NewlyAllEmptiedBy(record(), next);
+  if (const Epoch emptied = NewlyEmptiedIn(record(), next);
       emptied != Epoch{} && !calendar_.is_set() && !KVTARN_MUTANT("guess_ages_older_objects"))
     next.calendar.unvoted_before = emptied;
   Duration longest{};

@@ -20,8 +20,9 @@
 
 namespace kvtarn::meta {
 
-// The epoch by which every shard had lost all its copies, if that is news in `next`. Otherwise zero.
-Epoch NewlyAllEmptiedBy(const PoolRecord& record, const PoolRecord& next);
+// The epoch in which `next` starts some shard empty, or zero. A server that has just started may be able to
+// rebuild only some shards, and knows no more of etcd or of the time than if it had rebuilt all.
+Epoch NewlyEmptiedIn(const PoolRecord& record, const PoolRecord& next);
 
 class Witnesses {
  public:
