@@ -5,8 +5,8 @@ One wrong clock then freed or served 13 to 15 objects of 100, and a silent rollb
 
 **Cause.** Older objects were held for the nodes' notebooks and clocks only once every shard had been emptied.
 
-**Fix.** They are held when any shard is. A server that has already heard half of the nodes, or has its calendar, still holds nothing.
+**Fix.** They are also held when a swap empties some shard while no shard's leader is heard.
 
-**Cost.** What is put between two such rebuilds also waits for half of the nodes.
+A first fix (03181f4f) held them whenever any shard was emptied, and its tester broke it. Shards that had been rebuilt before kept their earlier epoch, so their new objects counted as old: Puts were refused, and a skip of the calendar kept expired objects.
 
 **Test.** `Restore.SoDoesTheRebuildOfOnlySomeShards`, which catches the mutant `partial_rebuild_unguarded`.

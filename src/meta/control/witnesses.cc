@@ -22,20 +22,16 @@ bool IsCredible(uint64_t version, const PoolRecord& record) {
   return false;
 }
 
-Epoch LastEmptiedIn(const PoolRecord& record) {
-  Epoch last = kNeverEmptied;
-  for (const ShardRecord& shard : record.shards) {
-    if (shard.emptied_in == kNeverEmptied && KVTARN_MUTANT("partial_rebuild_unguarded")) return kNeverEmptied;
-    last = std::max(last, shard.emptied_in);
-  }
-  return last;
+Epoch AllEmptiedBy(const PoolRecord& record) {
+  return record.shards.empty() ? Epoch{}
+                               : std::ranges::min(record.shards, {}, &ShardRecord::emptied_in).emptied_in;
 }
 
 }  // namespace
 
-Epoch NewlyEmptiedIn(const PoolRecord& record, const PoolRecord& next) {
-  const Epoch emptied = LastEmptiedIn(next);
-  return emptied > LastEmptiedIn(record) ? emptied : Epoch{};
+Epoch NewlyAllEmptiedBy(const PoolRecord& record, const PoolRecord& next) {
+  const Epoch emptied = AllEmptiedBy(next);
+  return emptied > std::max(AllEmptiedBy(record), kNeverEmptied) ? emptied : Epoch{};
 }
 
 void Witnesses::Listen(Instant now) {
@@ -230,8 +226,7 @@ uint64_t Witnesses::newest_missing() const {
 }
 
 // While any shard keeps a copy, its server is a witness itself.
-void Witnesses::PlanUnwitnessed(PoolRecord& next) const {
-  const Epoch emptied = NewlyEmptiedIn(record_, next);
+void Witnesses::PlanUnwitnessed(PoolRecord& next, Epoch emptied) const {
   if (emptied != Epoch{} && !KVTARN_MUTANT("unwitnessed_object_shown")) next.unwitnessed_before = emptied;
   if (HasHalf()) next.unwitnessed_before = {};
 }

@@ -20,9 +20,8 @@
 
 namespace kvtarn::meta {
 
-// The epoch in which `next` starts some shard empty, or zero. A server that has just started may be able to
-// rebuild only some shards, and knows no more of etcd or of the time than if it had rebuilt all.
-Epoch NewlyEmptiedIn(const PoolRecord& record, const PoolRecord& next);
+// The epoch by which every shard had lost all its copies, if that is news in `next`. Otherwise zero.
+Epoch NewlyAllEmptiedBy(const PoolRecord& record, const PoolRecord& next);
 
 class Witnesses {
  public:
@@ -64,8 +63,9 @@ class Witnesses {
   uint64_t newest_missing() const;
   // Edits the record that is about to be proposed, which has begun an era beyond that version.
   void Plan(PoolRecord& next) const;
-  // Begins or ends that wait, in a record whose shards have been planned.
-  void PlanUnwitnessed(PoolRecord& next) const;
+  // Begins or ends that wait, in a record whose shards have been planned. Unless `emptied` is zero, the pool
+  // has begun anew in that epoch.
+  void PlanUnwitnessed(PoolRecord& next, Epoch emptied) const;
 
  private:
   // The facts of a notebook, which have been asked for.
