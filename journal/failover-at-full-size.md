@@ -38,16 +38,6 @@ These runs were on a rented machine of 32 slow cores, whose host took a fifth of
 
 No object was lost, and no lease broken. The steady p99s did not change.
 
-At 30 million objects, 89f7efd7 had one kill in each run. The host was contended in the first two, which may explain them.
-
-| Keys | Loading, s | Longest lookup; Put, s | Puts that timed out | Recovered in, s |
-|---|--:|---|--:|--:|
-| Plain | | Not ended after 460 s | | |
-| Grouped | 115 | 0.30; over 5 | 24,634 | 147 |
-| Grouped | 116 | 0.21; 0.47 | 0 | 66 |
-
-The two that ended passed their audit. So the brief's case held once, and not three times running.
-
 ## What stands in the way
 
 Taking frames, the log and sending are still one thread's work, and a claim that is shed backs off. Not tried: letting shed claims go first, one map for each node in place of three, and lanes that wake each other.

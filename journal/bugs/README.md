@@ -564,8 +564,6 @@ Those that were fixed for release 0.3.0 and since, and a few that are open. Earl
 - [One wrong clock set the pool's time](one-clock-sets-calendar.md)
 - [An outage raised `Rejected`](outage-raises-rejected.md)
 - [Packing objects of many sizes took twice the stated memory](packing-takes-twice-its-memory.md)
-- [A server that could rebuild only some shards waited for no half of the nodes](partial-rebuild-unguarded.md)
-- [A leader that was paused through a wrong clock's rebuild keeps objects past their age](paused-leader-outlives-age.md)
 - [One paused node timed out other servers' restores](paused-reader-times-out-others.md)
 - [Idle nodes refused everybody's Puts for a second after a writer was paused](paused-writer-refuses-puts.md)
 - [A client's repeated pauses added up to congestion](pauses-add-up-to-congestion.md)

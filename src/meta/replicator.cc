@@ -172,23 +172,9 @@ void Replicator::PlanMark(Instant now, PoolRecord& next) {
                Duration(1s) * std::ssize(record_store_.bytes()) / kMarkedBytesPerSecond;
 }
 
-// The epoch before which all objects are from before a loss of every server, if that is news in `next`. The
-// first to return may be able to rebuild only some shards. While any leader is heard it is no such news, and
-// that leader's new objects would count as old.
-Epoch Replicator::BeginsAnewIn(const PoolRecord& next) const {
-  const Epoch epoch{next.version + 1};
-  const auto unled = [&](const ShardRecord& shard) {
-    return shard.leader != self() && peers_.Silent(shard.leader);
-  };
-  const bool is_first = std::ranges::count(next.shards, epoch, &ShardRecord::emptied_in) > 0 &&
-                        std::ranges::all_of(record().shards, unled) &&
-                        !KVTARN_MUTANT("partial_rebuild_unguarded");
-  return is_first && epoch != kNeverEmptied ? epoch : NewlyAllEmptiedBy(record(), next);
-}
-
 // It goes with any other swap. Only one server makes a swap for it alone.
 void Replicator::PlanCalendar(Instant now, PoolRecord& next) const {
-  if (const Epoch emptied = BeginsAnewIn(next);
+  if (const Epoch emptied = NewlyAllEmptiedBy(record(), next);
       emptied != Epoch{} && !calendar_.is_set() && !KVTARN_MUTANT("guess_ages_older_objects"))
     next.calendar.unvoted_before = emptied;
   Duration longest{};
@@ -230,7 +216,7 @@ bool Replicator::TalkToEtcd(Instant now) {
     PlanEra(next);
     if (copies_ && !membership_.Listening(record(), witnesses_.AllHeard(now)))
       Planner(next, *copies_, peers_, membership_, stop_by_ != kNever).Plan();
-    witnesses_.PlanUnwitnessed(next, BeginsAnewIn(next));
+    witnesses_.PlanUnwitnessed(next);
     if (swap_turns_.MustWait(record_store_.overtaken())) {
       KVTARN_REACHED("requests_wait_for_a_starved_server");
     } else {

@@ -84,7 +84,6 @@ class Replicator {
   void LogChanges(const PoolRecord& previous);
   bool TalkToEtcd(Instant now);
   void PlanEra(PoolRecord& next);
-  Epoch BeginsAnewIn(const PoolRecord& next) const;
   void PlanCalendar(Instant now, PoolRecord& next) const;
   void PlanMark(Instant now, PoolRecord& next);
   Duration EtcdPollInterval() const;

@@ -226,7 +226,8 @@ uint64_t Witnesses::newest_missing() const {
 }
 
 // While any shard keeps a copy, its server is a witness itself.
-void Witnesses::PlanUnwitnessed(PoolRecord& next, Epoch emptied) const {
+void Witnesses::PlanUnwitnessed(PoolRecord& next) const {
+  const Epoch emptied = NewlyAllEmptiedBy(record_, next);
   if (emptied != Epoch{} && !KVTARN_MUTANT("unwitnessed_object_shown")) next.unwitnessed_before = emptied;
   if (HasHalf()) next.unwitnessed_before = {};
 }

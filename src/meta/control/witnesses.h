@@ -63,9 +63,8 @@ class Witnesses {
   uint64_t newest_missing() const;
   // Edits the record that is about to be proposed, which has begun an era beyond that version.
   void Plan(PoolRecord& next) const;
-  // Begins or ends that wait, in a record whose shards have been planned. Unless `emptied` is zero, the pool
-  // has begun anew in that epoch.
-  void PlanUnwitnessed(PoolRecord& next, Epoch emptied) const;
+  // Begins or ends that wait, in a record whose shards have been planned.
+  void PlanUnwitnessed(PoolRecord& next) const;
 
  private:
   // The facts of a notebook, which have been asked for.

@@ -72,7 +72,7 @@ class Leadership {
     return (today().Doubts(object) || IsUnvoted(object.epoch)) &&
            namespaces().AgeLimitOf(object.key.name_space).MayHaveExpired(object, TodayFor(object));
   }
-  // Whether it is from before a rebuild by a new server, since which too few nodes have shown that etcd lost
+  // Whether it is from before a rebuild of every shard, since which too few nodes have shown that etcd lost
   // nothing. It is then held.
   bool IsUnwitnessed(Epoch epoch) const {
     const Epoch before = shared_state_.server.unwitnessed_before;

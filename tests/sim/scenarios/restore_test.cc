@@ -347,38 +347,6 @@ TEST_F(Restore, ARebuildWaitsForHalfOfTheNotebooks) {
   RepeatAndRelease(item);
 }
 
-TEST_F(Restore, SoDoesTheRebuildOfOnlySomeShards) {
-  BootForHolds({.metas = 5, .nodes = 4, .shards = 8, .replicas = 1, .ssd_bytes = 1 << 20});
-  RunFor(10s);  // The copies spread over the servers.
-  NodeHost& absent = world().nodes.front();
-  std::vector<Item> items;
-  for (int i = 0; i < 40; ++i) {
-    if (const Item item = Saved(); HoldersOf(item).front() == &absent) items.push_back(item);
-  }
-  RunFor(3s);
-  absent.Terminate();
-  RunFor(1s);
-  const EtcdCluster::Backup before = world().etcd.BackUp();
-  for (const Item& item : items) ASSERT_TRUE(world().ConfirmsRemove(client(), item));
-  RunFor(2s);
-  for (NodeHost& node : world().nodes) {
-    if (node.running()) node.CutPower();
-  }
-  for (MetaHost& server : world().metas) server.Kill();
-  world().etcd.Restore(before);
-  world().metas.front().Start();
-  absent.Start();
-  RunFor(3 * kTiming.grace);
-  const auto waiting =
-      std::ranges::count(record().shards, meta::kNeverEmptied, &meta::ShardRecord::emptied_in);
-  ASSERT_TRUE(waiting > 0 && waiting < 8);
-  for (const Item& item : items) EXPECT_FALSE(IsEverRead(item, 1s));
-  world().Heal();
-  ASSERT_TRUE(AwaitReady());
-  for (const Item& item : items) ASSERT_TRUE(world().ConfirmsRemove(client(), item));
-  ASSERT_TRUE(record().holding && world().ReleaseHold(record().hold()));
-}
-
 TEST_F(Restore, APowerCutThatMostNodesDoNotSurviveNeedsNoOperator) {
   BootForHolds({.nodes = 4, .replicas = 1, .ssd_bytes = 1 << 20});
   const Item item = Saved();
